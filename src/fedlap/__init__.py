@@ -1,0 +1,1 @@
+"""Federated fine-tuning with transfers hidden behind training."""

@@ -1,0 +1,1 @@
+"""Update ingest, spool, reduce, and the download cache."""

@@ -1,0 +1,22 @@
+"""Entry point of the `fedlap` command."""
+
+import sys
+
+import typer
+
+from fedlap.protocol.errors import FedlapError
+
+app = typer.Typer(
+    help="Federated fine-tuning with transfers hidden behind training.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    rich_markup_mode=None,
+)
+
+
+def main() -> None:
+    try:
+        app()
+    except (FedlapError, OSError) as error:
+        sys.exit(f"error: {error}")

@@ -1,0 +1,1 @@
+"""Client library: pipeline, transfers, local model store and the Trainer interface."""

@@ -1,0 +1,50 @@
+"""The interface between the client library and the code that trains the model."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedlap.protocol.job import JobDescriptor
+
+BlockBits = NDArray[np.uint16]
+"""Flat bit patterns of a block's 16-bit values, in the order of BlockLayout.tensors."""
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    delta: NDArray[np.float32]
+    """Trained working copy minus the block at the start of the round, flat."""
+    example_count: int
+    """Distinct examples that the round trained on: the update's weight."""
+    train_loss: float | None = None
+
+
+class Trainer(Protocol):
+    """Owns the model's tensors and the private data. All calls come from one worker thread."""
+
+    def load_model(
+        self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits]
+    ) -> int:
+        """Build the model from the job's assets and blocks. Return the number of usable examples."""
+
+    def write_block(self, block: int, bits: BlockBits) -> None:
+        """Copy `bits` into the tensors of `block`."""
+
+    def read_block(self, block: int) -> Iterable[BlockBits]:
+        """Yield the bit patterns of the tensors that training uses, in order, for the checksum."""
+
+    def start_round(self, block: int, seed: int) -> None:
+        """Create a float32 working copy of `block` and a new optimiser state."""
+
+    def train_step(self) -> bool:
+        """Run one optimiser step. Return False, without a step, if the round's data is exhausted."""
+
+    def finish_round(self) -> RoundResult:
+        """Return the round's result. The block's own tensors hold their bits from before the round."""
+
+    def evaluate_held_out(self) -> float | None:
+        """Return the loss on a small sample of the client's held-out data, or None if it has none."""

@@ -1,0 +1,1 @@
+"""Update quantiser, fixed-point fold and block patch."""

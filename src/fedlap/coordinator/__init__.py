@@ -1,0 +1,1 @@
+"""Rounds, selection, pacing, commit, and the check-in and operator APIs."""

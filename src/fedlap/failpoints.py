@@ -1,0 +1,44 @@
+"""Named steps at which tests and scenarios inject faults.
+
+A step is inert unless the process installs a handler. No production entry point installs one.
+"""
+
+from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
+
+Handler = Callable[[str, int | None], Awaitable[None]]
+
+STEPS_BY_PHASE: dict[str, tuple[str, ...]] = {
+    # Reached by aggregators.
+    "upload": ("upload.body_started", "upload.validated"),
+    # Reached by the leader.
+    "seal": ("seal.started", "seal.frozen", "seal.selected", "seal.range_reduced"),
+    # Reached by the leader.
+    "commit": (
+        "commit.blobs_written",
+        "commit.locally_durable",
+        "commit.majority_durable",
+        "commit.announced",
+    ),
+    # Reached by aggregators, for the patch of the round's version.
+    "download": ("download.requested",),
+    # Reached by clients.
+    "install": ("install.block_verified", "install.blocks_durable", "install.version_durable"),
+}
+
+current_round: ContextVar[int | None] = ContextVar("current_round", default=None)
+"""Round number for steps in code that does not know rounds, such as replication."""
+
+_handler: Handler | None = None
+
+
+def install_handler(handler: Handler | None) -> None:
+    """Call `handler(step, round_number)` at every step of this process. None removes the handler."""
+    global _handler
+    _handler = handler
+
+
+async def reach_step(step: str, round_number: int | None = None) -> None:
+    """Mark that execution reached `step`. The handler may wait, raise or end the process."""
+    if _handler is not None:
+        await _handler(step, current_round.get() if round_number is None else round_number)

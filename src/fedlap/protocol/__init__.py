@@ -1,0 +1,1 @@
+"""Messages, job specification, manifests, block schedule and errors."""

@@ -1,0 +1,139 @@
+"""Messages between a client and the service. docs/protocol.md describes the exchanges."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds
+
+CHECK_IN_PATH = "/v1/check-in"
+UPLOAD_PATH = "/v1/uploads/{digest}"
+BLOB_PATH = "/v1/blobs/{digest}"
+REVISION_PATH = "/v1/revisions/{digest}/{source}"
+"""`source` is the digest of a revision of the same block (a jump patch), "full" (a patch from
+nothing) or "raw" (the block's bytes)."""
+
+TICKET_HEADER = "Fedlap-Ticket"
+UPLOAD_LENGTH_HEADER = "Upload-Length"
+UPLOAD_OFFSET_HEADER = "Upload-Offset"
+
+MAX_WAIT_SECONDS = 25.0
+"""Longest hold of a check-in, below the idle timeout of common proxies."""
+MAX_MANIFESTS_PER_REPLY = 128
+
+_ByteRate = Annotated[float, msgspec.Meta(ge=1, le=1e12)]
+
+
+class PaceReport(Message, frozen=True):
+    """The client's latest speed measurement, from a finished or a running round."""
+
+    round: Count
+    train_seconds: Annotated[float, msgspec.Meta(gt=0, le=1e7)]
+    """Projected compute-path time of a whole round of local_steps, with set-up and correction."""
+
+
+class LossReport(Message, frozen=True):
+    """Mean loss per token. A client sends null for a loss that is not finite or not measured."""
+
+    round: Count
+    train_loss: float | None = None
+    held_out_loss: float | None = None
+    is_diverged: bool = False
+    """The training loss or the update was not finite."""
+
+
+class CheckIn(Message, frozen=True):
+    job_id: Identifier | None = None
+    """The job that the other fields describe. None on first contact."""
+    manifest_version: Annotated[int, msgspec.Meta(ge=-1)] = -1
+    """Highest version whose manifest the client has verified."""
+    pending_bytes: Count | None = None
+    """Bytes still to download to reach manifest_version. None while the model is not usable."""
+    is_available: bool = True
+    """False gives up the invitation: the device is unplugged or has no examples."""
+    is_invited: bool = False
+    """The previous reply was an invitation. A new leader rebuilds its client table from this."""
+    contributed_rounds: Count = 0
+    """Rounds of this job for which the client delivered an update."""
+    pace: PaceReport | None = None
+    upload_bytes_per_second: _ByteRate | None = None
+    download_bytes_per_second: _ByteRate | None = None
+    losses: Annotated[tuple[LossReport, ...], msgspec.Meta(max_length=4)] = ()
+    state_tag: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """state_tag of the previous reply. The leader holds the request while the tag is current."""
+    wait_seconds: Seconds = 0.0
+    """Longest time to hold the request, capped at MAX_WAIT_SECONDS."""
+    await_leadership: bool = False
+    """A coordinator that does not lead holds the request for wait_seconds in case it is elected."""
+
+
+class Assignment(Message, frozen=True):
+    round: int
+    block: int
+    base_version: int
+    base_digest: Digest
+    ticket: str
+    deadline_seconds: float | None = None
+    """Time from this reply until the upload must be complete. None: not yet set, so train every step."""
+
+
+class AggregatorAddress(Message, frozen=True):
+    node_id: Identifier
+    url: str
+    incarnation: str
+    """Changes at every start. An update that an absent incarnation received must be sent again."""
+    is_draining: bool = False
+    """Keeps the updates that it has, but takes no new ones."""
+
+
+class JobAnnouncement(Message, frozen=True):
+    job_id: Identifier
+    descriptor_digest: Digest
+    latest_version: int
+    latest_digest: Digest
+    is_finished: bool = False
+    manifests: tuple[str, ...] = ()
+    """Manifests after the request's manifest_version, in order. The UTF-8 bytes are what is hashed."""
+
+
+class CheckInReply(Message, frozen=True):
+    is_invited: bool
+    """True: catch up to the latest version and keep a check-in open. False: close all connections."""
+    state_tag: str = ""
+    retry_after_seconds: float = 0.0
+    """When an uninvited client checks in again. It includes jitter."""
+    job: JobAnnouncement | None = None
+    """Present for an invited client, and for a previously invited one when the job has finished."""
+    assignments: tuple[Assignment, ...] = ()
+    """All open rounds to which the client is assigned, in round order."""
+    aggregators: tuple[AggregatorAddress, ...] = ()
+    download_urls: tuple[str, ...] = ()
+    """Caches to prefer to the aggregators for downloads."""
+    next_announcement_seconds: float | None = None
+    """Expected time until the next version. A client suspects the leader only after it."""
+    stall_timeout_seconds: float = 10.0
+    """A transfer or an overdue check-in without progress for this long moves to another server."""
+
+
+class Ticket(Message, frozen=True):
+    """The signed content of Assignment.ticket. Opaque to clients."""
+
+    job_id: Identifier
+    round: int
+    client_id: Identifier
+    base_digest: Digest
+
+
+UploadStatus = Literal["counted", "stale", "round_closed", "invalid", "received", "partial"]
+
+
+class UploadReply(Message, frozen=True):
+    """Answer (status 200) to PUT and GET on UPLOAD_PATH."""
+
+    status: UploadStatus
+    incarnation: str
+    offset: int = 0
+    """For "partial": the number of bytes that the aggregator holds."""
+    reason: str | None = None
+    """For "invalid": base, size, digest, weight, values or format."""
+    message: str | None = None

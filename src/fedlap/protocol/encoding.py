@@ -1,0 +1,36 @@
+"""JSON encoding of messages, digests, and the constrained field types that messages share."""
+
+import hashlib
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from fedlap.protocol.errors import InvalidInputError
+
+Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
+"""SHA-256 in lowercase hexadecimal."""
+Identifier = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$", max_length=64)]
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
+
+MessageT = TypeVar("MessageT")
+
+
+class Message(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Base of wire messages. A receiver ignores unknown fields, so a release may add optional ones."""
+
+
+def compute_digest(data: bytes | bytearray | memoryview) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def encode_message(message: object) -> bytes:
+    return msgspec.json.encode(message)
+
+
+def decode_message(data: bytes | str, message_type: type[MessageT]) -> MessageT:
+    """Parse and validate JSON `data`. Raise InvalidInputError that names the offending field."""
+    try:
+        return msgspec.json.decode(data, type=message_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InvalidInputError(f"invalid {message_type.__name__}: {error}") from error

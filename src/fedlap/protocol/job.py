@@ -1,0 +1,133 @@
+"""Job specification, and the descriptor that binds it to a model."""
+
+import math
+import random
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import Identifier
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.layout import ModelLayout
+
+UploadBits = Literal[2, 4, 8, 16]
+
+MAX_ROUNDS = 10_000
+MAX_CLIENTS_PER_ROUND = 50_000
+MAX_UPDATE_WEIGHT = 65_536
+MAX_SELECTION_FACTOR = 1.3
+
+# Default Adam step size per unit of weight RMS.
+_RELATIVE_LEARNING_RATE = 0.008
+# Adam moves a weight by about learning_rate per step at most; the factors leave room for quantiser noise.
+_RMS_LIMIT_FACTOR = 2.0
+_MAGNITUDE_LIMIT_FACTOR = 4.0
+
+_Rate = Annotated[float, msgspec.Meta(gt=0, le=10)]
+
+
+class JobSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The settings of a job, as written in a job file."""
+
+    name: Annotated[str, msgspec.Meta(max_length=200)] = ""
+    rounds: Annotated[int, msgspec.Meta(ge=1, le=MAX_ROUNDS)]
+    clients_per_round: Annotated[int, msgspec.Meta(ge=2, le=MAX_CLIENTS_PER_ROUND)]
+    seed: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 1
+    overlap: bool = True
+    """Train round r on version r-2 while round r-1 is in transit. False waits for version r-1."""
+    upload_bits: UploadBits | Literal["auto"] = "auto"
+    """Bits per parameter of an update. "auto" is 4, or 2 for a client that would otherwise lose steps."""
+    download: Literal["patch", "raw"] = "patch"
+    local_steps: Annotated[int, msgspec.Meta(ge=1, le=MAX_UPDATE_WEIGHT)] = 20
+    batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 1
+    max_length: Annotated[int, msgspec.Meta(ge=8, le=131_072)] = 512
+    """Tokens per example."""
+    learning_rate: _Rate | None = None
+    """Adam step size on clients. None scales with the RMS of the model's weights."""
+    server_learning_rate: _Rate = 1.0
+    """Factor on the weighted mean update."""
+    min_updates: Annotated[int, msgspec.Meta(ge=2)] | None = None
+    """No version is built from fewer updates. None is half of clients_per_round, and at least 2."""
+    max_update_rms: _Rate | None = None
+    """Aggregators refuse an update with a larger RMS. None derives it from Adam's largest step."""
+    tenure_rounds: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """Mean consecutive rounds per client. Shorter costs catch-up traffic. None covers the fleet once."""
+    divergence_factor: Annotated[float, msgspec.Meta(gt=1)] = 1.5
+    """The job pauses when the training loss stays above its best level times this factor."""
+
+    def __post_init__(self) -> None:
+        if self.min_updates is not None and self.min_updates > self.clients_per_round:
+            raise ValueError(
+                f"min_updates ({self.min_updates}) exceeds clients_per_round ({self.clients_per_round})"
+            )
+        if self.local_steps * self.batch_size > MAX_UPDATE_WEIGHT:
+            raise ValueError(f"local_steps x batch_size exceeds {MAX_UPDATE_WEIGHT}")
+
+
+class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
+    """The immutable definition of a job. Its digest is the parent of version 0's manifest."""
+
+    format_version: Literal[1] = 1
+    job_id: Identifier
+    spec: JobSpec
+    layout: ModelLayout
+    schedule: tuple[int, ...]
+    """Block index of each round, starting with round 1."""
+    learning_rate: float
+    min_updates: int
+    max_update_rms: float
+    max_update_magnitude: float
+    """Limit on the absolute value of one element of an update."""
+    max_update_weight: int
+    origin: str | None = None
+    """JOB@VERSION that this job continues, if any."""
+
+    def get_block(self, round_number: int) -> int:
+        return self.schedule[round_number - 1]
+
+    def get_base_version(self, round_number: int) -> int:
+        return max(round_number - self.open_round_count, 0)
+
+    @property
+    def open_round_count(self) -> int:
+        return 2 if self.spec.overlap else 1
+
+    @property
+    def max_cohort_size(self) -> int:
+        return math.floor(self.spec.clients_per_round * MAX_SELECTION_FACTOR)
+
+
+def create_schedule(block_count: int, round_count: int, seed: int) -> tuple[int, ...]:
+    """Return a seeded shuffle per pass over the blocks, with no block twice in a row if there are two."""
+    generator = random.Random(seed)
+    schedule: list[int] = []
+    while len(schedule) < round_count:
+        order = generator.sample(range(block_count), block_count)
+        if schedule and order[0] == schedule[-1]:
+            order.reverse()
+        schedule += order
+    return tuple(schedule[:round_count])
+
+
+def create_descriptor(
+    job_id: str, spec: JobSpec, layout: ModelLayout, origin: str | None = None
+) -> JobDescriptor:
+    """Resolve the defaults of `spec` for the model `layout`."""
+    if spec.overlap and len(layout.blocks) < 2:
+        raise InvalidInputError("overlap = true needs a model with at least 2 blocks; this model has 1")
+    learning_rate = spec.learning_rate or _RELATIVE_LEARNING_RATE * layout.weight_rms
+    if learning_rate <= 0:
+        raise InvalidInputError("learning_rate is required for a model whose weights are all zero")
+    max_update_rms = spec.max_update_rms or _RMS_LIMIT_FACTOR * learning_rate * spec.local_steps
+    return JobDescriptor(
+        job_id=job_id,
+        spec=spec,
+        layout=layout,
+        schedule=create_schedule(len(layout.blocks), spec.rounds, spec.seed),
+        learning_rate=learning_rate,
+        min_updates=spec.min_updates or max(2, spec.clients_per_round // 2),
+        max_update_rms=max_update_rms,
+        max_update_magnitude=_MAGNITUDE_LIMIT_FACTOR * max_update_rms,
+        max_update_weight=spec.local_steps * spec.batch_size,
+        origin=origin,
+    )

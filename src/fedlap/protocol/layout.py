@@ -1,0 +1,46 @@
+"""Partition of a model into trainable blocks and frozen assets."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import Count, Digest, Message
+
+BlockDtype = Literal["bfloat16", "float16"]
+BYTES_PER_PARAMETER = 2
+MAX_BLOCK_PARAMETERS = 2**31 - 1
+
+
+class TensorLayout(Message, frozen=True):
+    """One tensor of a block. A block is its tensors' row-major elements, concatenated in order."""
+
+    name: str
+    shape: tuple[Count, ...]
+
+
+class BlockLayout(Message, frozen=True):
+    name: str
+    parameter_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_BLOCK_PARAMETERS)]
+    tensors: tuple[TensorLayout, ...]
+
+    @property
+    def size_bytes(self) -> int:
+        return self.parameter_count * BYTES_PER_PARAMETER
+
+
+class Asset(Message, frozen=True):
+    """A file that no round changes: configuration, tokenizer or frozen tensors."""
+
+    file_name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9._-]*(?!\n)$", max_length=128)]
+    digest: Digest
+    size_bytes: Count
+
+
+class ModelLayout(Message, frozen=True):
+    source: str
+    """Hub name or directory name of the imported checkpoint, for provenance."""
+    dtype: BlockDtype
+    weight_rms: Annotated[float, msgspec.Meta(ge=0)]
+    """Root mean square of the blocks' matrix weights. The default learning rate scales with it."""
+    blocks: Annotated[tuple[BlockLayout, ...], msgspec.Meta(min_length=1, max_length=1024)]
+    assets: tuple[Asset, ...] = ()

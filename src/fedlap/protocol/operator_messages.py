@@ -1,0 +1,124 @@
+"""Messages of the operator API, served by the leader."""
+
+from typing import Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import Digest, Identifier, Message
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.layout import ModelLayout
+
+JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
+JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
+JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or cancel -> JobStatus
+OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
+REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty
+DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
+NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers
+
+JobPhase = Literal["queued", "running", "paused", "finished", "cancelled"]
+
+
+class ImportedModel(Message, frozen=True):
+    layout: ModelLayout
+    block_digests: tuple[Digest, ...]
+
+
+class VersionReference(Message, frozen=True):
+    job_id: Identifier
+    version: int
+
+
+class JobSubmission(Message, frozen=True):
+    """Exactly one of `model` (with staged blobs) and `origin` is set."""
+
+    job_id: Identifier
+    """Chosen by the caller, so that a retry creates no second job."""
+    spec: JobSpec
+    model: ImportedModel | None = None
+    origin: VersionReference | None = None
+
+
+class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
+    round: int
+    block: int
+    committed_unix_seconds: float
+    commit_seconds: float
+    """From the earlier of the deadline and the last delivery until the announcement."""
+    train_seconds: float | None
+    """The median client's time for local_steps steps."""
+    assigned_count: int
+    counted_count: int
+    counted_steps: int
+    prefetching_count: int
+    patch_size_bytes: int
+    refusal_counts: dict[str, int]
+    train_loss: float | None
+    held_out_loss: float | None
+    diverged_count: int
+
+
+class OpenRoundStatus(msgspec.Struct, frozen=True, kw_only=True):
+    round: int
+    block: int
+    assigned_count: int
+    delivered_count: int
+    deadline_seconds: float | None
+
+
+class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
+    job_id: str
+    spec: JobSpec
+    phase: JobPhase
+    reason_code: str
+    reason: str
+    """Why the job is in this phase, or what its oldest open round waits for."""
+    submitted_unix_seconds: float
+    descriptor_digest: Digest
+    latest_version: int
+    manifest_digests: tuple[Digest, ...] = ()
+    """Empty in a JobList, like `history`."""
+    open_rounds: tuple[OpenRoundStatus, ...] = ()
+    history: tuple[RoundSummary, ...] = ()
+
+
+class JobList(Message, frozen=True):
+    jobs: tuple[JobStatus, ...]
+
+
+class Revocation(Message, frozen=True):
+    entry: str
+    """Either token:ID or subject:NAME."""
+
+
+class DrainRequest(Message, frozen=True):
+    node_id: Identifier
+    is_draining: bool = True
+
+
+class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
+    node_id: str
+    url: str
+    is_live: bool
+    is_draining: bool
+    held_update_count: int
+    """Updates of open rounds. A draining aggregator can stop once this is 0."""
+    spool_bytes: int
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
+    node_id: str
+    role: Literal["recovering", "follower", "leader"]
+    promised_epoch: int
+    record_epoch: int
+    record_index: int
+    missing_blob_count: int
+    leader_id: str | None
+    awaited_peer_ids: tuple[str, ...] = ()
+    """Peers without which recovery or a commit cannot proceed."""
+
+
+class CoordinatorStatus(msgspec.Struct, frozen=True, kw_only=True):
+    replica: ReplicaStatus
+    aggregators: tuple[AggregatorHealth, ...] = ()
+    """Reported by the leader only."""

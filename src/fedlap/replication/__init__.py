@@ -1,0 +1,1 @@
+"""Epoch-fenced replicated record, recovery, and election on etcd."""

@@ -1,0 +1,1 @@
+"""Local cluster, traffic shaping, emulated fleet, fault injection, audit and report."""

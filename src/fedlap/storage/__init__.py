@@ -1,0 +1,1 @@
+"""Content-addressed blobs and durable writes."""

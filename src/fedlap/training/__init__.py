@@ -1,0 +1,1 @@
+"""PyTorch and Transformers trainer and chat data. The only package that imports torch."""

@@ -1,0 +1,1 @@
+"""HTTP, TLS, tokens and retries."""
