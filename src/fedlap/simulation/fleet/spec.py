@@ -1,0 +1,61 @@
+"""The interface of a worker process: `python -m fedlap.simulation.fleet.worker SPEC.json`.
+
+The worker prints READY_LINE when its kernels are compiled and its phones hold version 0. Its phones then
+start to check in. It reads one JSON ClientFault per line from standard input, and stops at the end of that
+input or on SIGTERM. Link rates are not part of the specification: no phone may know them.
+"""
+
+from typing import Literal
+
+import msgspec
+
+READY_LINE = "ready"
+
+
+class PhoneSpec(msgspec.Struct, frozen=True, kw_only=True):
+    client_id: str
+    token: str
+    local_address: str | None = None
+    """Source address of the phone's sockets, which selects its shaped link."""
+    train_seconds: float = 0.0
+    """Synthetic: this phone's time for local_steps steps."""
+    example_count: int = 1
+    """Synthetic: the phone's number of examples, which caps the weight of its updates."""
+    chat_path: str | None = None
+    """Real training: the phone's chats. Such a phone is the only one of its worker."""
+
+
+class Behaviour(msgspec.Struct, frozen=True, kw_only=True):
+    """The [fleet] keys of a scenario that phones act out."""
+
+    train_seconds: float
+    """T, the unit of charging windows and absences."""
+    reconnect_fraction: float = 0.0
+    delayed_fraction: float = 0.0
+    dropout_fraction: float = 0.0
+    invalid_fraction: float = 0.0
+    online_rounds: float = 0.0
+    offline_rounds: float = 0.0
+
+
+class WorkerSpec(msgspec.Struct, frozen=True, kw_only=True):
+    seed: int
+    coordinator_urls: tuple[str, ...]
+    ca_certificate: str
+    phones: tuple[PhoneSpec, ...]
+    behaviour: Behaviour
+    history_directory: str
+    initial_blob_directory: str
+    """Version 0's blocks and assets, each in a file named by its digest. Workers only read it."""
+    scratch_directory: str
+    """One directory for all workers of a host."""
+    thread_count: int = 1
+
+
+class ClientFault(msgspec.Struct, frozen=True, kw_only=True):
+    """A fault on phones. A worker ignores the ids of other workers' phones."""
+
+    action: Literal["kill", "pause", "wipe_disk", "restore_old_disk", "corrupt_disk", "fill_disk"]
+    client_ids: tuple[str, ...]
+    duration_seconds: float
+    """Time until the phones restart, resume or have free disk space. 0 means never."""
