@@ -1,0 +1,176 @@
+"""What a run fixes before it starts: phone profiles, the placement of processes, and its files."""
+
+import ipaddress
+import math
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from statistics import NormalDist
+from typing import Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.job import JobDescriptor, create_descriptor
+from fedlap.protocol.operator_messages import ImportedModel
+from fedlap.simulation.scenario import Scenario
+
+JOB_ID = "simulation"
+
+_PHONE_NETWORK = ipaddress.IPv4Network("10.128.0.0/9")
+_WORKER_PREFIX_LENGTH = 19
+MAX_PHONES_PER_WORKER = 2 ** (32 - _WORKER_PREFIX_LENGTH) - 2
+MAX_WORKERS = 2 ** (_WORKER_PREFIX_LENGTH - _PHONE_NETWORK.prefixlen)
+
+
+class PhoneProfile(msgspec.Struct, frozen=True, kw_only=True):
+    index: int
+    client_id: str
+    source_address: str | None
+    """The address that every socket of the phone binds. None if links are not shaped."""
+    link_factor: float
+    """Link rates relative to the median phone."""
+    downlink_bytes_per_second: float
+    """For the shaper only. Infinite rates are written as 0."""
+    uplink_bytes_per_second: float
+    speed: float
+    """local_steps steps take T / speed."""
+    example_count: int
+    """Synthetic phones only. An update's weight is the smaller of this and the examples of its steps."""
+
+
+class ServerPlan(msgspec.Struct, frozen=True, kw_only=True):
+    node_id: str
+    role: Literal["coordinator", "aggregator"]
+    host_index: int
+    address: str
+    port: int
+
+
+class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """The content of plan.json. Every host derives the same phones from it."""
+
+    format_version: Literal[1] = 1
+    scenario: Scenario
+    model: ImportedModel
+    block_train_seconds: tuple[float, ...]
+    """T of each block: the median phone's time for local_steps steps."""
+    client_ids: tuple[str, ...]
+    shaping: Literal["tc", "none"]
+    is_isolated: bool
+    """Every server has its own network namespace on the only host."""
+    host_addresses: tuple[str, ...]
+    servers: tuple[ServerPlan, ...]
+    worker_host_indices: tuple[int, ...]
+    """The host of each fleet worker. Worker w runs the phones whose index modulo the worker count is w."""
+    trainer_thread_count: int = 1
+    """Real training: PyTorch threads of each phone, as in the measurement of T."""
+
+    @property
+    def train_seconds(self) -> float:
+        return sum(self.block_train_seconds) / len(self.block_train_seconds)
+
+    @property
+    def worker_count(self) -> int:
+        return len(self.worker_host_indices)
+
+    def create_job_descriptor(self) -> JobDescriptor:
+        return create_descriptor(JOB_ID, self.scenario.create_job_spec(), self.model.layout)
+
+    def list_worker_phones(self, worker_index: int) -> list[PhoneProfile]:
+        return self.create_phone_profiles()[worker_index :: self.worker_count]
+
+    def create_phone_profiles(self) -> list[PhoneProfile]:
+        fleet, spec = self.scenario.fleet, self.scenario.create_job_spec()
+        phone_count = len(self.client_ids)
+        generator = random.Random(f"{self.scenario.seed}/phones")
+        link_factors = _draw_log_normal(generator, phone_count, fleet.link_sigma)
+        speeds = _draw_log_normal(generator, phone_count, fleet.compute_sigma)
+        ranks = generator.sample(range(1, phone_count + 1), phone_count)
+        # The median phone has exactly the examples of one full round.
+        example_scale = spec.local_steps * spec.batch_size * (phone_count / 2) ** fleet.examples_zipf
+        median_rate = self._compute_median_downlink_rate()
+        return [
+            PhoneProfile(
+                index=index,
+                client_id=client_id,
+                source_address=self._get_source_address(index),
+                link_factor=link_factors[index],
+                downlink_bytes_per_second=median_rate * link_factors[index],
+                uplink_bytes_per_second=median_rate * link_factors[index] * fleet.uplink_factor,
+                speed=speeds[index],
+                example_count=min(2**31, math.ceil(example_scale / ranks[index] ** fleet.examples_zipf)),
+            )
+            for index, client_id in enumerate(self.client_ids)
+        ]
+
+    def _compute_median_downlink_rate(self) -> float:
+        if self.shaping == "none":
+            return 0.0
+        blocks = self.model.layout.blocks
+        block_size_bytes = sum(block.size_bytes for block in blocks) / len(blocks)
+        return block_size_bytes / (self.scenario.fleet.transfer_ratio * self.train_seconds)
+
+    def _get_source_address(self, phone_index: int) -> str | None:
+        if self.shaping == "none" and not self.is_isolated:
+            return None
+        position, worker_index = divmod(phone_index, self.worker_count)
+        return str(get_worker_network(worker_index)[position + 1])
+
+
+def get_worker_network(worker_index: int) -> ipaddress.IPv4Network:
+    """Return the subnet of the source addresses of one worker's phones."""
+    address = _PHONE_NETWORK[worker_index << (32 - _WORKER_PREFIX_LENGTH)]
+    return ipaddress.IPv4Network((address, _WORKER_PREFIX_LENGTH))
+
+
+def _draw_log_normal(generator: random.Random, count: int, sigma: float) -> Sequence[float]:
+    """Return the distribution's quantiles in random order, so that the median is 1 in a small fleet too."""
+    quantiles = [math.exp(sigma * NormalDist().inv_cdf((index + 0.5) / count)) for index in range(count)]
+    generator.shuffle(quantiles)
+    return quantiles
+
+
+@dataclass(frozen=True)
+class RunDirectory:
+    """The files of a run. `prepare` writes plan_path and cluster_directory; each host writes the rest."""
+
+    root: Path
+
+    @property
+    def plan_path(self) -> Path:
+        return self.root / "plan.json"
+
+    @property
+    def cluster_directory(self) -> Path:
+        """The output of initialise_cluster: node directories, operator.toml and the token issuer."""
+        return self.root / "cluster"
+
+    @property
+    def model_directory(self) -> Path:
+        """Version 0's blocks and assets, one file per digest."""
+        return self.root / "model"
+
+    @property
+    def scratch_directory(self) -> Path:
+        """Phones' stores and other bulk data. Deleted at the end of the run."""
+        return self.root / "scratch"
+
+    @property
+    def results_directory(self) -> Path:
+        """Compact per-host results, with names that are unique across hosts. Input of audit and report."""
+        return self.root / "results"
+
+    @property
+    def log_directory(self) -> Path:
+        return self.root / "logs"
+
+    def get_node_directory(self, node_id: str) -> Path:
+        return self.cluster_directory / "nodes" / node_id
+
+    def get_data_directory(self, node_id: str) -> Path:
+        return self.get_node_directory(node_id) / "data"
+
+    def load_plan(self) -> RunPlan:
+        return decode_message(self.plan_path.read_bytes(), RunPlan)

@@ -1,0 +1,164 @@
+"""Scenario files: their tables, defaults and `--set` overrides. docs/simulation.md lists the keys."""
+
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.layout import MAX_BLOCK_PARAMETERS
+
+FaultPhase = Literal["upload", "seal", "commit", "download"]
+FaultAction = Literal[
+    "kill", "pause", "partition", "wipe_disk", "restore_old_disk", "corrupt_disk", "fill_disk"
+]
+FaultTarget = Literal["leader", "follower", "aggregator", "all_coordinators", "all_servers", "clients"]
+
+_Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
+_NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
+_Positive = Annotated[float, msgspec.Meta(gt=0, le=1e7)]
+_Sigma = Annotated[float, msgspec.Meta(ge=0, le=10)]
+_PositiveCount = Annotated[int, msgspec.Meta(ge=1)]
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class ModelTable(_Table, frozen=True, omit_defaults=True):
+    name: str | None = None
+    block_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 0
+    block_parameters: Annotated[int, msgspec.Meta(ge=1, le=MAX_BLOCK_PARAMETERS)] = 0
+
+    def __post_init__(self) -> None:
+        synthetic_keys = (self.block_count, self.block_parameters)
+        if any(synthetic_keys) if self.name else not all(synthetic_keys):
+            raise ValueError("set either name, or both block_count and block_parameters")
+
+
+class DataTable(_Table, frozen=True):
+    train: str | None = None
+    eval: str | None = None
+
+
+class ClusterTable(_Table, frozen=True):
+    coordinators: Literal[1, 3, 5] = 3
+    aggregators: Annotated[int, msgspec.Meta(ge=1, le=200)] = 2
+
+
+class FleetTable(_Table, frozen=True):
+    population: Annotated[int, msgspec.Meta(ge=2, le=1_000_000)]
+    clients_per_round: Annotated[int, msgspec.Meta(ge=2)]
+    train_seconds: _Positive = 4.0
+    transfer_ratio: _NonNegative = 1.0
+    uplink_factor: _Positive = 1.0
+    link_sigma: _Sigma = 0.0
+    compute_sigma: _Sigma = 0.0
+    examples_zipf: _Sigma = 0.0
+    reconnect_fraction: _Fraction = 0.0
+    delayed_fraction: _Fraction = 0.0
+    dropout_fraction: _Fraction = 0.0
+    online_rounds: _NonNegative = 0.0
+    offline_rounds: _NonNegative = 0.0
+    invalid_fraction: _Fraction = 0.0
+
+
+class Fault(_Table, frozen=True):
+    round: _PositiveCount
+    phase: FaultPhase = "upload"
+    action: FaultAction = "kill"
+    target: FaultTarget = "leader"
+    count: _PositiveCount = 1
+    duration_seconds: _NonNegative = 10.0
+    """Time until the target is restarted, resumed or healed. 0 is never."""
+
+
+class Scenario(_Table, frozen=True, omit_defaults=True):
+    rounds: _PositiveCount
+    model: ModelTable
+    fleet: FleetTable
+    seed: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 1
+    data: DataTable = DataTable()
+    job: dict[str, Any] = msgspec.field(default_factory=dict)
+    cluster: ClusterTable = ClusterTable()
+    faults: tuple[Fault, ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.is_synthetic and (self.data.train or self.data.eval):
+            raise ValueError("[data] needs model.name; a synthetic model trains on no data")
+        if not self.is_synthetic and self.data.train is None:
+            raise ValueError("model.name needs data.train")
+        for key in ("rounds", "clients_per_round"):
+            if key in self.job:
+                raise ValueError(f"job.{key} is set by {key if key == 'rounds' else 'fleet.' + key}")
+        try:
+            self.create_job_spec()
+        except msgspec.ValidationError as error:
+            raise ValueError(f"[job]: {error}") from error
+        for index, fault in enumerate(self.faults):
+            self._check_fault(index, fault)
+
+    @property
+    def is_synthetic(self) -> bool:
+        return self.model.name is None
+
+    def create_job_spec(self) -> JobSpec:
+        sizes = {"rounds": self.rounds, "clients_per_round": self.fleet.clients_per_round}
+        return msgspec.convert({"seed": self.seed, **self.job, **sizes}, JobSpec)
+
+    def _check_fault(self, index: int, fault: Fault) -> None:
+        if fault.round > self.rounds:
+            raise ValueError(f"faults[{index}].round ({fault.round}) exceeds rounds ({self.rounds})")
+        target_count = {
+            "leader": 1,
+            "follower": self.cluster.coordinators - 1,
+            "aggregator": self.cluster.aggregators,
+            "clients": self.fleet.population,
+        }.get(fault.target, fault.count)
+        if fault.count > target_count:
+            raise ValueError(
+                f"faults[{index}].count ({fault.count}) exceeds the {target_count} of target {fault.target}"
+            )
+
+
+def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
+    """Read the scenario at `path`, apply `table.key=value` overrides and make its paths absolute."""
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        for override in overrides:
+            _apply_override(document, override)
+        scenario = msgspec.convert(document, Scenario)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+    return _resolve_paths(scenario, path.resolve().parent)
+
+
+def _apply_override(document: dict[str, Any], override: str) -> None:
+    key_path, separator, text = override.partition("=")
+    if not separator:
+        raise ValueError(f"--set expects table.key=value, got {override!r}")
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        value = text
+    *table_names, key = key_path.strip().split(".")
+    table = document
+    for table_name in table_names:
+        table = table.setdefault(table_name, {})
+        if not isinstance(table, dict):
+            raise ValueError(f"--set {key_path}: {table_name} is not a table")
+    table[key] = value
+
+
+def _resolve_paths(scenario: Scenario, directory: Path) -> Scenario:
+    def resolve_path(path: str | None) -> str | None:
+        return path and str((directory / path).resolve())
+
+    model = scenario.model
+    if model.name is not None and (directory / model.name).is_dir():
+        model = ModelTable(name=resolve_path(model.name))
+    data = DataTable(train=resolve_path(scenario.data.train), eval=resolve_path(scenario.data.eval))
+    return msgspec.structs.replace(scenario, model=model, data=data)
