@@ -1,0 +1,192 @@
+"""The asynchronous interfaces through which a client reaches its disk, its model and its device.
+
+DiskStore and TrainerLearner are the shipped implementations. An emulated fleet provides its own, and
+needs no thread per client.
+"""
+
+from collections.abc import Callable, Collection, Sequence, Set
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
+from fedlap.protocol.encoding import Digest, Message
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.layout import BlockDtype
+from fedlap.protocol.manifest import ManifestChain
+
+DownloadKind = Literal["blob", "patch", "jump", "full", "raw"]
+
+
+class Download(Message, frozen=True, kw_only=True):
+    """One immutable HTTP resource, and the blob that the store builds from it."""
+
+    kind: DownloadKind
+    """The body of "blob" (descriptor, asset) and "raw" is the blob. That of the others is a patch."""
+    digest: Digest
+    """Digest of the resulting blob."""
+    max_size_bytes: int
+    """The client refuses a longer body."""
+    source_digest: Digest | None = None
+    """For "patch" and "jump": the revision in the store to which the patch applies."""
+    patch_digest: Digest | None = None
+    """For "patch": the digest of the body."""
+    block: int = -1
+    version: int = -1
+    """The version that produced the resulting revision."""
+    parameter_count: int = 0
+    dtype: BlockDtype = "bfloat16"
+
+    @property
+    def path(self) -> str:
+        if self.kind in ("blob", "patch"):
+            return BLOB_PATH.format(digest=self.patch_digest or self.digest)
+        return REVISION_PATH.format(digest=self.digest, source=self.source_digest or self.kind)
+
+
+class DownloadSink(Protocol):
+    """Receives the body of one download. A sink that is abandoned keeps its bytes for a later resume."""
+
+    @property
+    def size_bytes(self) -> int:
+        """Bytes received so far: the offset at which the download resumes."""
+
+    async def write(self, data: bytes) -> None: ...
+
+    async def finish(self) -> None:
+        """Decode the body, verify Download.digest and add the blob durably.
+
+        On a mismatch or a malformed patch, discard the body and raise IntegrityError.
+        """
+
+    async def discard(self) -> None:
+        """Drop the received bytes. size_bytes is 0 afterwards."""
+
+
+class UpdatePayload(Protocol):
+    """The bytes of an encoded update. They may be regenerated on every read."""
+
+    @property
+    def size_bytes(self) -> int: ...
+
+    @property
+    def digest(self) -> str: ...
+
+    async def read(self, offset: int, length: int) -> bytes | memoryview:
+        """Return between 1 and `length` bytes from `offset`.
+
+        ConnectionError breaks the connection. The client resumes at the same aggregator, and moves
+        to the next one after a second failure without progress.
+        """
+
+
+@dataclass(frozen=True, slots=True)
+class PendingUpdate:
+    job_id: str
+    round: int
+    block: int
+    ticket: str
+    payload: UpdatePayload
+
+
+@dataclass(frozen=True, slots=True)
+class StoredJob:
+    chain: ManifestChain
+    installed_version: int = -1
+    contributed_rounds: int = 0
+
+
+class ModelStore(Protocol):
+    """Verified blobs by digest (revisions, assets, the descriptor), one job record and pending updates."""
+
+    async def load_job(self) -> StoredJob | None:
+        """Return the record of the last save_job. Called once, before every other method."""
+
+    async def save_job(self, job: StoredJob) -> None:
+        """Replace the job record atomically and durably. This installs job.installed_version."""
+
+    async def create_chain(self, descriptor_digest: str) -> ManifestChain:
+        """Return an empty chain for a descriptor that is in the store. The client appends to it."""
+
+    def get_blob_digests(self) -> Set[str]:
+        """Return the digests of all blobs, without I/O. The caller does not modify the set."""
+
+    async def verify_blob(self, digest: str) -> bool:
+        """Return whether the blob's stored bytes still match `digest`."""
+
+    async def delete_blobs(self, digests: Collection[str]) -> None: ...
+
+    async def open_download(self, download: Download) -> DownloadSink:
+        """Return the sink of the unfinished download if it equals `download`, else replace that sink."""
+
+    def get_unfinished_download(self) -> Download | None: ...
+
+    async def save_update(self, update: PendingUpdate) -> PendingUpdate:
+        """Keep `update` across restarts. The result's payload may read from the store."""
+
+    async def load_updates(self) -> Sequence[PendingUpdate]: ...
+
+    async def delete_update(self, update: PendingUpdate) -> None: ...
+
+
+@dataclass(frozen=True, slots=True)
+class RoundPlan:
+    round: int
+    block: int
+    base_version: int
+    base_digest: str
+    seed: int
+    should_continue: Callable[[int], bool]
+    """Takes the number of finished steps. The learner calls it before the first step and after every
+    step, from any thread, and stops when it returns False. It also measures the pace."""
+
+
+class TrainedRound(Protocol):
+    """The result of a round. Its methods run on the communication path, during the next round."""
+
+    @property
+    def step_count(self) -> int: ...
+
+    @property
+    def weight(self) -> int:
+        """Distinct examples that the round trained on, capped at the job's max_update_weight."""
+
+    @property
+    def train_loss(self) -> float | None: ...
+
+    @property
+    def is_finite(self) -> bool:
+        """False if the loss or the change is not finite. The client then sends no update."""
+
+    async def find_corrupt_blocks(self) -> Collection[int]:
+        """Return the blocks whose tensors, when the round ended, differed from what was written."""
+
+    async def encode_update(self, bits: int) -> UpdatePayload: ...
+
+
+class Learner(Protocol):
+    """Asynchronous counterpart of Trainer. It reads blocks from the store. Calls do not overlap."""
+
+    async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
+        """Build the model. Return the number of usable examples.
+
+        Raise IntegrityError or NotFoundError if a blob, or the tensors built from it, do not match.
+        """
+
+    async def write_block(self, block: int, digest: str) -> str:
+        """Copy the blob `digest` into `block`. Return the SHA-256 of the tensors that training uses."""
+
+    async def train_round(self, plan: RoundPlan) -> TrainedRound:
+        """Train plan.block. With job.spec.overlap, leave the provisional block in its tensors."""
+
+    async def evaluate_held_out(self) -> float | None: ...
+
+
+class Availability(Protocol):
+    """Whether the device may work now: for example charging and on an unmetered network."""
+
+    async def wait_until(self, is_available: bool) -> None:
+        """Return as soon as the device's availability equals `is_available`."""
+
+
+UploadGate = Callable[[PendingUpdate], bool]
+"""Sees every new update. False leaves its delivery to the caller, through Client.deliver_update."""
