@@ -1,0 +1,98 @@
+"""Export of a version as a directory that Transformers loads, with its provenance."""
+
+import itertools
+import math
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from functools import lru_cache, partial
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME
+from fedlap.model.history import list_history_blobs, rebuild_revision, require_version, verify_chunks
+from fedlap.model.provenance import HISTORY_DIRECTORY_NAME, STORED_DTYPES, write_provenance
+from fedlap.model.tensor_file import Chunk, StoredTensor, list_tensors, read_file_chunks, serialise_tensors
+from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.layout import BYTES_PER_PARAMETER
+from fedlap.protocol.manifest import ManifestChain
+
+
+def require_empty_directory(output_directory: Path) -> None:
+    """Refuse to overwrite: a process that has loaded a model maps its weight file."""
+    if output_directory.exists() and any(output_directory.iterdir()):
+        raise ConflictError(f"the output directory {output_directory} is not empty")
+
+
+def _list_block_tensors(
+    chain: ManifestChain, version: int, get_blob_path: Callable[[str], Path]
+) -> Iterator[StoredTensor]:
+    layout = chain.descriptor.layout
+
+    # A layer's tensors share a name prefix, so the file order rebuilds each block once.
+    @lru_cache(maxsize=1)
+    def rebuild_block(block: int) -> NDArray[np.uint16]:
+        return rebuild_revision(chain, block, version, lambda digest: get_blob_path(digest).read_bytes())
+
+    def read_tensor(block: int, start: int, stop: int) -> list[Chunk]:
+        return [rebuild_block(block)[start:stop].data]
+
+    for block, block_layout in enumerate(layout.blocks):
+        offsets = itertools.accumulate(
+            (math.prod(tensor.shape) for tensor in block_layout.tensors), initial=0
+        )
+        for tensor, (start, stop) in zip(block_layout.tensors, itertools.pairwise(offsets), strict=True):
+            yield StoredTensor(
+                name=tensor.name,
+                dtype=STORED_DTYPES[layout.dtype],
+                shape=tensor.shape,
+                size_bytes=(stop - start) * BYTES_PER_PARAMETER,
+                read_chunks=partial(read_tensor, block, start, stop),
+            )
+
+
+def _write_model(
+    chain: ManifestChain, version: int, get_blob_path: Callable[[str], Path], directory: Path
+) -> None:
+    tensors = list(_list_block_tensors(chain, version, get_blob_path))
+    for asset in chain.descriptor.layout.assets:
+        path = get_blob_path(asset.digest)
+        verify_chunks(read_file_chunks(path), asset.digest, asset.file_name)
+        if asset.file_name == FROZEN_FILE_NAME:
+            tensors += list_tensors(path)
+        else:
+            shutil.copyfile(path, directory / asset.file_name)
+    with (directory / WEIGHTS_FILE_NAME).open("wb") as file:
+        file.writelines(serialise_tensors(tensors))
+
+
+def export_version(
+    chain: ManifestChain,
+    version: int,
+    get_blob_path: Callable[[str], Path],
+    output_directory: Path,
+    *,
+    include_history: bool = False,
+) -> None:
+    """Create `output_directory`, which must be absent or empty, whole or not at all.
+
+    `include_history` adds version 0's blocks and the patches, so that every version can be verified.
+    """
+    require_version(chain, version)
+    require_empty_directory(output_directory)
+    output_directory = output_directory.resolve()
+    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(
+        prefix=".fedlap-export-", dir=output_directory.parent
+    ) as scratch_directory:
+        directory = Path(scratch_directory, "model")
+        directory.mkdir()
+        _write_model(chain, version, get_blob_path, directory)
+        write_provenance(chain, version, directory)
+        if include_history:
+            (directory / HISTORY_DIRECTORY_NAME).mkdir()
+            for digest in list_history_blobs(chain, version):
+                shutil.copyfile(get_blob_path(digest), directory / HISTORY_DIRECTORY_NAME / digest)
+        directory.replace(output_directory)

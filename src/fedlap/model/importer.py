@@ -1,0 +1,88 @@
+"""Streaming import of a checkpoint as version 0: one blob per block, and one per asset."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+import ml_dtypes
+import numpy as np
+
+from fedlap.model.checkpoint import (
+    FROZEN_FILE_NAME,
+    list_checkpoint_tensors,
+    locate_checkpoint,
+    read_asset_files,
+)
+from fedlap.model.partition import partition_tensors
+from fedlap.model.tensor_file import Chunk, StoredTensor, serialise_tensors
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.layout import Asset, BlockLayout, ModelLayout, TensorLayout
+from fedlap.protocol.operator_messages import ImportedModel
+
+WriteBlob = Callable[[Iterable[Chunk]], str]
+"""Consumes the chunks of one blob and returns its digest."""
+
+_NUMPY_DTYPES: dict[str, type] = {"BF16": ml_dtypes.bfloat16, "F16": np.float16, "F32": np.float32}
+
+
+class _BlockReader:
+    """Converts tensors to block bytes, and accumulates the statistics of the matrices among them."""
+
+    def __init__(self) -> None:
+        self._square_sum = 0.0
+        self._element_count = 0
+
+    def read_block(self, tensors: Iterable[StoredTensor]) -> Iterator[Chunk]:
+        for tensor in tensors:
+            for chunk in tensor.read_chunks():
+                values = np.frombuffer(chunk, _NUMPY_DTYPES[tensor.dtype])
+                if tensor.dtype == "F32":
+                    values = values.astype(ml_dtypes.bfloat16)
+                square_sum = float(np.square(values.astype(np.float32)).sum())
+                if not math.isfinite(square_sum):
+                    raise InvalidInputError(f"tensor {tensor.name} holds NaN, infinite or huge values")
+                if len(tensor.shape) > 1:
+                    self._square_sum += square_sum
+                    self._element_count += values.size
+                yield values.view(np.uint8).data
+
+    def compute_weight_rms(self) -> float:
+        return math.sqrt(self._square_sum / max(self._element_count, 1))
+
+
+def _write_asset(file_name: str, chunks: Iterable[Chunk], write_blob: WriteBlob) -> Asset:
+    size_bytes = 0
+
+    def count_chunks() -> Iterator[Chunk]:
+        nonlocal size_bytes
+        for chunk in chunks:
+            size_bytes += len(chunk)
+            yield chunk
+
+    digest = write_blob(count_chunks())
+    return Asset(file_name, digest, size_bytes)
+
+
+def import_checkpoint(name_or_directory: str | Path, write_blob: WriteBlob) -> ImportedModel:
+    """Pass every blob of the checkpoint to `write_blob`. Equal checkpoints give equal digests."""
+    directory = locate_checkpoint(name_or_directory)
+    partition = partition_tensors(list_checkpoint_tensors(directory))
+    reader = _BlockReader()
+    block_digests = tuple(write_blob(reader.read_block(tensors)) for tensors in partition.blocks.values())
+    assets = [_write_asset(name, [data], write_blob) for name, data in read_asset_files(directory).items()]
+    assets.append(_write_asset(FROZEN_FILE_NAME, serialise_tensors(partition.frozen_tensors), write_blob))
+    layout = ModelLayout(
+        source=directory.resolve().name if Path(name_or_directory).is_dir() else str(name_or_directory),
+        dtype=partition.dtype,
+        weight_rms=reader.compute_weight_rms(),
+        blocks=tuple(
+            BlockLayout(
+                name=name,
+                parameter_count=sum(tensor.element_count for tensor in tensors),
+                tensors=tuple(TensorLayout(tensor.name, tensor.shape) for tensor in tensors),
+            )
+            for name, tensors in partition.blocks.items()
+        ),
+        assets=tuple(assets),
+    )
+    return ImportedModel(layout, block_digests)

@@ -1,0 +1,59 @@
+"""Division of a checkpoint's tensors into one block per layer and a frozen remainder."""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from fedlap.model.tensor_file import StoredTensor
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.layout import BlockDtype
+
+BLOCK_DTYPES: dict[str, BlockDtype] = {"BF16": "bfloat16", "F16": "float16", "F32": "bfloat16"}
+"""Block dtype by stored dtype. float32 becomes bfloat16, whose range it shares."""
+
+_LAYER_NAME = re.compile(r"(?P<stack>(?:[^.]+\.)*?)(?P<index>[0-9]+)\.")
+
+
+@dataclass(frozen=True)
+class Partition:
+    dtype: BlockDtype
+    blocks: dict[str, list[StoredTensor]]
+    """Tensors by layer name, in the numeric order of the layers."""
+    frozen_tensors: list[StoredTensor]
+
+
+def _is_trainable(tensor: StoredTensor) -> bool:
+    """Tell parameters from buffers, such as GPT-2's 4-dimensional mask `attn.bias` or `inv_freq`."""
+    kind = tensor.name.rpartition(".")[2]
+    is_parameter = (kind == "weight" and len(tensor.shape) > 0) or (kind == "bias" and len(tensor.shape) == 1)
+    return is_parameter and tensor.element_count > 0
+
+
+def partition_tensors(tensors: Sequence[StoredTensor]) -> Partition:
+    """Make a block of each layer of the largest numbered stack, from its tensors of the prevalent dtype."""
+    matches = [
+        (tensor, match)
+        for tensor in sorted(tensors, key=lambda tensor: tensor.name)
+        if _is_trainable(tensor) and (match := _LAYER_NAME.match(tensor.name))
+    ]
+    if not matches:
+        raise InvalidInputError("the checkpoint has no numbered layers, such as model.layers.0 or h.0")
+    element_counts = Counter[tuple[str, str]]()
+    for tensor, match in matches:
+        element_counts[match["stack"], tensor.dtype] += tensor.element_count
+    (stack, stored_dtype), _ = element_counts.most_common(1)[0]
+    if stored_dtype not in BLOCK_DTYPES:
+        raise InvalidInputError(
+            f"the layers are stored as {stored_dtype}; supported dtypes are {', '.join(BLOCK_DTYPES)}"
+        )
+    layers = defaultdict(list)
+    for tensor, match in matches:
+        if (match["stack"], tensor.dtype) == (stack, stored_dtype):
+            layers[int(match["index"])].append(tensor)
+    block_tensor_names = {tensor.name for layer in layers.values() for tensor in layer}
+    return Partition(
+        dtype=BLOCK_DTYPES[stored_dtype],
+        blocks={f"{stack}{index}": layers[index] for index in sorted(layers)},
+        frozen_tensors=[tensor for tensor in tensors if tensor.name not in block_tensor_names],
+    )

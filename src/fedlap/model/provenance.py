@@ -1,0 +1,106 @@
+"""The provenance file of an export, and offline verification of the export against it."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME
+from fedlap.model.history import rebuild_revision, verify_chunks
+from fedlap.model.tensor_file import StoredTensor, list_tensors, read_file_chunks, serialise_tensors
+from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.manifest import ManifestChain
+
+PROVENANCE_FILE_NAME = "fedlap_provenance.json"
+HISTORY_DIRECTORY_NAME = "fedlap_history"
+STORED_DTYPES = {"bfloat16": "BF16", "float16": "F16"}
+"""The safetensors code of each block dtype."""
+
+
+class _Provenance(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    job_id: str
+    version: int
+    descriptor: str
+    manifests: list[str]
+    """Versions 0 to `version`. The UTF-8 bytes of these strings and of `descriptor` are what is hashed."""
+
+
+@dataclass(frozen=True)
+class VerifiedExport:
+    job_id: str
+    version: int
+    source: str
+    manifest_digest: str
+    """Commits to the whole export. Compare it with the service's to establish the origin."""
+    replayed_patch_count: int | None
+    """None if the export has no history."""
+
+
+def write_provenance(chain: ManifestChain, version: int, directory: Path) -> None:
+    provenance = _Provenance(
+        job_id=chain.descriptor.job_id,
+        version=version,
+        descriptor=chain.descriptor_bytes.decode(),
+        manifests=[manifest.decode() for manifest in chain.encoded_manifests[: version + 1]],
+    )
+    (directory / PROVENANCE_FILE_NAME).write_bytes(msgspec.json.format(encode_message(provenance)))
+
+
+def read_provenance(directory: Path) -> ManifestChain:
+    """Return the verified chain of an export. Its latest version is the exported one."""
+    path = directory / PROVENANCE_FILE_NAME
+    if not path.is_file():
+        raise NotFoundError(f"{directory} is not an export: it has no {PROVENANCE_FILE_NAME}")
+    provenance = decode_message(path.read_bytes(), _Provenance)
+    chain = ManifestChain(provenance.descriptor.encode())
+    for manifest in provenance.manifests:
+        chain.append_manifest(manifest.encode())
+    stated_version = (provenance.job_id, provenance.version)
+    if not chain.manifests or stated_version != (chain.descriptor.job_id, chain.latest_version):
+        raise IntegrityError(
+            f"the manifests in {path} do not end at {provenance.job_id}@{provenance.version}"
+        )
+    return chain
+
+
+def _verify_blocks(chain: ManifestChain, tensors: dict[str, StoredTensor]) -> None:
+    """Verify the blocks' tensors and remove them from `tensors`."""
+    layout = chain.descriptor.layout
+    for block, digest in zip(layout.blocks, chain.manifests[-1].blocks, strict=True):
+        block_tensors = []
+        for expected in block.tensors:
+            tensor = tensors.pop(expected.name, None)
+            if tensor is None or (tensor.shape, tensor.dtype) != (
+                expected.shape,
+                STORED_DTYPES[layout.dtype],
+            ):
+                raise IntegrityError(f"tensor {expected.name} is missing or has another shape or dtype")
+            block_tensors.append(tensor)
+        chunks = (chunk for tensor in block_tensors for chunk in tensor.read_chunks())
+        verify_chunks(chunks, digest, f"block {block.name}")
+
+
+def verify_export(directory: Path) -> VerifiedExport:
+    """Check the manifest chain, every tensor and every asset; and every version, if there is a history."""
+    chain = read_provenance(directory)
+    layout, version = chain.descriptor.layout, chain.latest_version
+    tensors = {tensor.name: tensor for tensor in list_tensors(directory / WEIGHTS_FILE_NAME)}
+    _verify_blocks(chain, tensors)
+    for asset in layout.assets:
+        if asset.file_name == FROZEN_FILE_NAME:
+            verify_chunks(serialise_tensors(tensors.values()), asset.digest, "the set of frozen tensors")
+            tensors.clear()
+        else:
+            verify_chunks(read_file_chunks(directory / asset.file_name), asset.digest, asset.file_name)
+    if tensors:
+        raise IntegrityError(f"tensor {min(tensors)} is not part of job {chain.descriptor.job_id}")
+    history_directory = directory / HISTORY_DIRECTORY_NAME
+    if has_history := history_directory.is_dir():
+        for block in range(len(layout.blocks)):
+            rebuild_revision(chain, block, version, lambda digest: (history_directory / digest).read_bytes())
+    return VerifiedExport(
+        chain.descriptor.job_id, version, layout.source, chain.head_digest, version if has_history else None
+    )

@@ -1,0 +1,79 @@
+"""Evaluation of model directories on a local chat file."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.training.causal_model import (
+    compute_mean_loss,
+    limit_max_length,
+    load_causal_model,
+    load_tokenizer,
+)
+from fedlap.training.chats import Chat, read_chats
+from fedlap.training.examples import create_examples, list_reply_indexes, render_messages
+
+_MAX_REPLY_TOKENS = 48
+
+
+@dataclass(frozen=True)
+class SampleReply:
+    prompt: str
+    """The last message before the reply."""
+    reference: str
+    reply: str
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    loss: float
+    """Mean cross-entropy per assistant token, in nats."""
+    token_count: int
+    samples: list[SampleReply]
+
+
+def _generate_reply(model: Any, tokenizer: Any, chat: Chat, max_length: int) -> SampleReply:
+    """Decode the chat's first reply greedily, so that equal models give equal text."""
+    index = list_reply_indexes(chat)[0]
+    prompt = render_messages(tokenizer, chat.messages[:index], is_prompt=True)
+    context_length = limit_max_length(model, max_length + _MAX_REPLY_TOKENS)
+    reply_length = min(_MAX_REPLY_TOKENS, context_length // 2)
+    encoding = tokenizer(prompt, add_special_tokens=False, return_tensors="pt", verbose=False)
+    token_ids = encoding["input_ids"][:, reply_length - context_length :]
+    output_ids = model.generate(
+        token_ids,
+        attention_mask=torch.ones_like(token_ids),
+        max_new_tokens=reply_length,
+        do_sample=False,
+        pad_token_id=tokenizer.eos_token_id,
+    )
+    reply = tokenizer.decode(output_ids[0, token_ids.shape[1] :], skip_special_tokens=True)
+    return SampleReply(chat.messages[index - 1]["content"], chat.messages[index]["content"], reply.strip())
+
+
+def evaluate_model(
+    model_directory: Path, chat_path: Path, max_length: int, sample_count: int = 0
+) -> Evaluation:
+    """Evaluate in float32, so that the result does not depend on the CPU's 16-bit support."""
+    chats = read_chats(chat_path)
+    model, tokenizer = load_causal_model(model_directory, torch.float32), load_tokenizer(model_directory)
+    examples = create_examples(tokenizer, chats, limit_max_length(model, max_length))
+    if not examples:
+        raise InvalidInputError(f"{chat_path} has no chat with an assistant reply")
+    candidates = (
+        [chat for chat in chats if create_examples(tokenizer, [chat], max_length)] if sample_count else []
+    )
+    sample_chats = candidates[:: max(len(candidates) // max(sample_count, 1), 1)][:sample_count]
+    return Evaluation(
+        loss=compute_mean_loss(model, examples),
+        token_count=sum(len(example.target_positions) for example in examples),
+        samples=[_generate_reply(model, tokenizer, chat, max_length) for chat in sample_chats],
+    )
+
+
+def compute_held_out_loss(model_directory: Path, chat_path: Path, max_length: int) -> float:
+    """Return the mean cross-entropy per assistant token of all chats in `chat_path`."""
+    return evaluate_model(model_directory, chat_path, max_length).loss
