@@ -1,0 +1,1 @@
+"""Operator tasks: local node processes, membership changes, diagnosis, backup and restore."""

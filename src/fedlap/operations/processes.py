@@ -1,0 +1,121 @@
+"""Nodes of a cluster directory, run as child processes on this machine."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableError
+from fedlap.transport.addresses import is_loopback_host
+from fedlap.transport.config import load_access_profile
+from fedlap.transport.operator_client import OperatorClient
+from fedlap.transport.provisioning import OPERATOR_PROFILE_NAME, get_node_directory, load_topology
+
+_STOP_TIMEOUT_SECONDS = 15.0
+_POLL_SECONDS = 0.05
+_LOG_TAIL_BYTES = 2000
+
+
+class NodeProcesses:
+    """Each node runs in its own process group, which includes its etcd member."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def get_log_path(self, node_id: str) -> Path:
+        return self.directory / "logs" / f"{node_id}.log"
+
+    def start_node(self, node_id: str) -> None:
+        log_path = self.get_log_path(node_id)
+        log_path.parent.mkdir(exist_ok=True)
+        with log_path.open("ab") as log_file:
+            self.processes[node_id] = subprocess.Popen(
+                [sys.executable, "-m", "fedlap", "node", str(get_node_directory(self.directory, node_id))],
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
+            )
+
+    def kill_node(self, node_id: str) -> None:
+        process = self.processes.pop(node_id)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def stop_nodes(self, node_ids: Iterable[str] | None = None) -> None:
+        """Send SIGTERM to `node_ids` (default: all), and SIGKILL to whatever outlasts the timeout."""
+        node_ids = list(self.processes if node_ids is None else node_ids)
+        for node_id in node_ids:
+            self.processes[node_id].terminate()
+        deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+        for node_id in node_ids:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self.processes[node_id].wait(deadline - time.monotonic())
+            self.kill_node(node_id)
+
+    def reap_exited_nodes(self) -> dict[str, str]:
+        """Return a description, with the end of its log, of each node that exited by itself."""
+        descriptions = {}
+        for node_id, process in list(self.processes.items()):
+            if process.poll() is not None:
+                self.kill_node(node_id)
+                with self.get_log_path(node_id).open("rb") as log_file:
+                    log_file.seek(max(log_file.seek(0, os.SEEK_END) - _LOG_TAIL_BYTES, 0))
+                    last_line = log_file.read().decode(errors="replace").rstrip().rpartition("\n")[2]
+                descriptions[node_id] = f"{node_id} exited with status {process.returncode}: {last_line}"
+        return descriptions
+
+    async def wait_until_ready(self, timeout_seconds: float = 120.0) -> None:
+        """Wait until all started coordinators have recovered and a leader sees all started aggregators."""
+        deadline = time.monotonic() + timeout_seconds
+        async with OperatorClient(load_access_profile(self.directory / OPERATOR_PROFILE_NAME)) as client:
+            while True:
+                statuses = (await client.get_node_statuses()).values()
+                if exits := self.reap_exited_nodes():
+                    raise FedlapError("; ".join(exits.values()))
+                pending = {"a leader", *self.processes}
+                for status in statuses:
+                    if not isinstance(status, UnavailableError) and status.replica.role != "recovering":
+                        pending.discard(status.replica.node_id)
+                        pending -= {health.node_id for health in status.aggregators if health.is_live}
+                        pending -= {"a leader"} if status.replica.role == "leader" else set()
+                if not pending:
+                    return
+                if time.monotonic() > deadline:
+                    raise UnavailableError(
+                        f"still waiting for {', '.join(sorted(pending))} after {timeout_seconds:g} s; "
+                        f"the logs are in {self.directory / 'logs'}"
+                    )
+                await asyncio.sleep(_POLL_SECONDS)
+
+
+async def run_local_cluster(directory: Path, report: Callable[[str], None]) -> None:
+    """Run all nodes until cancelled, and restart any that exits once the cluster has been ready."""
+    peers = load_topology(directory).peers
+    for peer in peers:
+        if not is_loopback_host(peer.host):
+            raise InvalidInputError(
+                f"{peer.node_id} has host {peer.host}; `cluster up` runs loopback clusters only, "
+                "so start each node on its host with `fedlap node`"
+            )
+    nodes = NodeProcesses(directory)
+    try:
+        for peer in peers:
+            nodes.start_node(peer.node_id)
+            report(f"{peer.node_id}  {peer.url}  log: {nodes.get_log_path(peer.node_id)}")
+        await nodes.wait_until_ready()
+        report("The cluster is ready. Stop it with Ctrl-C.")
+        while True:
+            await asyncio.sleep(1.0)
+            for node_id, description in nodes.reap_exited_nodes().items():
+                report(f"Restarting: {description}")
+                nodes.start_node(node_id)
+    finally:
+        nodes.stop_nodes()

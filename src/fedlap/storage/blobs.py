@@ -1,0 +1,112 @@
+"""Content-addressed blobs: one file per SHA-256 digest. Every call blocks."""
+
+import contextlib
+import fcntl
+import hashlib
+import os
+import re
+import secrets
+from pathlib import Path
+from typing import Self
+
+from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
+from fedlap.storage.durable import create_directory_durably, sync_directory
+
+_DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+_PARTIAL_PREFIX = ".partial-"
+
+
+class BlobWriter:
+    """Streams one blob into a store. Leaving the context without `finish` discards the bytes."""
+
+    def __init__(self, directory: Path, is_durable: bool) -> None:
+        self.size_bytes = 0
+        self._is_durable = is_durable
+        self._hash = hashlib.sha256()
+        self._path = directory / f"{_PARTIAL_PREFIX}{secrets.token_hex(8)}"
+        self._file = self._path.open("xb")
+        # The lock distinguishes this file from one that a crashed process left.
+        fcntl.flock(self._file, fcntl.LOCK_EX)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._path.unlink(missing_ok=True)
+        # Closing flushes, which fails again on a full disk and would mask the first error.
+        with contextlib.suppress(OSError):
+            self._file.close()
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        self.size_bytes += self._file.write(data)
+        self._hash.update(data)
+
+    def finish(self, expected_digest: str | None = None) -> str:
+        """Publish the blob and return its digest. An existing copy, possibly corrupt, is replaced."""
+        digest = self._hash.hexdigest()
+        if expected_digest is not None and digest != expected_digest:
+            raise IntegrityError(f"{self.size_bytes} bytes have digest {digest}, expected {expected_digest}")
+        self._file.flush()
+        if self._is_durable:
+            os.fsync(self._file.fileno())
+        os.replace(self._path, self._path.with_name(digest))
+        if self._is_durable:
+            sync_directory(self._path.parent)
+        return digest
+
+
+class BlobStore:
+    """A directory of blobs. `is_durable=False` skips fsync, for caches that can be fetched again."""
+
+    def __init__(self, directory: Path, *, is_durable: bool = True) -> None:
+        self.directory = directory
+        self._is_durable = is_durable
+        create_directory_durably(directory)
+        self._delete_abandoned_files()
+
+    def get_path(self, digest: str) -> Path:
+        if not _DIGEST_PATTERN.fullmatch(digest):
+            raise InvalidInputError(f"digest {digest[:80]!r} is not 64 lowercase hexadecimal digits")
+        return self.directory / digest
+
+    def has_blob(self, digest: str) -> bool:
+        return self.get_path(digest).is_file()
+
+    def list_digests(self) -> set[str]:
+        return set(filter(_DIGEST_PATTERN.fullmatch, os.listdir(self.directory)))
+
+    def read_blob(self, digest: str) -> bytes:
+        """Return the verified content. Raise NotFoundError or IntegrityError."""
+        try:
+            data = self.get_path(digest).read_bytes()
+        except FileNotFoundError:
+            raise NotFoundError(f"blob {digest} does not exist") from None
+        if compute_digest(data) != digest:
+            raise IntegrityError(f"blob {digest} does not match its digest")
+        return data
+
+    def verify_blob(self, digest: str) -> bool:
+        """Return whether the blob exists and matches its digest, in constant memory."""
+        try:
+            with self.get_path(digest).open("rb") as file:
+                return hashlib.file_digest(file, "sha256").hexdigest() == digest
+        except FileNotFoundError:
+            return False
+
+    def open_writer(self) -> BlobWriter:
+        return BlobWriter(self.directory, self._is_durable)
+
+    def write_blob(self, data: bytes | bytearray | memoryview) -> str:
+        with self.open_writer() as writer:
+            writer.write(data)
+            return writer.finish()
+
+    def delete_blob(self, digest: str) -> None:
+        self.get_path(digest).unlink(missing_ok=True)
+
+    def _delete_abandoned_files(self) -> None:
+        for path in self.directory.glob(f"{_PARTIAL_PREFIX}*"):
+            with contextlib.suppress(BlockingIOError, FileNotFoundError), path.open("rb") as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                path.unlink()

@@ -1,0 +1,40 @@
+"""File operations whose result survives a power loss."""
+
+import os
+from pathlib import Path
+
+
+def sync_directory(path: Path) -> None:
+    """Make the creation, renaming and removal of the entries of directory `path` durable."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory_durably(path: Path) -> None:
+    """Create `path` and its missing parents, and sync each new directory entry."""
+    if not path.is_dir():
+        create_directory_durably(path.parent)
+        path.mkdir(exist_ok=True)
+        sync_directory(path.parent)
+
+
+def write_file_durably(path: Path, data: bytes, *, mode: int = 0o644) -> None:
+    """Replace `path` atomically: after a crash it holds either its previous content or `data`.
+
+    Callers serialise writes to one path, because they share a temporary file name.
+    """
+    create_directory_durably(path.parent)
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    try:
+        with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(temporary_path, path)
+    except OSError:
+        temporary_path.unlink(missing_ok=True)
+        raise
+    sync_directory(path.parent)

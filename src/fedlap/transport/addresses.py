@@ -1,0 +1,67 @@
+"""Conversion of the operator's HOST[:PORT] arguments into node addresses."""
+
+import ipaddress
+import re
+from collections.abc import Sequence
+
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.transport.config import NodeRole, PeerConfig
+
+DEFAULT_BASE_PORT = 7400
+_PORT_OFFSETS: dict[NodeRole, int] = {"coordinator": 0, "aggregator": 30}
+_PORT_COUNTS: dict[NodeRole, int] = {"coordinator": 3, "aggregator": 1}
+_ADDRESS_PATTERN = re.compile(
+    r"(?:\[(?P<ipv6>[0-9A-Fa-f:.]+)\]|(?P<name>[A-Za-z0-9._-]+))(?::(?P<port>[0-9]+))?"
+)
+
+
+def create_peer(
+    role: NodeRole,
+    node_id: str,
+    address: str,
+    peers: Sequence[PeerConfig],
+    base_port: int = DEFAULT_BASE_PORT,
+) -> PeerConfig:
+    """Parse `address`. Without a port, take the role's first one that no node of `peers` uses on that host.
+
+    A coordinator's etcd member uses the two ports after the coordinator's own.
+    """
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    if match is None:
+        raise InvalidInputError(f"address {address!r} is not HOST, HOST:PORT or [IPV6]:PORT")
+    host = match["ipv6"] or match["name"]
+    port_count = _PORT_COUNTS[role]
+    if match["port"]:
+        port = int(match["port"])
+    else:
+        used_ports = {port for peer in peers if peer.host == host for port in peer.ports}
+        port = base_port + _PORT_OFFSETS[role]
+        while not used_ports.isdisjoint(range(port, port + port_count)):
+            port += port_count
+    if not 0 < port <= 2**16 - port_count:
+        raise InvalidInputError(f"port {port} of address {address!r} is out of range")
+    return PeerConfig(node_id, host, *range(port, port + port_count))
+
+
+def create_peers(
+    role: NodeRole, addresses: Sequence[str], base_port: int = DEFAULT_BASE_PORT
+) -> list[PeerConfig]:
+    """Return one node per address, named ROLE-1, ROLE-2 and so on."""
+    peers: list[PeerConfig] = []
+    for number, address in enumerate(addresses, start=1):
+        peers.append(create_peer(role, f"{role}-{number}", address, peers, base_port))
+    return peers
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def choose_listen_host(host: str) -> str:
+    """Keep a loopback node off the network. Any other listens on all interfaces, which also suits NAT."""
+    if is_loopback_host(host):
+        return "127.0.0.1" if host == "localhost" else host
+    return "::" if ":" in host else "0.0.0.0"

@@ -1,0 +1,121 @@
+"""X.509 certificates of the cluster's authority and its nodes. P-256 keeps handshakes cheap."""
+
+import datetime
+import ipaddress
+import secrets
+from collections.abc import Iterable
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedlap.protocol.errors import InvalidInputError
+
+AUTHORITY_LIFETIME = datetime.timedelta(days=3650)
+NODE_LIFETIME = datetime.timedelta(days=825)
+"""The longest lifetime that Apple platforms accept for a server certificate."""
+_CLOCK_SKEW = datetime.timedelta(days=1)
+
+
+class KeyPair(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """PEM text of a private key, and of its certificate or public key."""
+
+    public: str
+    private: str
+
+
+def create_token_key() -> KeyPair:
+    key = ed25519.Ed25519PrivateKey.generate()
+    public_key_bytes = key.public_key().public_bytes(
+        serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+    return KeyPair(public_key_bytes.decode(), _encode_private_key(key))
+
+
+def create_certificate_authority() -> KeyPair:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _create_name(f"fedlap authority {secrets.token_hex(4)}")
+    key_usage = x509.KeyUsage(
+        key_cert_sign=True,
+        crl_sign=True,
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = (
+        _start_certificate(name, key, AUTHORITY_LIFETIME)
+        .issuer_name(name)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(key_usage, critical=True)
+    )
+    return _sign_certificate(builder, key, key)
+
+
+def issue_certificate(authority: KeyPair, name: str, hosts: Iterable[str], *, is_client: bool) -> KeyPair:
+    """Return a server certificate for `hosts`. `is_client` also lets it authenticate to etcd."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    authority_key = serialization.load_pem_private_key(authority.private.encode(), password=None)
+    assert isinstance(authority_key, ec.EllipticCurvePrivateKey)
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, *([ExtendedKeyUsageOID.CLIENT_AUTH] if is_client else [])]
+    builder = (
+        _start_certificate(_create_name(name), key, NODE_LIFETIME)
+        .issuer_name(x509.load_pem_x509_certificate(authority.public.encode()).subject)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .add_extension(x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts))), critical=False)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()), critical=False
+        )
+    )
+    return _sign_certificate(builder, key, authority_key)
+
+
+def get_expiry_unix_seconds(certificate_pem: bytes) -> float:
+    """Return the earliest expiry among the certificates of `certificate_pem`."""
+    certificates = x509.load_pem_x509_certificates(certificate_pem)
+    return min(certificate.not_valid_after_utc.timestamp() for certificate in certificates)
+
+
+def _create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        if not host.isascii():
+            raise InvalidInputError(f"host {host!r} must be ASCII; use its Punycode form") from None
+        return x509.DNSName(host)
+
+
+def _start_certificate(
+    name: x509.Name, key: ec.EllipticCurvePrivateKey, lifetime: datetime.timedelta
+) -> x509.CertificateBuilder:
+    start_time = datetime.datetime.now(datetime.UTC) - _CLOCK_SKEW
+    return x509.CertificateBuilder(
+        subject_name=name,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=start_time.replace(tzinfo=None),
+        not_valid_after=(start_time + lifetime).replace(tzinfo=None),
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+
+
+def _sign_certificate(
+    builder: x509.CertificateBuilder, key: ec.EllipticCurvePrivateKey, issuer_key: ec.EllipticCurvePrivateKey
+) -> KeyPair:
+    certificate = builder.sign(issuer_key, hashes.SHA256())
+    return KeyPair(certificate.public_bytes(serialization.Encoding.PEM).decode(), _encode_private_key(key))
+
+
+def _encode_private_key(key: ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey) -> str:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    ).decode()

@@ -1,0 +1,176 @@
+"""HTTPS client that sends a bearer token and raises the server's errors."""
+
+import asyncio
+import contextlib
+import functools
+import ssl
+from collections.abc import AsyncIterator
+from typing import Any, Self, overload
+
+import aiohttp
+
+from fedlap.protocol import errors
+from fedlap.protocol.encoding import MessageT, decode_message, encode_message
+from fedlap.protocol.errors import ErrorReply, FedlapError, InvalidInputError, UnavailableError
+from fedlap.storage.blobs import BlobStore, BlobWriter
+from fedlap.transport.streams import copy_to_blob, read_limited
+
+# Below the servers' idle timeout, so that a pooled connection is not reused while it is being closed.
+_KEEPALIVE_SECONDS = 60.0
+_STREAM_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0, sock_read=60.0)
+_MAX_ERROR_SIZE_BYTES = 64 * 2**10
+_MAX_REPLY_SIZE_BYTES = 64 * 2**20
+_JSON_HEADERS = {"Content-Type": "application/json"}
+_ERROR_TYPES = (
+    errors.InvalidInputError,
+    errors.IntegrityError,
+    errors.UnauthenticatedError,
+    errors.ForbiddenError,
+    errors.NotFoundError,
+    errors.ConflictError,
+    errors.FencedError,
+)
+
+
+@functools.cache
+def create_client_context(ca_pem: str) -> ssl.SSLContext:
+    """Return a shared TLS context that trusts only the authorities in `ca_pem`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(cadata=ca_pem)
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        raise InvalidInputError("ca_certificate holds no certificate in PEM format") from error
+    return context
+
+
+class HttpClient:
+    """Connection errors, timeouts and server failures (5xx) all raise UnavailableError."""
+
+    def __init__(
+        self,
+        ssl_context: ssl.SSLContext,
+        token: str,
+        *,
+        local_address: str | None = None,
+        socket_factory: aiohttp.SocketFactoryType | None = None,
+    ) -> None:
+        self._ssl_context = ssl_context
+        self._token = token
+        self._local_address = local_address
+        self._socket_factory = socket_factory
+        self._session: aiohttp.ClientSession | None = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close_connections()
+
+    @property
+    def session(self) -> aiohttp.ClientSession:
+        """The current session. It is created on first use, so an idle client holds no resources."""
+        if self._session is None:
+            connector = aiohttp.TCPConnector(
+                ssl=self._ssl_context,
+                limit=0,
+                keepalive_timeout=_KEEPALIVE_SECONDS,
+                local_addr=(self._local_address, 0) if self._local_address else None,
+                socket_factory=self._socket_factory,
+            )
+            self._session = aiohttp.ClientSession(
+                connector=connector,
+                headers={"Authorization": f"Bearer {self._token}"},
+                skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                timeout=_STREAM_TIMEOUT,
+                auto_decompress=False,
+            )
+        return self._session
+
+    async def close_connections(self) -> None:
+        """Close all connections, including those in use. The next request opens a new one."""
+        session, self._session = self._session, None
+        if session is not None:
+            await session.close()
+
+    @contextlib.asynccontextmanager
+    async def request(self, method: str, url: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Yield a successful response with its body unread. `options` go to aiohttp."""
+        try:
+            async with self.session.request(method, url, allow_redirects=False, **options) as response:
+                if response.status >= 300:
+                    raise await _read_error(response)
+                yield response
+        except (aiohttp.ClientError, ConnectionError, TimeoutError, ssl.SSLError) as error:
+            raise UnavailableError(f"{method} {url} failed: {str(error) or type(error).__name__}") from error
+
+    @overload
+    async def call(
+        self,
+        method: str,
+        url: str,
+        message: object = None,
+        reply_type: None = None,
+        *,
+        timeout_seconds: float,
+    ) -> None: ...
+
+    @overload
+    async def call(
+        self,
+        method: str,
+        url: str,
+        message: object = None,
+        reply_type: type[MessageT] = ...,
+        *,
+        timeout_seconds: float,
+    ) -> MessageT: ...
+
+    async def call(
+        self,
+        method: str,
+        url: str,
+        message: object = None,
+        reply_type: type[MessageT] | None = None,
+        *,
+        timeout_seconds: float,
+    ) -> MessageT | None:
+        """Send `message` as JSON and decode the reply, all within `timeout_seconds`."""
+        options = {} if message is None else {"data": encode_message(message), "headers": _JSON_HEADERS}
+        # aiohttp treats a total of 0 as unlimited, and by default rounds long timeouts up to a second.
+        timeout = aiohttp.ClientTimeout(total=max(timeout_seconds, 1e-3), ceil_threshold=float("inf"))
+        async with self.request(method, url, timeout=timeout, **options) as response:
+            body = await read_limited(response.content, _MAX_REPLY_SIZE_BYTES)
+        return None if reply_type is None else decode_message(body, reply_type)
+
+    async def download_blob(self, url: str, digest: str, store: BlobStore, **options: Any) -> None:
+        """Stream `url` into `store`. Raise IntegrityError unless the bytes match `digest`."""
+        with store.open_writer() as writer:
+            await self.append_download(url, writer, **options)
+            await asyncio.to_thread(writer.finish, digest)
+
+    async def append_download(self, url: str, writer: BlobWriter, **options: Any) -> None:
+        """Append the bytes of `url` that `writer` does not hold yet."""
+        offset = writer.size_bytes
+        headers = {"Range": f"bytes={offset}-"} if offset else {}
+        async with self.request("GET", url, headers=headers, **options) as response:
+            if offset and response.status != 206:
+                raise UnavailableError(f"GET {url} ignored the Range header for offset {offset}")
+            await copy_to_blob(response.content, writer)
+
+
+async def _read_error(response: aiohttp.ClientResponse) -> FedlapError:
+    try:
+        reply = decode_message(await read_limited(response.content, _MAX_ERROR_SIZE_BYTES), ErrorReply)
+    except InvalidInputError:
+        # The reply to a HEAD request, or one from a proxy, has no ErrorReply.
+        retry_after = response.headers.get("Retry-After", "")
+        reply = ErrorReply(
+            next((type_.code for type_ in _ERROR_TYPES if type_.http_status == response.status), ""),
+            f"{response.method} {response.url} returned status {response.status}",
+            float(retry_after) if retry_after.isdecimal() else None,
+        )
+    for error_type in _ERROR_TYPES:
+        if error_type.code == reply.code:
+            return error_type(reply.message)
+    return UnavailableError(reply.message, reply.retry_after_seconds, reply.leader_url)

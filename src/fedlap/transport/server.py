@@ -1,0 +1,216 @@
+"""The HTTPS server of a node: authentication, error replies, limits, health and metrics."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import ssl
+from collections.abc import AsyncIterator, Callable, Iterable
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Handler, Middleware
+from prometheus_client import CONTENT_TYPE_LATEST, Counter, Gauge, generate_latest
+
+from fedlap.protocol.encoding import MessageT, decode_message, encode_message
+from fedlap.protocol.errors import (
+    ErrorReply,
+    FedlapError,
+    ForbiddenError,
+    InvalidInputError,
+    NotFoundError,
+    UnauthenticatedError,
+    UnavailableError,
+)
+from fedlap.transport.config import NodeConfig
+from fedlap.transport.file_response import send_file
+from fedlap.transport.node import NodeContext
+from fedlap.transport.streams import read_limited
+from fedlap.transport.tokens import Identity, Role
+
+__all__ = ["create_response", "get_identity", "read_message", "send_file", "serve_routes"]
+
+HANDSHAKE_TIMEOUT_SECONDS = 20.0
+IDLE_TIMEOUT_SECONDS = 75.0
+"""A connection without a complete request header for this long is closed."""
+MESSAGE_TIMEOUT_SECONDS = 20.0
+DEFAULT_MESSAGE_SIZE_BYTES = 2**20
+
+# After an early reply, the rest of the body is discarded for this long so that no reset overtakes the reply.
+_LINGER_SECONDS = 2.0
+_SHUTDOWN_TIMEOUT_SECONDS = 0.1
+_LISTEN_BACKLOG = 65_535  # The kernel caps it at net.core.somaxconn.
+_ROLES_BY_PREFIX: dict[str, Role] = {
+    "v1": "device",
+    "node": "node",
+    "operator": "operator",
+    "metrics": "operator",
+}
+_IDENTITY_KEY = web.RequestKey("identity", Identity)
+
+_logger = logging.getLogger(__name__)
+
+
+@contextlib.asynccontextmanager
+async def serve_routes(
+    node: NodeContext, routes: Iterable[web.AbstractRouteDef], is_ready: Callable[[], bool]
+) -> AsyncIterator[None]:
+    """Serve `routes`. The first path segment selects the required role; other paths are public."""
+    application = web.Application(middlewares=[_create_middleware(node)])
+    application.add_routes([*routes, *_create_monitoring_routes(node, is_ready)])
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        handler_cancellation=True,
+        auto_decompress=False,
+        keepalive_timeout=IDLE_TIMEOUT_SECONDS,
+        lingering_time=_LINGER_SECONDS,
+        shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS,
+    )
+    await runner.setup()
+    protocol_factory = runner.server
+    assert protocol_factory is not None
+    connections = Gauge("fedlap_http_connections", "Open TLS connections.", registry=node.metrics)
+    connections.set_function(lambda: len(protocol_factory.connections))
+    logging.getLogger("aiohttp.server").addFilter(_is_server_failure)
+    listener = await asyncio.get_running_loop().create_server(
+        protocol_factory,
+        node.config.listen_host,
+        node.config.port,
+        ssl=_create_server_context(node.config),
+        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        backlog=_LISTEN_BACKLOG,
+    )
+    _logger.info("listening", extra={"node_id": node.config.node_id, "url": node.config.url})
+    try:
+        yield
+    finally:
+        listener.close()
+        await runner.cleanup()
+
+
+def get_identity(request: web.Request) -> Identity:
+    return request[_IDENTITY_KEY]
+
+
+async def read_message(
+    request: web.Request, message_type: type[MessageT], max_size_bytes: int = DEFAULT_MESSAGE_SIZE_BYTES
+) -> MessageT:
+    """Decode the JSON body, which must arrive within MESSAGE_TIMEOUT_SECONDS and `max_size_bytes`."""
+    if (request.content_length or 0) > max_size_bytes:
+        raise InvalidInputError(f"Content-Length exceeds the limit of {max_size_bytes} bytes")
+    # A body that arrived with its header needs no timer.
+    timeout_seconds = None if request.content.is_eof() else MESSAGE_TIMEOUT_SECONDS
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            body = await read_limited(request.content, max_size_bytes)
+    except TimeoutError:
+        raise UnavailableError(f"the body did not arrive within {timeout_seconds} s") from None
+    return decode_message(body, message_type)
+
+
+def create_response(message: object = None) -> web.Response:
+    if message is None:
+        return web.Response()
+    return web.Response(body=encode_message(message), content_type="application/json")
+
+
+def _create_server_context(config: NodeConfig) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(config.certificate_path, config.key_path)
+    # Session tickets add CPU time to every handshake, and a client's connections are long-lived.
+    context.num_tickets = 0
+    return context
+
+
+def _is_server_failure(record: logging.LogRecord) -> bool:
+    """Drop aiohttp's traceback for a malformed request: it quotes the request, which may hold a token."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+def _create_middleware(node: NodeContext) -> Middleware:
+    requests = Counter("fedlap_http_requests", "Requests received.", registry=node.metrics)
+    failures = Counter("fedlap_http_errors", "Error replies by code.", ["code"], registry=node.metrics)
+
+    @web.middleware
+    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        requests.inc()
+        try:
+            _authenticate_request(node, request)
+            return await handler(request)
+        except Exception as cause:
+            if isinstance(cause, web.HTTPException) and cause.status not in (404, 405):
+                raise
+            error = _convert_error(request, cause)
+            failures.labels(error.code).inc()
+            if request.writer.output_size and request.transport is not None:
+                # Part of a response is sent, so only a reset can report the failure.
+                request.transport.abort()
+            return _create_error_response(error)
+
+    return handle_request
+
+
+def _authenticate_request(node: NodeContext, request: web.Request) -> None:
+    # The matched route decides, so no spelling of a path can reach a handler under another role.
+    resource = request.match_info.route.resource
+    role = None if resource is None else _ROLES_BY_PREFIX.get(resource.canonical[1:].partition("/")[0])
+    if role is None:
+        return
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise UnauthenticatedError("the request has no Authorization header with a bearer token")
+    identity = node.verifier.verify_token(token)
+    if identity.role != role:
+        raise ForbiddenError(f"this endpoint needs role {role}; the token has role {identity.role}")
+    request[_IDENTITY_KEY] = identity
+
+
+def _convert_error(request: web.Request, cause: Exception) -> FedlapError:
+    if isinstance(cause, FedlapError):
+        return cause
+    if isinstance(cause, web.HTTPException):
+        return NotFoundError(f"this node has no endpoint {request.method} {request.raw_path[:200]}")
+    if isinstance(cause, web.RequestPayloadError | HttpProcessingError):
+        return InvalidInputError("the framing of the request body is malformed")
+    if isinstance(cause, ConnectionError | TimeoutError):
+        return UnavailableError("the request timed out or lost its connection")
+    _logger.error("request failed", exc_info=cause, extra={"method": request.method, "path": request.path})
+    return FedlapError("internal error; the server's log has the details")
+
+
+def _create_error_response(error: FedlapError) -> web.Response:
+    if isinstance(error, UnavailableError):
+        response = create_response(
+            ErrorReply(error.code, str(error), error.retry_after_seconds, error.leader_url)
+        )
+        response.headers["Retry-After"] = str(math.ceil(error.retry_after_seconds or 1))
+    else:
+        response = create_response(ErrorReply(error.code, str(error)))
+    if isinstance(error, UnauthenticatedError):
+        response.headers["WWW-Authenticate"] = "Bearer"
+    response.headers["Cache-Control"] = "no-store"
+    response.set_status(error.http_status)
+    return response
+
+
+def _create_monitoring_routes(node: NodeContext, is_ready: Callable[[], bool]) -> list[web.RouteDef]:
+    readiness = Gauge("fedlap_ready", "1 while /readyz succeeds.", registry=node.metrics)
+    readiness.set_function(is_ready)
+
+    async def get_health(request: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def get_readiness(request: web.Request) -> web.Response:
+        if not is_ready():
+            raise UnavailableError(f"{node.config.node_id} is not ready")
+        return web.Response(text="ok\n")
+
+    async def get_metrics(request: web.Request) -> web.Response:
+        return web.Response(body=generate_latest(node.metrics), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    return [
+        web.get("/healthz", get_health),
+        web.get("/readyz", get_readiness),
+        web.get("/metrics", get_metrics),
+    ]

@@ -1,0 +1,144 @@
+"""Bearer tokens: signed JWTs that name a role and a subject."""
+
+import secrets
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+from typing import Any, Literal, NamedTuple
+
+import jwt
+import msgspec
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
+
+from fedlap.protocol.encoding import Identifier
+from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
+
+Role = Literal["device", "operator", "node"]
+
+AUDIENCE = "fedlap"
+DEFAULT_LIFETIME_SECONDS = 365 * 86_400
+_MAX_CACHED_TOKENS = 65_536
+_MIN_RSA_KEY_BITS = 2048
+
+
+class Identity(NamedTuple):
+    role: Role
+    subject: str
+    token_id: str
+
+
+class TokenKey(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A public key whose tokens a node accepts."""
+
+    name: Identifier
+    public_key: str
+    """PEM text of an Ed25519, P-256 or RSA key."""
+    roles: tuple[Role, ...] = ("device",)
+    """The roles that this key may grant."""
+    audience: str = AUDIENCE
+    """Required value of the `aud` claim."""
+
+
+class TokenClaims(msgspec.Struct, frozen=True):
+    sub: Identifier
+    exp: float
+    role: Role = "device"
+    jti: str = ""
+
+
+def read_unverified_claims(token: str) -> TokenClaims:
+    """Return the claims of `token` without checking its signature or expiry."""
+    try:
+        return msgspec.convert(jwt.decode(token, options={"verify_signature": False}), TokenClaims)
+    except (jwt.PyJWTError, msgspec.ValidationError) as error:
+        raise InvalidInputError(f"malformed token: {error}") from error
+
+
+def load_public_key(public_key_pem: str) -> tuple[Any, str]:
+    """Return the key and its JWT algorithm. The key fixes the algorithm; a token cannot choose it."""
+    try:
+        key = serialization.load_pem_public_key(public_key_pem.encode())
+    except (ValueError, UnsupportedAlgorithm) as error:
+        raise InvalidInputError("public_key is not a public key in PEM format") from error
+    if isinstance(key, ed25519.Ed25519PublicKey):
+        return key, "EdDSA"
+    if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
+        return key, "ES256"
+    if isinstance(key, rsa.RSAPublicKey) and key.key_size >= _MIN_RSA_KEY_BITS:
+        return key, "RS256"
+    raise InvalidInputError(f"public_key must be Ed25519, P-256, or RSA of at least {_MIN_RSA_KEY_BITS} bits")
+
+
+class TokenIssuer:
+    def __init__(self, private_key_pem: str) -> None:
+        self._key: Any = serialization.load_pem_private_key(private_key_pem.encode(), password=None)
+
+    def issue_token(
+        self, role: Role, subject: str, lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS
+    ) -> str:
+        expiry_unix_seconds = int(time.time() + lifetime_seconds)
+        claims = {"sub": subject, "exp": expiry_unix_seconds, "role": role, "jti": secrets.token_hex(8)}
+        try:
+            msgspec.convert(claims, TokenClaims)
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(
+                f"cannot issue a {role} token for subject {subject!r}: {error}"
+            ) from error
+        return jwt.encode(claims | {"aud": AUDIENCE}, self._key, algorithm="EdDSA")
+
+
+class TokenVerifier:
+    """Checks a token's signature once, and its expiry and revocation at every use."""
+
+    def __init__(self, keys: Iterable[TokenKey], get_time: Callable[[], float] = time.time) -> None:
+        self._keys = [(key, *load_public_key(key.public_key)) for key in keys]
+        self._get_time = get_time
+        self._verified: OrderedDict[str, tuple[Identity, float]] = OrderedDict()
+        self._revocations: frozenset[str] = frozenset()
+
+    def set_revocations(self, entries: Iterable[str]) -> None:
+        """Replace the revocation list. An entry is token:ID or subject:NAME."""
+        self._revocations = frozenset(entries)
+
+    def verify_token(self, token: str) -> Identity:
+        """Return the token's identity, or raise UnauthenticatedError."""
+        entry = self._verified.get(token)
+        if entry is None:
+            claims = self._verify_signature(token)
+            entry = self._verified[token] = (Identity(claims.role, claims.sub, claims.jti), claims.exp)
+            if len(self._verified) > _MAX_CACHED_TOKENS:
+                self._verified.popitem(last=False)
+        identity, expiry_unix_seconds = entry
+        if not self._get_time() < expiry_unix_seconds:
+            raise UnauthenticatedError(f"the token of {identity.subject} has expired")
+        if self._revocations and self._is_revoked(identity):
+            raise UnauthenticatedError(f"the token of {identity.subject} is revoked")
+        return identity
+
+    def _is_revoked(self, identity: Identity) -> bool:
+        # A subject entry skips nodes: revoking a device that shares a node's name must not stop that node.
+        return f"token:{identity.token_id}" in self._revocations or (
+            identity.role != "node" and f"subject:{identity.subject}" in self._revocations
+        )
+
+    def _verify_signature(self, token: str) -> TokenClaims:
+        for trusted_key, public_key, algorithm in self._keys:
+            try:
+                payload = jwt.decode(
+                    token,
+                    public_key,
+                    algorithms=[algorithm],
+                    audience=trusted_key.audience,
+                    options={"verify_exp": False, "verify_iat": False},
+                )
+                claims = msgspec.convert(payload, TokenClaims)
+            except (jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
+                continue
+            except (jwt.PyJWTError, msgspec.ValidationError, UnicodeError, RecursionError) as error:
+                raise UnauthenticatedError(f"invalid token: {error}") from error
+            if claims.role not in trusted_key.roles:
+                raise UnauthenticatedError(f"token key {trusted_key.name} may not grant role {claims.role}")
+            return claims
+        raise UnauthenticatedError("the token is not signed by a trusted key")

@@ -1,0 +1,126 @@
+"""Clusters on loopback: a provisioned directory for in-process nodes, or real node processes."""
+
+import asyncio
+import contextlib
+import inspect
+import os
+import random
+import socket
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+from fedlap.operations.processes import NodeProcesses
+from fedlap.protocol.errors import UnavailableError
+from fedlap.transport.config import AccessProfile, PeerConfig, update_node_settings
+from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.operator_client import OperatorClient
+from fedlap.transport.provisioning import create_access_profile, get_node_directory, initialise_cluster
+
+ValueT = TypeVar("ValueT")
+
+# Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+_PORT_RANGE = range(12_000, 32_000)
+_reservations: list[socket.socket] = []
+
+
+def reserve_port(port_count: int = 1) -> int:
+    """Return the first of `port_count` free consecutive ports that no other test process will choose."""
+    generator = random.Random(os.urandom(8))
+    while True:
+        first_port = generator.choice(_PORT_RANGE)
+        with contextlib.suppress(OSError):
+            for port in range(first_port, first_port + port_count):
+                # A UDP socket on the same number is the reservation; it leaves the TCP port free.
+                _reservations.append(socket.socket(type=socket.SOCK_DGRAM))
+                _reservations[-1].bind(("127.0.0.1", port))
+                with socket.socket() as probe:
+                    probe.bind(("127.0.0.1", port))
+            return first_port
+
+
+def provision_cluster(
+    directory: Path, coordinator_count: int = 1, aggregator_count: int = 1, **settings: object
+) -> None:
+    """Write a cluster directory on free ports. `settings` are NodeSettings fields for every node."""
+    coordinators = [
+        PeerConfig(f"coordinator-{index + 1}", "127.0.0.1", reserve_port(), reserve_port(), reserve_port())
+        for index in range(coordinator_count)
+    ]
+    aggregators = [
+        PeerConfig(f"aggregator-{index + 1}", "127.0.0.1", reserve_port())
+        for index in range(aggregator_count)
+    ]
+    initialise_cluster(directory, coordinators, aggregators)
+    for peer in coordinators + aggregators:
+        update_node_settings(get_node_directory(directory, peer.node_id), **{"thread_limit": 2} | settings)
+
+
+def create_http_client(directory: Path, role: str, subject: str) -> HttpClient:
+    profile = create_access_profile(directory, role, subject)
+    return HttpClient(create_client_context(profile.ca_certificate), profile.token)
+
+
+async def wait_until(
+    get_value: Callable[[], ValueT | Awaitable[ValueT]], timeout_seconds: float = 120.0
+) -> ValueT:
+    """Poll the plain or async `get_value` and return its first true result."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        value = get_value()
+        if value := await value if inspect.isawaitable(value) else value:
+            return value
+        assert time.monotonic() < deadline, f"{get_value} was still false after {timeout_seconds} s"
+        await asyncio.sleep(0.02)
+
+
+class LocalCluster(NodeProcesses):
+    """Inherits start_node, kill_node (SIGKILL), stop_nodes (SIGTERM) and wait_until_ready."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.operator = OperatorClient(self.create_profile("operator", "test-operator"), retry_seconds=120)
+
+    def create_profile(self, role: str, subject: str) -> AccessProfile:
+        return create_access_profile(self.directory, role, subject)
+
+    def get_node_directory(self, node_id: str) -> Path:
+        return get_node_directory(self.directory, node_id)
+
+    async def restart_node(self, node_id: str) -> None:
+        await asyncio.to_thread(self.stop_nodes, [node_id])
+        self.start_node(node_id)
+        await self.wait_until_ready()
+
+    async def find_leader_id(self) -> str:
+        async def list_leader_ids() -> list[str]:
+            return [
+                status.replica.node_id
+                for status in (await self.operator.get_node_statuses()).values()
+                if not isinstance(status, UnavailableError) and status.replica.role == "leader"
+            ]
+
+        return (await wait_until(list_leader_ids))[0]
+
+
+@contextlib.asynccontextmanager
+async def run_cluster(
+    directory: Path, coordinator_count: int = 1, aggregator_count: int = 1, **settings: object
+) -> AsyncIterator[LocalCluster]:
+    """Provision and start a cluster of processes. On a failure, print the nodes' logs."""
+    provision_cluster(directory, coordinator_count, aggregator_count, **settings)
+    cluster = LocalCluster(directory)
+    try:
+        for node_directory in sorted((directory / "nodes").iterdir()):
+            cluster.start_node(node_directory.name)
+        await cluster.wait_until_ready()
+        yield cluster
+    except BaseException:
+        for log_path in sorted((directory / "logs").iterdir()):
+            print(f"--- {log_path.name}\n{log_path.read_text()[-6000:]}")
+        raise
+    finally:
+        for node_id in list(cluster.processes):
+            cluster.kill_node(node_id)
+        await cluster.operator.http.close_connections()
