@@ -1,0 +1,154 @@
+"""Single-core throughput and sizes of the codec, and a client's time and peak memory at full block size.
+
+Usage: python benchmarks/codec.py [--parameters N] [--client-parameters N]
+"""
+
+import argparse
+import hashlib
+import tempfile
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from fedlap.codec.floats import convert_to_float32, round_to_bits
+from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
+from fedlap.codec.patch import apply_patch, encode_patch, iterate_patch
+from fedlap.codec.update import SUPPORTED_BITS, UpdateHeader, UpdateValidator, encode_update
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
+from fedlap.protocol.layout import BlockLayout, ModelLayout
+
+BASE_DIGEST = "0" * 64
+DTYPE = "bfloat16"
+WEIGHT_DEVIATION = 0.02
+UPDATE_DEVIATION = 2.7e-4
+MEAN_DEVIATION = 1.15e-4
+FEED_SIZE_BYTES = 256 * 1024
+REPEAT_COUNT = 5
+
+
+def draw_normal(count: int, deviation: float, seed: int) -> np.ndarray:
+    values = np.random.default_rng(seed).standard_normal(count, np.float32)
+    values *= np.float32(deviation)
+    return values
+
+
+def create_revisions(count: int) -> tuple[np.ndarray, np.ndarray]:
+    master = draw_normal(count, WEIGHT_DEVIATION, seed=1)
+    old = round_to_bits(master, DTYPE)
+    master += draw_normal(count, MEAN_DEVIATION, seed=2)
+    return old, round_to_bits(master, DTYPE)
+
+
+def create_job(count: int) -> JobDescriptor:
+    layout = ModelLayout("synthetic", DTYPE, WEIGHT_DEVIATION, (BlockLayout("block", count, ()),) * 2)
+    return create_descriptor("benchmark", JobSpec(rounds=1, clients_per_round=2), layout)
+
+
+def report_rate(name: str, amount: float, unit: str, operation: Callable[[], object]) -> None:
+    rates = []
+    for _ in range(REPEAT_COUNT):
+        start = time.thread_time()
+        operation()
+        rates.append(amount / (time.thread_time() - start) / 1e9)
+    print(f"{name:44} {np.median(rates):6.2f} G{unit}/s ({min(rates):.2f} to {max(rates):.2f})")
+
+
+def validate_payload(job: JobDescriptor, count: int, payload: bytearray) -> None:
+    validator = UpdateValidator(job, count, BASE_DIGEST, len(payload))
+    for offset in range(0, len(payload), FEED_SIZE_BYTES):
+        validator.feed(memoryview(payload)[offset : offset + FEED_SIZE_BYTES])
+    validator.finish()
+
+
+def measure_updates(count: int) -> None:
+    job = create_job(count)
+    fraction_bits = get_fraction_bits(job)
+    delta = draw_normal(count, UPDATE_DEVIATION, seed=3)
+    sums = np.zeros(count, np.int64)
+    for bits in SUPPORTED_BITS:
+        encode = partial(encode_update, delta, UpdateHeader(bits, count, BASE_DIGEST, 20, 20))
+        payloads = [encode(seed) for seed in range(16)]
+        print(f"{bits}-bit update: {8 * len(payloads[0]) / count:.3f} bits per parameter")
+        report_rate("  encode", count, " parameters", partial(encode, 0))
+        report_rate("  validate", len(payloads[0]), "B", partial(validate_payload, job, count, payloads[0]))
+        for update_count in (1, 4, 16):
+            fold = partial(fold_updates, sums, 0, payloads[:update_count], fraction_bits)
+            report_rate(f"  fold {update_count} per call", count * update_count, " parameters", fold)
+    report_rate("mean", count, " parameters", partial(compute_mean, sums, 1000, fraction_bits))
+
+
+def measure_patches(count: int) -> None:
+    old, new = create_revisions(count)
+    report_rate("convert to float32", count, " parameters", partial(convert_to_float32, old, DTYPE))
+    report_rate(
+        "round to bfloat16",
+        count,
+        " parameters",
+        partial(round_to_bits, convert_to_float32(old, DTYPE), DTYPE),
+    )
+    for name, source in (("patch", old), ("full block", None)):
+        patch = encode_patch(source, new, DTYPE)
+        assert np.array_equal(apply_patch(source, patch, count, DTYPE), new)
+        print(f"{name}: {8 * len(patch) / count:.3f} bits per parameter")
+        report_rate("  encode", count, " parameters", partial(encode_patch, source, new, DTYPE))
+        report_rate("  decode", count, " parameters", partial(apply_patch, source, patch, count, DTYPE))
+
+
+def read_memory_bytes(field: str) -> int:
+    lines = Path("/proc/self/status").read_text().splitlines()
+    return next(int(line.split()[1]) * 1024 for line in lines if line.startswith(field))
+
+
+def report_cost(name: str, operation: Callable[[], object]) -> None:
+    """Print the time of `operation` and the resident memory that it adds at its peak (Linux only)."""
+    Path("/proc/self/clear_refs").write_text("5")  # Resets VmHWM.
+    resident_bytes, start = read_memory_bytes("VmRSS"), time.perf_counter()
+    operation()
+    seconds = time.perf_counter() - start
+    print(f"{name:44} {seconds:6.2f} s, peak +{(read_memory_bytes('VmHWM') - resident_bytes) / 1e6:.0f} MB")
+
+
+def measure_client(count: int) -> None:
+    print(f"client at {count} parameters; a block is {2 * count / 1e6:.0f} MB")
+    delta = draw_normal(count, UPDATE_DEVIATION, seed=3)
+    header = UpdateHeader(4, count, BASE_DIGEST, 20, 20)
+    report_cost("  encode and hash a 4-bit update", lambda: hashlib.sha256(encode_update(delta, header, 0)))
+    old, new = create_revisions(count)
+    checksum = hashlib.sha256(new).digest()
+    with tempfile.TemporaryFile() as patch_file, tempfile.TemporaryFile() as block_file:
+        patch_file.write(encode_patch(old, new, DTYPE))
+
+        def apply_in_chunks() -> None:
+            patch_file.seek(0)
+            hasher = hashlib.sha256()
+            for chunk in iterate_patch(old, patch_file, count, DTYPE):
+                hasher.update(chunk)
+                block_file.write(chunk)
+            assert hasher.digest() == checksum
+
+        def apply_in_memory() -> None:
+            patch_file.seek(0)
+            assert hashlib.sha256(apply_patch(old, patch_file, count, DTYPE)).digest() == checksum
+
+        report_cost("  apply and verify a patch, file to file", apply_in_chunks)
+        report_cost("  apply and verify a patch, into memory", apply_in_memory)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--parameters", type=int, default=1 << 24)
+    parser.add_argument("--client-parameters", type=int, default=100_000_000, help="0 skips this part")
+    arguments = parser.parse_args()
+    compile_kernels()
+    measure_updates(arguments.parameters)
+    measure_patches(arguments.parameters)
+    if arguments.client_parameters:
+        measure_client(arguments.client_parameters)
+
+
+if __name__ == "__main__":
+    main()

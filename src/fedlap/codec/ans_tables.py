@@ -1,0 +1,49 @@
+"""Symbols and state tables of the patch's entropy coder, tabled ANS. See docs/formats.md."""
+
+from typing import Any
+
+import numpy as np
+
+from fedlap.codec.kernels import Bytes, Integers, compile_inline, compile_kernel
+
+STATE_BITS = 10
+STATE_COUNT = 1 << STATE_BITS
+LANE_COUNT = 4
+"""Interleaved states. Their table look-ups overlap in the processor."""
+SYMBOL_COUNT = 60
+MAX_CONTEXTS = 16
+CONTEXT_COUNT_BITS = 4
+EXPONENT_BITS = 8
+REFERENCE_BITS = 15
+
+_SPREAD_STEP = 643
+
+
+@compile_inline
+def get_bit_length(value: Any) -> Any:
+    """Return int.bit_length of a `value` in [1, 2**24)."""
+    return (np.float32(np.int32(value)).view(np.int32) >> 23) - 126
+
+
+@compile_inline
+def count_extra_bits(symbol: Any) -> Any:
+    """Return the number of a residual's low bits that follow `symbol` uncoded."""
+    return max((symbol >> 2) - 1, 0)
+
+
+@compile_inline
+def get_context(old: Any, mantissa_bits: int, lowest_exponent: int, context_count: int) -> Any:
+    exponent = np.int16((old & 0x7FFF) >> mantissa_bits)
+    return min(max(np.int16(exponent - lowest_exponent), np.int16(0)), np.int16(context_count - 1))
+
+
+@compile_kernel
+def spread_symbols(frequencies: Integers) -> Bytes:
+    """Return the symbol of each state. `frequencies` sums to STATE_COUNT."""
+    symbols = np.empty(STATE_COUNT, np.uint8)
+    state = 0
+    for symbol in range(SYMBOL_COUNT):
+        for _ in range(frequencies[symbol]):
+            symbols[state] = symbol
+            state = (state + _SPREAD_STEP) % STATE_COUNT
+    return symbols

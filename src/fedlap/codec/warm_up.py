@@ -1,0 +1,21 @@
+"""Loads the kernels ahead of the first round, which compilation would otherwise delay."""
+
+import numpy as np
+
+from fedlap.codec.floats import round_to_bits
+from fedlap.codec.fold import compute_mean, fold_updates
+from fedlap.codec.kernels import view_bytes
+from fedlap.codec.patch import apply_patch, encode_patch
+from fedlap.codec.quantiser import GROUP_PARAMETERS, measure_chunk
+from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update
+
+
+def compile_kernels() -> None:
+    """Compile every kernel, or load it from Numba's cache on disk."""
+    header = UpdateHeader(4, GROUP_PARAMETERS, "0" * 64, weight=1, step_count=1)
+    payload = encode_update(np.zeros(GROUP_PARAMETERS, np.float32), header, seed=0)
+    measure_chunk(view_bytes(payload)[HEADER_SIZE_BYTES:], header.bits, GROUP_PARAMETERS)
+    sums = np.zeros(GROUP_PARAMETERS, np.int64)
+    fold_updates(sums, 0, [payload], fraction_bits=0)
+    block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
+    apply_patch(block, encode_patch(block, block, "bfloat16"), block.size, "bfloat16")
