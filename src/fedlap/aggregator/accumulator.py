@@ -1,0 +1,88 @@
+"""A round's int64 sum, split into segments that each record which uploads they contain.
+
+Integer addition is exact and invertible, so a segment can fold the validated prefix of an upload that is
+still arriving, and subtract it if the seal does not select it. See journal/aggregator-fold.md.
+"""
+
+import contextlib
+import itertools
+import threading
+from collections.abc import Collection
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedlap.aggregator.spool import SpooledUpload
+from fedlap.codec.fold import fold_updates
+
+SEGMENT_PARAMETERS = 2**21
+FOLD_BATCH_SIZE = 16
+"""Uploads per pass over a segment. It also bounds the mapped spool pages per thread."""
+
+UploadSet = frozenset[SpooledUpload]
+
+
+class Segment:
+    """The sum over parameters [start, stop). The methods block and are thread-safe."""
+
+    def __init__(self, start: int, stop: int, fraction_bits: int) -> None:
+        self.start = start
+        self.stop = stop
+        self.uploads: UploadSet = frozenset()
+        self._fraction_bits = fraction_bits
+        self._sums: NDArray[np.int64] | None = None
+        self._lock = threading.Lock()
+
+    def set_uploads(self, uploads: UploadSet) -> None:
+        with self._lock:
+            self._synchronize(uploads)
+
+    def read_sums(self, uploads: UploadSet, start: int, stop: int) -> NDArray[np.int64]:
+        """Return a copy of the sum of exactly `uploads`, whatever other threads fold meanwhile."""
+        with self._lock:
+            return self._synchronize(uploads)[start - self.start : stop - self.start].copy()
+
+    def _synchronize(self, uploads: UploadSet) -> NDArray[np.int64]:
+        if uploads is self.uploads and self._sums is not None:
+            return self._sums
+        # A fold that fails midway leaves the segment empty.
+        sums, self._sums = self._sums, None
+        missing, surplus = uploads - self.uploads, self.uploads - uploads
+        try:
+            if sums is None or len(missing) + len(surplus) > len(uploads):
+                sums = np.zeros(self.stop - self.start, np.int64)
+                missing, surplus = uploads, frozenset()
+            self._fold_uploads(sums, surplus, -1)
+            self._fold_uploads(sums, missing, +1)
+        except BaseException:
+            self.uploads = frozenset()
+            raise
+        self._sums, self.uploads = sums, uploads
+        return sums
+
+    def _fold_uploads(self, sums: NDArray[np.int64], uploads: Collection[SpooledUpload], sign: int) -> None:
+        remaining = iter(uploads)
+        while batch := list(itertools.islice(remaining, FOLD_BATCH_SIZE)):
+            with contextlib.ExitStack() as stack:
+                payloads = [stack.enter_context(upload.map_payload()) for upload in batch]
+                fold_updates(sums, self.start, payloads, self._fraction_bits, sign=sign)
+
+
+def create_segments(parameter_count: int, fraction_bits: int) -> list[Segment]:
+    return [
+        Segment(start, min(start + SEGMENT_PARAMETERS, parameter_count), fraction_bits)
+        for start in range(0, parameter_count, SEGMENT_PARAMETERS)
+    ]
+
+
+def plan_fold(segment: Segment, uploads: Collection[SpooledUpload]) -> UploadSet | None:
+    """Return what `segment` should contain of the live `uploads`, or None if a pass is not yet worthwhile."""
+    retained = frozenset(upload for upload in segment.uploads if not upload.is_discarded)
+    pending = [
+        upload
+        for upload in uploads
+        if upload.validated_parameter_count >= segment.stop and upload not in retained
+    ]
+    if batched_count := len(pending) - len(pending) % FOLD_BATCH_SIZE:
+        return retained.union(pending[:batched_count])
+    return retained if len(retained) < len(segment.uploads) else None

@@ -1,0 +1,92 @@
+"""A least-recently-used cache of files, each produced once however many requests wait for it."""
+
+import asyncio
+import collections
+import contextlib
+import shutil
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+
+from fedlap.protocol.errors import UnavailableError
+from fedlap.storage.blobs import BlobStore
+
+Producer = Callable[[], Awaitable[str]]
+"""Writes a blob to the cache's store and returns its digest."""
+
+_MIN_ENTRY_BYTES = 4096
+
+
+class FileCache:
+    """Maps keys to blobs. Files in use are never evicted, so they can exceed `limit_bytes`."""
+
+    def __init__(self, directory: Path) -> None:
+        # Files of an earlier process are unverified.
+        shutil.rmtree(directory, ignore_errors=True)
+        self.store = BlobStore(directory, is_durable=False)
+        self.limit_bytes = 0
+        self.size_bytes = 0
+        self._entries: dict[str, tuple[str, int]] = {}
+        """Digest and size by key, least recently used first."""
+        self._productions: dict[str, asyncio.Task[None]] = {}
+        self._user_counts: collections.Counter[str] = collections.Counter()
+
+    def has_entry(self, key: str) -> bool:
+        """Return whether `key` is cached or being produced."""
+        return key in self._entries or key in self._productions
+
+    @contextlib.asynccontextmanager
+    async def open_entry(self, key: str, produce: Producer) -> AsyncIterator[tuple[Path, str]]:
+        """Yield the path and content digest of `key`. A production outlives its cancelled callers."""
+        self._user_counts[key] += 1
+        try:
+            while key not in self._entries:
+                await asyncio.shield(self._start_production(key, produce))
+            entry = self._entries[key] = self._entries.pop(key)
+            yield self._get_path(key), entry[0]
+        finally:
+            self._user_counts[key] -= 1
+            if not self._user_counts[key]:
+                del self._user_counts[key]
+
+    def _start_production(self, key: str, produce: Producer) -> "asyncio.Task[None]":
+        if key not in self._productions:
+            task = self._productions[key] = asyncio.create_task(self._produce_entry(key, produce))
+            # Marks a failure as retrieved when no caller is left.
+            task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        return self._productions[key]
+
+    def delete_entry(self, key: str) -> None:
+        if entry := self._entries.pop(key, None):
+            self.size_bytes -= entry[1]
+            with contextlib.suppress(FileNotFoundError):
+                # The last close frees the pages, which takes too long for the event loop.
+                file = self._get_path(key).open("rb")
+                self._get_path(key).unlink()
+                asyncio.get_running_loop().run_in_executor(None, file.close)
+
+    def close(self) -> None:
+        for task in self._productions.values():
+            task.cancel()
+
+    def _get_path(self, key: str) -> Path:
+        return self.store.directory / f"{key}.entry"
+
+    async def _produce_entry(self, key: str, produce: Producer) -> None:
+        try:
+            digest = await produce()
+            # Two keys can have the same content, so each has its own name.
+            size_bytes = self.store.get_path(digest).rename(self._get_path(key)).stat().st_size
+        except OSError as error:
+            raise UnavailableError(f"the download cache failed: {error.strerror}") from error
+        finally:
+            del self._productions[key]
+        size_bytes = max(size_bytes, _MIN_ENTRY_BYTES)
+        self._evict_entries(self.limit_bytes - size_bytes)
+        self._entries[key] = (digest, size_bytes)
+        self.size_bytes += size_bytes
+
+    def _evict_entries(self, limit_bytes: int) -> None:
+        for key in [key for key in self._entries if key not in self._user_counts]:
+            if self.size_bytes <= limit_bytes:
+                return
+            self.delete_entry(key)

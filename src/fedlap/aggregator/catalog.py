@@ -1,0 +1,47 @@
+"""A job's announced history, indexed by the digests that devices may download."""
+
+from typing import NamedTuple
+
+from fedlap.protocol.manifest import ManifestChain
+
+
+class Revision(NamedTuple):
+    block: int
+    version: int
+    """The version that produced the revision."""
+    digest: str
+
+
+class JobCatalog:
+    def __init__(self, descriptor_bytes: bytes) -> None:
+        self.chain = ManifestChain(descriptor_bytes)
+        self.job = self.chain.descriptor
+        self.blob_sizes = {self.chain.descriptor_digest: len(descriptor_bytes)} | {
+            asset.digest: asset.size_bytes for asset in self.job.layout.assets
+        }
+        """Size of every blob that a device may download. Masters and contributor lists are absent."""
+        self.patch_versions: dict[str, int] = {}
+        self.revisions: dict[str, Revision] = {}
+
+    def append_manifest(self, manifest_bytes: bytes) -> None:
+        manifest = self.chain.append_manifest(manifest_bytes)
+        if manifest.change is None:
+            for digest, layout in zip(manifest.blocks, self.job.layout.blocks, strict=True):
+                self.blob_sizes[digest] = layout.size_bytes
+        else:
+            self.blob_sizes[manifest.change.patch] = manifest.change.patch_size_bytes
+            self.patch_versions[manifest.change.patch] = manifest.version
+        for block, digest in enumerate(manifest.blocks):
+            if digest not in self.revisions:
+                self.revisions[digest] = Revision(block, manifest.version, digest)
+
+    def get_parent(self, revision: Revision) -> tuple[Revision, str] | None:
+        """Return the block's previous revision and the patch from it, or None for version 0."""
+        change = self.chain.manifests[revision.version].change
+        if change is None:
+            return None
+        parent_digest = self.chain.manifests[revision.version - 1].blocks[revision.block]
+        return self.revisions[parent_digest], change.patch
+
+    def is_stale(self, round_number: int) -> bool:
+        return self.chain.latest_version - self.job.get_base_version(round_number) > 1

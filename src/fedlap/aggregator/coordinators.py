@@ -1,0 +1,83 @@
+"""Requests from an aggregator to the coordinators: registration and blob fetches."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import aiohttp
+
+from fedlap.protocol.device_messages import AggregatorAddress
+from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import FedlapError, IntegrityError, UnavailableError
+from fedlap.protocol.node_messages import NODE_BLOB_PATH, REGISTER_PATH
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport.node import NodeContext
+from fedlap.transport.retry import Backoff
+
+_REGISTRATION_INTERVAL_SECONDS = 1.0
+_REGISTRATION_TIMEOUT_SECONDS = 2.0
+# One pass over the coordinators per entry: the first skips a paused one quickly, the last allows a busy one.
+_STALL_TIMEOUTS_SECONDS = (0.5, 2.0, 8.0)
+
+ResultT = TypeVar("ResultT")
+
+_logger = logging.getLogger(__name__)
+
+
+class CoordinatorClient:
+    def __init__(self, node: NodeContext) -> None:
+        self._http = node.http
+        self._peers = list(node.config.coordinators)
+
+    def prefer_coordinator(self, node_id: str) -> None:
+        """Ask `node_id` first from now on."""
+        self._peers.sort(key=lambda peer: peer.node_id != node_id)
+
+    async def register_continuously(self, address: AggregatorAddress) -> None:
+        await asyncio.gather(*(self._register_with(peer.url, address) for peer in self._peers))
+
+    async def read_blob(self, digest: str) -> bytes:
+        """Return a small blob without using the disk."""
+
+        async def read_from(url: str, timeout: aiohttp.ClientTimeout) -> bytes:
+            async with self._http.request("GET", url, timeout=timeout) as response:
+                data = await response.read()
+            if compute_digest(data) != digest:
+                raise IntegrityError(f"the body of {url} does not match its digest")
+            return data
+
+        return await self._fetch_blob(digest, read_from)
+
+    async def download_blob(self, digest: str, store: BlobStore) -> None:
+        await self._fetch_blob(
+            digest, lambda url, timeout: self._http.download_blob(url, digest, store, timeout=timeout)
+        )
+
+    async def _fetch_blob(
+        self, digest: str, fetch: Callable[[str, aiohttp.ClientTimeout], Awaitable[ResultT]]
+    ) -> ResultT:
+        for stall_seconds in _STALL_TIMEOUTS_SECONDS:
+            timeout = aiohttp.ClientTimeout(connect=stall_seconds, sock_read=stall_seconds)
+            for peer in self._peers.copy():
+                try:
+                    result = await fetch(peer.url + NODE_BLOB_PATH.format(digest=digest), timeout)
+                except FedlapError as error:
+                    _logger.info("blob fetch failed", extra={"peer": peer.node_id, "error": str(error)})
+                else:
+                    self.prefer_coordinator(peer.node_id)
+                    return result
+        raise UnavailableError(f"no coordinator delivered blob {digest}")
+
+    async def _register_with(self, url: str, address: AggregatorAddress) -> None:
+        # Short delays at first, because the nodes of a cluster often start together.
+        backoff = Backoff(max_seconds=_REGISTRATION_INTERVAL_SECONDS)
+        while True:
+            with contextlib.suppress(FedlapError):
+                await self._http.call(
+                    "POST", url + REGISTER_PATH, address, timeout_seconds=_REGISTRATION_TIMEOUT_SECONDS
+                )
+                await asyncio.sleep(_REGISTRATION_INTERVAL_SECONDS)
+                continue
+            await backoff.sleep()

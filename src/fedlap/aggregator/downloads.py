@@ -1,0 +1,115 @@
+"""The download endpoints. Devices get only what the current job's catalog lists."""
+
+import contextlib
+
+from aiohttp import web
+
+from fedlap.aggregator.cache import FileCache
+from fedlap.aggregator.catalog import JobCatalog
+from fedlap.aggregator.limits import RequestLimiter
+from fedlap.aggregator.metrics import AggregatorMetrics
+from fedlap.aggregator.revisions import Entry, RevisionBuilder
+from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
+from fedlap.failpoints import reach_step
+from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
+from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
+from fedlap.transport.server import get_identity, send_file
+
+# The cache holds this many times the model's size, up to the cap, and always enough for one build.
+_CACHE_MODEL_COUNT = 8
+_CACHE_CAP_BYTES = 8 * 2**30
+_CACHE_MIN_BLOCK_COUNT = 8
+
+
+class DownloadService:
+    def __init__(
+        self, state: AggregatorState, cache: FileCache, builder: RevisionBuilder, metrics: AggregatorMetrics
+    ) -> None:
+        self._state = state
+        self._cache = cache
+        self._builder = builder
+        self._metrics = metrics
+        self._limiter = RequestLimiter()
+        self.routes = [web.get(BLOB_PATH, self._handle_blob), web.get(REVISION_PATH, self._handle_revision)]
+
+    async def prefetch_continuously(self) -> None:
+        """Fetch what the whole cohort is about to ask for as soon as a version is announced."""
+        prefetched_digest = None
+        while True:
+            catalog = self._state.catalog
+            if catalog is None or catalog.chain.head_digest == prefetched_digest:
+                await self._state.changed.wait_for_change()
+                continue
+            prefetched_digest = catalog.chain.head_digest
+            self._cache.limit_bytes = _compute_cache_limit(catalog)
+            manifest = catalog.chain.manifests[-1]
+            if manifest.change is None:
+                continue
+            if catalog.job.spec.download == "raw":
+                entry = self._builder.open_raw(
+                    catalog, catalog.revisions[manifest.blocks[manifest.change.block]]
+                )
+            else:
+                entry = self._builder.open_blob(manifest.change.patch)
+            with contextlib.suppress(FedlapError):
+                async with entry:
+                    pass
+
+    async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
+        digest = request.match_info["digest"]
+        with self._limiter.admit_request(get_identity(request).subject):
+            await self._state.wait_until(
+                lambda: self._state.catalog and digest in self._state.catalog.blob_sizes, VIEW_WAIT_SECONDS
+            )
+            catalog = self._get_catalog()
+            if digest not in catalog.blob_sizes:
+                raise NotFoundError(f"job {catalog.job.job_id} has no downloadable blob {digest[:64]}")
+            version = catalog.patch_versions.get(digest)
+            if version is not None:
+                await reach_step("download.requested", version)
+            return await self._send_entry(
+                request, self._builder.open_blob(digest), "patch" if version else "blob"
+            )
+
+    async def _handle_revision(self, request: web.Request) -> web.StreamResponse:
+        digest, source_name = request.match_info["digest"], request.match_info["source"]
+        digests = {digest} if source_name in ("raw", "full") else {digest, source_name}
+        with self._limiter.admit_request(get_identity(request).subject):
+            await self._state.wait_until(
+                lambda: self._state.catalog and digests <= self._state.catalog.revisions.keys(),
+                VIEW_WAIT_SECONDS,
+            )
+            catalog = self._get_catalog()
+            if not digests <= catalog.revisions.keys():
+                raise NotFoundError(f"job {catalog.job.job_id} has no revision {request.path[:200]}")
+            target, source = catalog.revisions[digest], catalog.revisions.get(source_name)
+            if source_name == "raw":
+                await reach_step("download.requested", target.version)
+                return await self._send_entry(request, self._builder.open_raw(catalog, target), "raw")
+            blocks = catalog.job.layout.blocks
+            # Blocks with identical content share one catalog entry, so sizes are compared, not indexes.
+            if source and blocks[source.block].parameter_count != blocks[target.block].parameter_count:
+                raise NotFoundError(f"{source_name} and {digest} are revisions of different blocks")
+            entry = self._builder.open_patch(catalog, source, target)
+            return await self._send_entry(request, entry, "jump" if source else "full")
+
+    def _get_catalog(self) -> JobCatalog:
+        if self._state.view is None:
+            raise UnavailableError("this aggregator has no view yet", 1.0)
+        if self._state.catalog is None:
+            raise NotFoundError("no job has started")
+        return self._state.catalog
+
+    async def _send_entry(self, request: web.Request, entry: Entry, kind: str) -> web.StreamResponse:
+        self._metrics.downloads.labels(kind).inc()
+        async with entry as (path, content_digest):
+            return await send_file(request, path, content_digest)
+
+
+def _compute_cache_limit(catalog: JobCatalog) -> int:
+    layout = catalog.job.layout
+    block_sizes = [block.size_bytes for block in layout.blocks]
+    model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.assets)
+    return max(
+        min(_CACHE_MODEL_COUNT * model_bytes, _CACHE_CAP_BYTES), _CACHE_MIN_BLOCK_COUNT * max(block_sizes)
+    )

@@ -1,0 +1,32 @@
+"""Prometheus metrics of an aggregator."""
+
+from prometheus_client import CollectorRegistry, Counter, Gauge
+
+from fedlap.aggregator.cache import FileCache
+from fedlap.aggregator.state import AggregatorState
+
+
+class AggregatorMetrics:
+    def __init__(self, registry: CollectorRegistry, state: AggregatorState, cache: FileCache) -> None:
+        def create_counter(name: str, description: str, *labels: str) -> Counter:
+            return Counter(f"fedlap_aggregator_{name}", description, labels, registry=registry)
+
+        self.upload_replies = create_counter("upload_replies", "Upload replies by status.", "status")
+        self.upload_refusals = create_counter("upload_refusals", "Refused uploads by reason.", "reason")
+        self.upload_bytes = create_counter("upload_bytes", "Payload bytes spooled.")
+        self.downloads = create_counter("downloads", "Download requests by kind.", "kind")
+        self.seals = create_counter("seals", "Freeze requests accepted.")
+        rounds = state.rounds.values()
+        for name, description, get_value in (
+            ("spool_bytes", "Bytes reserved by uploads.", lambda: state.spool.reserved_bytes),
+            ("spool_limit_bytes", "Limit of spool_bytes.", lambda: state.spool.limit_bytes),
+            ("cache_bytes", "Bytes in the download cache.", lambda: cache.size_bytes),
+            ("active_uploads", "Bodies arriving now.", lambda: sum(len(each.transfers) for each in rounds)),
+            ("updates", "Complete updates held.", lambda: sum(len(each.contributions) for each in rounds)),
+            (
+                "latest_version",
+                "Latest version in the view, or -1.",
+                lambda: state.catalog.chain.latest_version if state.catalog else -1,
+            ),
+        ):
+            Gauge(f"fedlap_aggregator_{name}", description, registry=registry).set_function(get_value)

@@ -1,0 +1,121 @@
+"""Cached blobs, and the files derived from them: raw revisions, jump patches and full patches."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedlap.aggregator.cache import FileCache
+from fedlap.aggregator.catalog import JobCatalog, Revision
+from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.codec.patch import encode_patch_header, encode_patch_range, iterate_patch
+from fedlap.protocol.errors import IntegrityError, InvalidInputError, UnavailableError
+from fedlap.protocol.layout import BlockDtype
+
+Entry = AbstractAsyncContextManager[tuple[Path, str]]
+
+_ENCODE_RANGE_PARAMETERS = 2**20
+_MAX_PENDING_PATCHES = 64
+
+
+class RevisionBuilder:
+    """Runs one build at a time, which bounds the memory and the cores that builds take from uploads."""
+
+    def __init__(self, cache: FileCache, coordinators: CoordinatorClient) -> None:
+        self._cache = cache
+        self._coordinators = coordinators
+        self._build_lock = asyncio.Lock()
+        self._pending_patch_count = 0
+
+    def open_blob(self, digest: str) -> Entry:
+        return self._cache.open_entry(digest, functools.partial(self._download_blob, digest))
+
+    def open_raw(self, catalog: JobCatalog, revision: Revision) -> Entry:
+        if revision.version == 0:
+            return self.open_blob(revision.digest)
+        return self._cache.open_entry(revision.digest, functools.partial(self._build_raw, catalog, revision))
+
+    def open_patch(self, catalog: JobCatalog, source: Revision | None, target: Revision) -> Entry:
+        """Open the patch from `source` to `target`. Without `source` it holds the whole block."""
+        parent = catalog.get_parent(target)
+        if parent is not None and parent[0] == source:
+            return self.open_blob(parent[1])
+        key = f"{target.digest}-{source.digest if source else 'full'}"
+        return self._cache.open_entry(key, functools.partial(self._build_patch, catalog, source, target))
+
+    async def _download_blob(self, digest: str) -> str:
+        await self._coordinators.download_blob(digest, self._cache.store)
+        return digest
+
+    async def _build_raw(self, catalog: JobCatalog, revision: Revision) -> str:
+        """Apply the patches that follow the nearest cached ancestor."""
+        patch_digests: list[str] = []
+        ancestor = revision
+        while parent := catalog.get_parent(ancestor):
+            ancestor = parent[0]
+            patch_digests.insert(0, parent[1])
+            if self._cache.has_entry(ancestor.digest):
+                break
+        entries = [self.open_raw(catalog, ancestor), *map(self.open_blob, patch_digests)]
+        async with self._open_inputs(entries) as paths:
+            chunks = _apply_patches(paths[0], paths[1:], catalog.job.layout.dtype)
+            try:
+                return await asyncio.to_thread(self._write_blob, chunks, revision.digest)
+            except (IntegrityError, InvalidInputError) as error:
+                for key in (ancestor.digest, *patch_digests):
+                    self._cache.delete_entry(key)
+                raise UnavailableError(f"a cached input of {revision.digest} was corrupt") from error
+
+    async def _build_patch(self, catalog: JobCatalog, source: Revision | None, target: Revision) -> str:
+        if self._pending_patch_count >= _MAX_PENDING_PATCHES:
+            raise UnavailableError(f"{_MAX_PENDING_PATCHES} patches are waiting to be built", 1.0)
+        entries = [self.open_raw(catalog, revision) for revision in (source, target) if revision]
+        self._pending_patch_count += 1
+        try:
+            async with self._open_inputs(entries) as paths:
+                chunks = _encode_patch(paths[0] if source else None, paths[-1], catalog.job.layout.dtype)
+                return await asyncio.to_thread(self._write_blob, chunks, None)
+        finally:
+            self._pending_patch_count -= 1
+
+    @contextlib.asynccontextmanager
+    async def _open_inputs(self, entries: Iterable[Entry]) -> AsyncIterator[list[Path]]:
+        """Open `entries`, which may need builds of their own, and then take the build lock."""
+        async with contextlib.AsyncExitStack() as stack:
+            paths = [(await stack.enter_async_context(entry))[0] for entry in entries]
+            async with self._build_lock:
+                yield paths
+
+    def _write_blob(self, chunks: Iterable[bytes | memoryview], expected_digest: str | None) -> str:
+        with self._cache.store.open_writer() as writer:
+            for chunk in chunks:
+                writer.write(chunk)
+            return writer.finish(expected_digest)
+
+
+def _apply_patches(raw_path: Path, patch_paths: Iterable[Path], dtype: BlockDtype) -> Iterator[memoryview]:
+    bits = np.fromfile(raw_path, np.uint16)
+    for path in patch_paths:
+        offset = 0
+        with path.open("rb") as file:
+            # A chunk depends only on the same range of the old revision, so it can replace that range.
+            for chunk in iterate_patch(bits, file, len(bits), dtype):
+                bits[offset : offset + len(chunk)] = chunk
+                offset += len(chunk)
+    yield bits.data.cast("B")
+
+
+def _encode_patch(source_path: Path | None, target_path: Path, dtype: BlockDtype) -> Iterator[bytes]:
+    def read_range(path: Path, start: int) -> NDArray[np.uint16]:
+        return np.fromfile(path, np.uint16, count=_ENCODE_RANGE_PARAMETERS, offset=2 * start)
+
+    parameter_count = target_path.stat().st_size // 2
+    yield encode_patch_header(parameter_count, dtype, source_path is not None)
+    for start in range(0, parameter_count, _ENCODE_RANGE_PARAMETERS):
+        old_bits = None if source_path is None else read_range(source_path, start)
+        yield encode_patch_range(old_bits, read_range(target_path, start), dtype)

@@ -1,0 +1,66 @@
+"""The aggregator process: wiring, the view and status endpoints, and background tasks."""
+
+import asyncio
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from aiohttp import web
+
+from fedlap.aggregator.cache import FileCache
+from fedlap.aggregator.contributors import ContributorCache
+from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.aggregator.downloads import DownloadService
+from fedlap.aggregator.metrics import AggregatorMetrics
+from fedlap.aggregator.reduce import SealService
+from fedlap.aggregator.revisions import RevisionBuilder
+from fedlap.aggregator.state import AggregatorState
+from fedlap.aggregator.uploads import UploadService
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.protocol.device_messages import AggregatorAddress
+from fedlap.protocol.node_messages import STATUS_PATH, VIEW_PATH, ClusterView, StatusRequest
+from fedlap.transport.node import open_node
+from fedlap.transport.server import create_response, get_identity, read_message, serve_routes
+
+_MAX_VIEW_SIZE_BYTES = 64 * 2**20
+
+
+async def run_aggregator(directory: Path) -> None:
+    """Run the aggregator whose configuration is in `directory` until the task is cancelled."""
+    async with open_node(directory) as node, contextlib.AsyncExitStack() as stack:
+        executor = ThreadPoolExecutor(node.config.thread_count, "fold")
+        stack.callback(executor.shutdown, wait=False, cancel_futures=True)
+        coordinators = CoordinatorClient(node)
+        state = AggregatorState(node, coordinators, executor)
+        stack.callback(state.close)
+        cache = await asyncio.to_thread(FileCache, node.config.data_directory / "cache")
+        stack.callback(cache.close)
+        metrics = AggregatorMetrics(node.metrics, state, cache)
+        downloads = DownloadService(state, cache, RevisionBuilder(cache, coordinators), metrics)
+        routes = [
+            *_create_control_routes(state, coordinators),
+            *UploadService(state, node.tickets, ContributorCache(coordinators), metrics).routes,
+            *SealService(state, node.http, metrics).routes,
+            *downloads.routes,
+        ]
+        # A compilation during a seal would stall it, so the node registers only afterwards.
+        await asyncio.to_thread(compile_kernels)
+        address = AggregatorAddress(node.config.node_id, node.config.url, state.incarnation)
+        async with serve_routes(node, routes, lambda: state.view is not None), asyncio.TaskGroup() as tasks:
+            tasks.create_task(coordinators.register_continuously(address))
+            tasks.create_task(downloads.prefetch_continuously())
+
+
+def _create_control_routes(state: AggregatorState, coordinators: CoordinatorClient) -> list[web.RouteDef]:
+    async def handle_view(request: web.Request) -> web.Response:
+        view = await read_message(request, ClusterView, max_size_bytes=_MAX_VIEW_SIZE_BYTES)
+        if state.is_newer(view):
+            # The sender is running and holds every blob that the view names.
+            coordinators.prefer_coordinator(get_identity(request).subject)
+            await state.apply_view(view)
+        return create_response()
+
+    async def handle_status(request: web.Request) -> web.Response:
+        return create_response(state.get_status(await read_message(request, StatusRequest)))
+
+    return [web.post(VIEW_PATH, handle_view), web.post(STATUS_PATH, handle_status)]

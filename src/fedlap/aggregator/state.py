@@ -1,0 +1,108 @@
+"""What an aggregator knows: the leader's latest view, the open rounds and the seal."""
+
+import asyncio
+import functools
+import secrets
+from collections.abc import Callable
+from concurrent.futures import Executor
+
+from fedlap.aggregator.catalog import JobCatalog
+from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.aggregator.rounds import OpenRound
+from fedlap.aggregator.seal import SealFence
+from fedlap.aggregator.spool import Spool
+from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobView, StatusRequest
+from fedlap.transport.node import NodeContext
+from fedlap.transport.signal import ChangeSignal
+
+VIEW_WAIT_SECONDS = 2.0
+"""The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
+
+_MANIFEST_BATCH_SIZE = 16
+
+
+class AggregatorState:
+    def __init__(self, node: NodeContext, coordinators: CoordinatorClient, executor: Executor) -> None:
+        self.incarnation = secrets.token_hex(8)
+        self.view: ClusterView | None = None
+        self.catalog: JobCatalog | None = None
+        self.previous_catalog: JobCatalog | None = None
+        """Answers late uploads of the job before the current one."""
+        self.rounds: dict[int, OpenRound] = {}
+        self.fence = SealFence()
+        self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes)
+        self.changed = ChangeSignal()
+        """Notified when the view changes or a seal ends."""
+        self._node = node
+        self._coordinators = coordinators
+        self._executor = executor
+        self._fold_tasks: dict[int, asyncio.Task[None]] = {}
+        self._loading_catalog: JobCatalog | None = None
+        self._view_lock = asyncio.Lock()
+
+    def get_round(self, job_id: str, round_number: int) -> OpenRound | None:
+        open_round = self.rounds.get(round_number)
+        return open_round if open_round is not None and open_round.job.job_id == job_id else None
+
+    def get_status(self, request: StatusRequest) -> AggregatorStatus:
+        view = self.view or ClusterView(epoch=0, sequence=0)
+        rounds = tuple(
+            open_round.get_progress(request.cursors.get(number, 0))
+            for number, open_round in sorted(self.rounds.items())
+        )
+        return AggregatorStatus(
+            self.incarnation, view.epoch, view.sequence, rounds, self.spool.reserved_bytes
+        )
+
+    async def wait_until(self, condition: Callable[[], object], timeout_seconds: float) -> bool:
+        """Return whether `condition` became true within `timeout_seconds`."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        while not condition():
+            if not await self.changed.wait_for_change(max(deadline - loop.time(), 0.0)):
+                return bool(condition())
+        return True
+
+    def is_newer(self, view: ClusterView) -> bool:
+        return self.view is None or (view.epoch, view.sequence) > (self.view.epoch, self.view.sequence)
+
+    async def apply_view(self, view: ClusterView) -> None:
+        """Fetch what `view` names, then adopt it in one step, unless a newer view is already adopted."""
+        async with self._view_lock:
+            if not self.is_newer(view):
+                return
+            self._node.verifier.set_revocations(view.revocations)
+            catalog = None if view.job is None else await self._load_catalog(view.job)
+            # No await separates the catalog's newest manifests from the following changes.
+            self._update_rounds(catalog, view.job.open_rounds if view.job else ())
+            if catalog is not self.catalog:
+                self.previous_catalog, self.catalog = self.catalog, catalog
+            self.view = view
+            self.fence.observe_view(view.epoch, view.job.job_id if view.job else None, self.rounds)
+            self.changed.notify()
+
+    def close(self) -> None:
+        self._update_rounds(None, ())
+
+    async def _load_catalog(self, job: JobView) -> JobCatalog:
+        # A cancelled request leaves its progress in _loading_catalog.
+        catalog = self._loading_catalog
+        if catalog is None or catalog.chain.descriptor_digest != job.descriptor_digest:
+            catalog = JobCatalog(await self._coordinators.read_blob(job.descriptor_digest))
+            self._loading_catalog = catalog
+        while digests := job.manifest_digests[len(catalog.chain.digests) :][:_MANIFEST_BATCH_SIZE]:
+            for manifest_bytes in await asyncio.gather(*map(self._coordinators.read_blob, digests)):
+                catalog.append_manifest(manifest_bytes)
+        return catalog
+
+    def _update_rounds(self, catalog: JobCatalog | None, open_rounds: tuple[int, ...]) -> None:
+        for number in list(self.rounds):
+            if catalog is not self.catalog or number not in open_rounds:
+                self._fold_tasks.pop(number).cancel()
+                self.rounds.pop(number).close()
+        if catalog is None:
+            return
+        for number in set(open_rounds) - set(self.rounds):
+            open_round = self.rounds[number] = OpenRound(catalog.chain, number, self.spool, self._executor)
+            is_frozen = functools.partial(self.fence.is_frozen, catalog.job.job_id, number)
+            self._fold_tasks[number] = asyncio.create_task(open_round.fold_continuously(is_frozen))

@@ -1,0 +1,190 @@
+"""The upload endpoint: admission, resumption and the reply."""
+
+import contextlib
+import logging
+
+from aiohttp import web
+
+from fedlap.aggregator.catalog import JobCatalog
+from fedlap.aggregator.contributors import ContributorCache
+from fedlap.aggregator.limits import RequestLimiter
+from fedlap.aggregator.metrics import AggregatorMetrics
+from fedlap.aggregator.rounds import OpenRound
+from fedlap.aggregator.spool import RETRY_AFTER_SECONDS, SpooledUpload, UploadClosedError
+from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
+from fedlap.codec.update import InvalidUpdateError
+from fedlap.failpoints import reach_step
+from fedlap.protocol.device_messages import (
+    MAX_WAIT_SECONDS,
+    TICKET_HEADER,
+    UPLOAD_LENGTH_HEADER,
+    UPLOAD_OFFSET_HEADER,
+    UPLOAD_PATH,
+    Ticket,
+    UploadReply,
+    UploadStatus,
+)
+from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
+from fedlap.transport.request_body import receive_body
+from fedlap.transport.server import create_response, get_identity
+from fedlap.transport.tickets import TicketSigner
+
+_logger = logging.getLogger(__name__)
+
+
+class UploadService:
+    def __init__(
+        self,
+        state: AggregatorState,
+        tickets: TicketSigner,
+        contributors: ContributorCache,
+        metrics: AggregatorMetrics,
+    ) -> None:
+        self._state = state
+        self._tickets = tickets
+        self._contributors = contributors
+        self._metrics = metrics
+        self._limiter = RequestLimiter()
+        path = UPLOAD_PATH.replace("{digest}", "{digest:[0-9a-f]{64}}")
+        self.routes = [web.put(path, self._handle_upload), web.get(path, self._handle_upload)]
+
+    async def _handle_upload(self, request: web.Request) -> web.Response:
+        ticket = self._tickets.verify_ticket(request.headers.get(TICKET_HEADER, ""))
+        if ticket.client_id != get_identity(request).subject:
+            raise ForbiddenError("the ticket was issued to another client")
+        with self._limiter.admit_request(ticket.client_id):
+            reply = await self._process_upload(request, ticket, request.match_info["digest"])
+        self._metrics.upload_replies.labels(reply.status).inc()
+        if reply.status in ("stale", "round_closed", "invalid"):
+            self._count_refusal(reply.reason or reply.status)
+        response = create_response(reply)
+        response.headers["Cache-Control"] = "no-store"
+        return response
+
+    async def _process_upload(self, request: web.Request, ticket: Ticket, digest: str) -> UploadReply:
+        state = self._state
+        await state.wait_until(lambda: self._find_catalog(ticket), VIEW_WAIT_SECONDS)
+        if (catalog := self._find_catalog(ticket)) is None:
+            raise UnavailableError(f"round {ticket.round} is not open here yet", RETRY_AFTER_SECONDS)
+        was_stale = catalog.is_stale(ticket.round)
+        open_round = state.get_round(ticket.job_id, ticket.round)
+        if open_round is not None and ticket.round > catalog.chain.latest_version:
+            try:
+                reply = await self._ingest_upload(request, open_round, ticket, digest)
+            except InvalidUpdateError as error:
+                reply = UploadReply("invalid", state.incarnation, reason=error.reason, message=str(error))
+            # A seal may commit without this update, so "received" waits for its outcome.
+            if reply.status == "received" and not await state.wait_until(
+                lambda: not state.fence.is_frozen(ticket.job_id, ticket.round), MAX_WAIT_SECONDS
+            ):
+                raise UnavailableError(f"round {ticket.round} is being sealed", RETRY_AFTER_SECONDS)
+            if state.get_round(ticket.job_id, ticket.round) is open_round:
+                return reply
+        return UploadReply(await self._classify_late(catalog, ticket, digest, was_stale), state.incarnation)
+
+    def _find_catalog(self, ticket: Ticket) -> JobCatalog | None:
+        """Return the ticket's job if the view shows its round as open or as ended."""
+        current, previous = self._state.catalog, self._state.previous_catalog
+        if current is not None and current.job.job_id == ticket.job_id:
+            is_known = ticket.round <= current.chain.latest_version or ticket.round in self._state.rounds
+            return current if is_known else None
+        return previous if previous is not None and previous.job.job_id == ticket.job_id else None
+
+    async def _classify_late(
+        self, catalog: JobCatalog, ticket: Ticket, digest: str, was_stale: bool
+    ) -> UploadStatus:
+        if ticket.round <= catalog.chain.latest_version:
+            change = catalog.chain.manifests[ticket.round].change
+            if change and await self._contributors.is_counted(change.contributors, ticket.client_id, digest):
+                return "counted"
+        elif catalog is self._state.catalog:
+            raise UnavailableError(f"round {ticket.round} is suspended", RETRY_AFTER_SECONDS)
+        return "stale" if was_stale else "round_closed"
+
+    async def _ingest_upload(
+        self, request: web.Request, open_round: OpenRound, ticket: Ticket, digest: str
+    ) -> UploadReply:
+        if ticket.base_digest != open_round.base_digest:
+            raise InvalidUpdateError("base", f"round {ticket.round} has base {open_round.base_digest}")
+        if upload := open_round.uploads.get(ticket.client_id):
+            # The connection that delivered its last bytes may have been lost.
+            open_round.record_verdict(upload)
+        if upload is not None and (upload.digest != digest or upload.is_discarded):
+            upload = None
+        if request.method == "PUT" and ticket.client_id not in open_round.contributions:
+            size_bytes, offset = _parse_extent(request)
+            if upload is not None and upload.size_bytes != size_bytes:
+                upload = None
+            if upload is None and offset == 0:
+                upload = self._start_upload(open_round, ticket.client_id, digest, size_bytes)
+            if upload is not None and offset <= upload.received_bytes:
+                await self._receive_payload(request, open_round, upload, offset)
+        incarnation = self._state.incarnation
+        if contribution := open_round.contributions.get(ticket.client_id):
+            message = None if contribution.digest == digest else "an earlier update of this client is held"
+            return UploadReply("received", incarnation, message=message)
+        offset = 0 if upload is None or upload.is_discarded else upload.received_bytes
+        return UploadReply("partial", incarnation, offset)
+
+    def _start_upload(
+        self, open_round: OpenRound, client_id: str, digest: str, size_bytes: int
+    ) -> SpooledUpload:
+        try:
+            return open_round.start_upload(client_id, digest, size_bytes)
+        except UnavailableError:
+            self._count_refusal("overloaded")
+            raise
+
+    async def _receive_payload(
+        self, request: web.Request, open_round: OpenRound, upload: SpooledUpload, offset: int
+    ) -> None:
+        def write_bytes(data: memoryview) -> None:
+            nonlocal offset
+            upload.write(offset, data)
+            offset += len(data)
+
+        if (transport := request.transport) is None:
+            return
+        # The earlier connection may be dead without having been closed.
+        if superseded := open_round.transfers.get(upload.client_id):
+            superseded.abort()
+        open_round.transfers[upload.client_id] = transport
+        start_offset = offset
+        try:
+            await reach_step("upload.body_started", open_round.number)
+            with contextlib.suppress(UploadClosedError):
+                await receive_body(request, upload.size_bytes - offset, write_bytes)
+        finally:
+            if open_round.transfers.get(upload.client_id) is transport:
+                del open_round.transfers[upload.client_id]
+            open_round.record_verdict(upload)
+            self._metrics.upload_bytes.inc(offset - start_offset)
+        if isinstance(upload.error, OSError):
+            _logger.warning("spool write failed", extra={"error": str(upload.error)})
+            self._count_refusal("overloaded")
+            raise UnavailableError(f"the spool failed: {upload.error.strerror}", RETRY_AFTER_SECONDS)
+        if upload.error is not None:
+            raise upload.error
+        if upload.contribution is not None:
+            await reach_step("upload.validated", open_round.number)
+
+    def _count_refusal(self, reason: str) -> None:
+        self._metrics.upload_refusals.labels(reason).inc()
+        if self._state.rounds:
+            self._state.rounds[min(self._state.rounds)].refusal_counts[reason] += 1
+
+
+def _parse_extent(request: web.Request) -> tuple[int, int]:
+    """Return the size of the whole payload and the offset of the body in it."""
+    try:
+        size_bytes = int(request.headers[UPLOAD_LENGTH_HEADER])
+        offset = int(request.headers.get(UPLOAD_OFFSET_HEADER, "0"))
+    except (KeyError, ValueError):
+        raise InvalidInputError(
+            f"{UPLOAD_LENGTH_HEADER} and {UPLOAD_OFFSET_HEADER} must be integers"
+        ) from None
+    if not 0 <= offset <= size_bytes:
+        raise InvalidInputError(f"{UPLOAD_OFFSET_HEADER} must be between 0 and {UPLOAD_LENGTH_HEADER}")
+    if (request.content_length or 0) > size_bytes - offset:
+        raise InvalidUpdateError("size", f"the body exceeds the remaining {size_bytes - offset} bytes")
+    return size_bytes, offset
