@@ -1,0 +1,10 @@
+"""The leader's clock."""
+
+import time
+
+_UNIX_OFFSET_SECONDS = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    """Return monotonic seconds that start at the Unix time, so that a successor can use a deadline."""
+    return time.monotonic() + _UNIX_OFFSET_SECONDS

@@ -1,0 +1,209 @@
+"""Drives the rounds of the current job: the I/O around the scheduler's decisions."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from fedlap import failpoints
+from fedlap.coordinator.aggregator_pool import AggregatorPool
+from fedlap.coordinator.clock import get_time
+from fedlap.coordinator.commit import PreparedVersion, VersionPreparer
+from fedlap.coordinator.local_blobs import LocalBlobs
+from fedlap.coordinator.population import Population
+from fedlap.coordinator.scheduler import Scheduler
+from fedlap.coordinator.seal import SealAttempt
+from fedlap.coordinator.state import Cohort, JobRecord, control_job, record_cohorts, record_version
+from fedlap.coordinator.state_store import StateStore
+from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.node_messages import SealLabel
+from fedlap.protocol.operator_messages import RoundSummary
+from fedlap.replication.tasks import run_until_first_exit
+from fedlap.transport.http_client import HttpClient
+from fedlap.transport.signal import ChangeSignal
+
+logger = logging.getLogger(__name__)
+
+# Aggregators are polled, and the oldest round is decided, this many times per stall timeout.
+_POLLS_PER_STALL_TIMEOUT = 30
+_UNMEASURED_POLL_SECONDS = 0.05
+
+
+class JobRunner:
+    def __init__(
+        self,
+        chain: ManifestChain,
+        store: StateStore,
+        pool: AggregatorPool,
+        blobs: LocalBlobs,
+        http: HttpClient,
+        population: Population,
+        attempt_numbers: Iterator[int],
+    ) -> None:
+        self.chain = chain
+        self.job_id = chain.descriptor.job_id
+        self._store = store
+        self._pool = pool
+        self._blobs = blobs
+        self._http = http
+        self._population = population
+        self._attempt_numbers = attempt_numbers
+        self._progress_count = -1
+        self.run_id = next(attempt_numbers)
+        self.scheduler = Scheduler(chain.descriptor, self.job, get_time())
+        self.reason = ("starting", "the leader is loading the job")
+        self.aggregator_addresses = pool.list_addresses()
+        self.announcement_count = 0
+        self.announced = ChangeSignal()
+
+    @property
+    def job(self) -> JobRecord:
+        return self._store.state.get_job(self.job_id)
+
+    @property
+    def is_finished(self) -> bool:
+        return self.chain.latest_version == self.chain.descriptor.spec.rounds
+
+    @property
+    def idle_retry_seconds(self) -> float:
+        """Mean time after which an uninvited client asks again."""
+        selector = self.scheduler.selector
+        return self._population.compute_retry_seconds(
+            self.scheduler.timing.typical_train_seconds, selector.cohort_size, selector.is_short_of_clients
+        )
+
+    async def run(self) -> None:
+        """Run rounds until the job leaves the phase "running"."""
+        try:
+            await run_until_first_exit(self._run_rounds(), self._track_progress())
+            if self.job.phase == "finished":
+                await self._record_final_losses()
+        finally:
+            self._announce_change()
+
+    async def _run_rounds(self) -> None:
+        while self.job.phase == "running":
+            await self._advance_job()
+
+    def _announce_change(self) -> None:
+        self.announcement_count += 1
+        self.announced.notify()
+
+    async def _track_progress(self) -> None:
+        """Keep deliveries, deadlines and the list of aggregators current, also during a commit."""
+        while True:
+            timing = self.scheduler.timing
+            self._pool.timeout_seconds = timing.stall_timeout_seconds
+            self._pool.poll_seconds = (
+                timing.stall_timeout_seconds / _POLLS_PER_STALL_TIMEOUT
+                if timing.block_seconds
+                else _UNMEASURED_POLL_SECONDS
+            )
+            self._collect_deliveries()
+            addresses = self._pool.list_addresses()
+            has_new_addresses = addresses != self.aggregator_addresses
+            self.aggregator_addresses = addresses
+            if self.scheduler.refresh_estimates(get_time()) or has_new_addresses:
+                self._announce_change()
+            await asyncio.sleep(self._pool.poll_seconds)
+
+    def _collect_deliveries(self) -> None:
+        if self._progress_count != self._pool.progress_count:
+            self._progress_count = self._pool.progress_count
+            for open_round in self.scheduler.open_rounds:
+                open_round.record_progress(
+                    *self._pool.get_progress(self.job_id, open_round.number), get_time()
+                )
+
+    async def _advance_job(self) -> None:
+        """Take the next action for the oldest open round, or wait for one poll interval."""
+        self._collect_deliveries()
+        scheduler, now = self.scheduler, get_time()
+        if not self._pool.live:
+            self.reason = ("no_aggregator", "no aggregator is reachable; start one")
+        elif not scheduler.open_rounds:
+            self.reason = ("waiting_for_clients", scheduler.selector.describe_readiness())
+            await self._record_cohorts(scheduler.plan_first_cohorts(self.idle_retry_seconds, now))
+        elif reason := scheduler.find_divergence(self.job):
+            logger.warning("job %s pauses: %s", self.job_id, reason)
+            await self._store.update_job(self.job_id, lambda job: control_job(job, "pause", reason))
+        else:
+            decision = scheduler.decide_oldest_round(now)
+            self.reason = (decision.reason_code, decision.reason)
+            if decision.action == "seal" and await self._commit_round():
+                return
+            if decision.action == "extend":
+                scheduler.pacer.extend_deadline(scheduler.open_rounds[0], now)
+                self._announce_change()
+            if decision.reason_code in ("below_min_updates", "measuring"):
+                await self._record_cohorts(scheduler.plan_additions(self.job, now))
+        await asyncio.sleep(self._pool.poll_seconds / 2)
+
+    async def _record_cohorts(self, cohorts: list[Cohort]) -> None:
+        """Make `cohorts` durable, and only then issue their tickets."""
+        if cohorts:
+            await self._store.update_job(self.job_id, lambda job: record_cohorts(job, cohorts))
+            self.scheduler.apply_record(self.job, get_time())
+            self._announce_change()
+
+    async def _commit_round(self) -> bool:
+        """Seal and commit the oldest open round. Return False if this attempt failed."""
+        open_round = self.scheduler.open_rounds[0]
+        failpoints.current_round.set(open_round.number)
+        self.reason = ("sealing", f"round {open_round.number} is being sealed and committed")
+        label = SealLabel(self.job_id, open_round.number, self._store.epoch, next(self._attempt_numbers))
+        attempt = SealAttempt(self._http, self._pool.live, label, self.scheduler.timing.stall_timeout_seconds)
+        try:
+            version = await VersionPreparer(self._blobs, self.chain, self.job, attempt).prepare_version()
+        except FedlapError as error:
+            logger.warning("seal attempt %d of round %d failed: %s", label.attempt, label.round, error)
+            self.reason = ("seal_failed", f"the seal of round {label.round} is repeated: {error}")
+            await attempt.unfreeze_round()
+            return False
+
+        summary = self._summarise_round(version)
+        history = self.scheduler.losses.merge_into_history((*self.job.history, summary))
+        population = self._population.size
+        cohorts = self.scheduler.plan_next_cohort(history, version.contributions, population, get_time())
+        timing = self.scheduler.create_timing_hints(population)
+
+        def record_commit(job: JobRecord) -> JobRecord:
+            job = record_cohorts(replace(job, timing=timing), cohorts)
+            return record_version(job, version.manifest_digest, version.change, history)
+
+        await self._store.update_job(self.job_id, record_commit)
+        self.chain.append_manifest(version.manifest_bytes)
+        self.scheduler.apply_record(self.job, get_time())
+        self._announce_change()
+        logger.info("committed version %d", summary.round, extra={"counted_count": summary.counted_count})
+        await failpoints.reach_step("commit.announced")
+        failpoints.current_round.set(None)
+        return True
+
+    def _summarise_round(self, version: PreparedVersion) -> RoundSummary:
+        open_round, now = self.scheduler.open_rounds[0], get_time()
+        return RoundSummary(
+            round=open_round.number,
+            block=open_round.block,
+            committed_unix_seconds=time.time(),
+            commit_seconds=now - open_round.get_end_time(now),
+            train_seconds=self.scheduler.pacer.measure_train_seconds(open_round) or open_round.train_seconds,
+            assigned_count=len(open_round.client_ids),
+            counted_count=len(version.contributions),
+            counted_steps=sum(contribution.step_count for contribution in version.contributions),
+            prefetching_count=self.scheduler.selector.prefetching_count,
+            patch_size_bytes=version.change.patch_size_bytes,
+            refusal_counts=self._pool.count_refusals(open_round.number),
+            train_loss=None,
+            held_out_loss=None,
+            diverged_count=0,
+        )
+
+    async def _record_final_losses(self) -> None:
+        """The last round's losses arrive after its announcement, while clients fetch the final version."""
+        await asyncio.sleep(self.scheduler.timing.stall_timeout_seconds)
+        history = self.scheduler.losses.merge_into_history(self.job.history)
+        await self._store.update_job(self.job_id, lambda job: replace(job, history=history))

@@ -1,0 +1,123 @@
+"""One term of leadership: runs the job queue and answers for the service."""
+
+import contextlib
+import itertools
+from collections.abc import Callable
+
+from fedlap.coordinator.aggregator_pool import AggregatorPool, AggregatorRegistry
+from fedlap.coordinator.check_in import CheckInHandler
+from fedlap.coordinator.clock import get_time
+from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.local_blobs import LocalBlobs
+from fedlap.coordinator.population import Population, add_jitter
+from fedlap.coordinator.state import JobRecord, start_next_job
+from fedlap.coordinator.state_store import StateStore
+from fedlap.protocol.device_messages import CheckIn, CheckInReply
+from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
+from fedlap.replication.service import Leadership
+from fedlap.replication.tasks import run_until_first_exit
+from fedlap.transport.node import NodeContext
+
+
+class Leader:
+    def __init__(
+        self, node: NodeContext, leadership: Leadership, blobs: LocalBlobs, registry: AggregatorRegistry
+    ) -> None:
+        self._node = node
+        self._leadership = leadership
+        self._attempt_numbers = itertools.count(1)
+        self._check_ins: CheckInHandler | None = None
+        self.blobs = blobs
+        self.store = StateStore(leadership)
+        self.pool = AggregatorPool(registry, self.store, node.http)
+        self.runner: JobRunner | None = None
+        job = self.store.state.get_current_job()
+        self.population = Population(job.timing.population if job else 0)
+
+    async def run(self, on_ready: Callable[["Leader"], None]) -> None:
+        """Lead until the epoch ends. `on_ready` is called once requests can be answered."""
+        await run_until_first_exit(
+            self._leadership.wait_until_lost(), self.pool.run(), self._run_jobs(on_ready)
+        )
+
+    async def answer_check_in(self, client_id: str, check_in: CheckIn) -> CheckInReply:
+        self.population.add_client(client_id)
+        if self._check_ins is None:
+            return CheckInReply(
+                is_invited=False, retry_after_seconds=add_jitter(self.population.compute_retry_seconds())
+            )
+        return await self._check_ins.answer_check_in(client_id, check_in)
+
+    def describe_job(self, job: JobRecord, *, has_history: bool = True) -> JobStatus:
+        runner = (
+            self.runner
+            if job.phase == "running" and self.runner and self.runner.job_id == job.job_id
+            else None
+        )
+        reason_code, reason = runner.reason if runner else _describe_phase(job)
+        now = get_time()
+        return JobStatus(
+            job_id=job.job_id,
+            spec=job.spec,
+            phase=job.phase,
+            reason_code=reason_code,
+            reason=reason,
+            submitted_unix_seconds=job.submitted_unix_seconds,
+            descriptor_digest=job.descriptor_digest,
+            latest_version=job.latest_version,
+            manifest_digests=job.manifest_digests if has_history else (),
+            history=job.history if has_history else (),
+            open_rounds=tuple(
+                OpenRoundStatus(
+                    round=item.number,
+                    block=item.block,
+                    assigned_count=len(item.client_ids),
+                    delivered_count=len(item.delivered_ids),
+                    deadline_seconds=item.published_deadline and item.published_deadline - now,
+                )
+                for item in (runner.scheduler.open_rounds if runner else ())
+            ),
+        )
+
+    async def _run_jobs(self, on_ready: Callable[["Leader"], None]) -> None:
+        await self.pool.wait_for_first_polls()
+        while True:
+            await self.store.update_state(start_next_job)
+            job = self.store.state.get_current_job()
+            if job is not None:
+                chain = await self.blobs.load_chain(job)
+                self.runner = JobRunner(
+                    chain,
+                    self.store,
+                    self.pool,
+                    self.blobs,
+                    self._node.http,
+                    self.population,
+                    self._attempt_numbers,
+                )
+                self._check_ins = CheckInHandler(self._node, self.runner, self.store.epoch)
+            on_ready(self)
+            if self.runner is not None and self.runner.job.phase == "running":
+                # A pause or a cancellation makes the runner's next transition fail.
+                with contextlib.suppress(ConflictError):
+                    await self.runner.run()
+            while not self._has_job_to_run():
+                await self.store.changed.wait_for_change()
+
+    def _has_job_to_run(self) -> bool:
+        job = start_next_job(self.store.state).get_current_job()
+        return job is not None and job.phase == "running"
+
+
+def _describe_phase(job: JobRecord) -> tuple[str, str]:
+    if job.phase == "paused" and job.divergence_reason:
+        return "diverged", f"{job.divergence_reason}; cancel it and submit an earlier version with --from"
+    reasons = {
+        "queued": "another job runs or is paused",
+        "running": "the leader is loading the job",
+        "paused": "an operator paused the job",
+        "finished": f"all {job.spec.rounds} rounds are committed",
+        "cancelled": "an operator cancelled the job",
+    }
+    return job.phase, reasons[job.phase]

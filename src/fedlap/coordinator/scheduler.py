@@ -1,0 +1,160 @@
+"""The leader's soft state of one running job: open rounds, deadlines and cohorts.
+
+Nothing here does I/O or reads a clock. Losing this state in a failover costs time, never an update.
+"""
+
+from collections.abc import Sequence
+
+from fedlap.coordinator.fleet_timing import FleetTiming
+from fedlap.coordinator.losses import LossLedger, find_divergence
+from fedlap.coordinator.pacing import Pacer
+from fedlap.coordinator.roster import InvitedClient, Roster
+from fedlap.coordinator.rounds import OpenRound, RoundDecision, decide_round
+from fedlap.coordinator.selection import Selector
+from fedlap.coordinator.state import Cohort, JobRecord, TimingHints
+from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.manifest import Contribution
+from fedlap.protocol.operator_messages import RoundSummary
+
+# Fleet-wide estimates are refreshed this many times per stall timeout.
+_REFRESHES_PER_STALL_TIMEOUT = 10
+_MAX_REFRESH_SECONDS = 0.1
+# A round without a deadline gets more clients after this many stall timeouts with too few present.
+_DESERTION_STALL_TIMEOUTS = 3
+
+
+class Scheduler:
+    def __init__(self, descriptor: JobDescriptor, job: JobRecord, now: float) -> None:
+        self.descriptor = descriptor
+        self.timing = FleetTiming(descriptor, job.timing)
+        self.roster = Roster(self.timing)
+        self.selector = Selector(descriptor, self.timing, self.roster)
+        self.pacer = Pacer(descriptor, self.timing)
+        self.losses = LossLedger()
+        self.open_rounds: list[OpenRound] = []
+        self.latest_version = job.latest_version
+        self._next_refresh_at = now
+        self._last_viable_at = now
+        for cohort in job.cohorts:
+            self.roster.restore_cohort(cohort.client_ids, now)
+        self.apply_record(job, now)
+        for open_round in self.open_rounds:
+            if (deadline := job.timing.deadline_unix_seconds.get(open_round.number)) is not None:
+                self.pacer.restore_deadline(open_round, deadline - now, now)
+
+    def apply_record(self, job: JobRecord, now: float) -> None:
+        """Follow the committed record: close committed rounds, open new ones, add clients."""
+        self.latest_version = job.latest_version
+        if job.history:
+            self.timing.record_patch(job.history[-1].block, job.history[-1].patch_size_bytes)
+        while self.open_rounds and self.open_rounds[0].number <= job.latest_version:
+            self.pacer.close_round(self.open_rounds.pop(0))
+            if self.open_rounds:
+                self.open_rounds[0].sealable_at = now
+        for cohort in job.cohorts:
+            if open_round := self._find_round(cohort.round):
+                open_round.client_ids = set(cohort.client_ids)
+            else:
+                block = self.descriptor.get_block(cohort.round)
+                self.open_rounds.append(OpenRound(cohort.round, block, set(cohort.client_ids), now))
+        self.pacer.update_deadlines(self.open_rounds, now)
+
+    def admit_client(self, client_id: str, check_in: CheckIn, now: float) -> InvitedClient | None:
+        """Record a check-in about this job. Return the client's entry if it is invited."""
+        is_assigned = any(client_id in open_round.client_ids for open_round in self.open_rounds)
+        client = self.roster.clients.get(client_id)
+        if client is not None or is_assigned:
+            self.record_measurements(client_id, check_in)
+        if not check_in.is_available:
+            self.roster.clients.pop(client_id, None)
+            return None
+        if client is None:
+            if is_assigned:
+                # Released, but it still has a round to finish. Its entry is not in the roster.
+                return InvitedClient(client_id, 0, now, now)
+            if not self.selector.consider_invitation(check_in.contributed_rounds):
+                return None
+            client = self.roster.add_client(client_id, now)
+        client.report, client.reported_at = check_in, now
+        return client
+
+    def refresh_estimates(self, now: float) -> bool:
+        """Update the fleet's rates and the deadlines. Return whether a deadline changed."""
+        if now < self._next_refresh_at:
+            return False
+        interval_seconds = self.timing.stall_timeout_seconds / _REFRESHES_PER_STALL_TIMEOUT
+        self._next_refresh_at = now + (
+            interval_seconds if self.timing.block_seconds else _MAX_REFRESH_SECONDS
+        )
+        self.roster.update_fleet_rates()
+        self.selector.list_ready_clients(self.latest_version, now)
+        return self.pacer.update_deadlines(self.open_rounds, now)
+
+    def decide_oldest_round(self, now: float) -> RoundDecision:
+        return decide_round(self.open_rounds[0], self.descriptor, now)
+
+    def plan_first_cohorts(self, retry_seconds: float, now: float) -> list[Cohort]:
+        client_ids = self.selector.select_first_cohort(retry_seconds, now)
+        round_count = min(self.descriptor.open_round_count, self.descriptor.spec.rounds)
+        return [Cohort(number + 1, client_ids) for number in range(round_count)] if client_ids else []
+
+    def plan_additions(self, job: JobRecord, now: float) -> list[Cohort]:
+        """Return a larger cohort for the oldest round if its own clients cannot reach min_updates."""
+        open_round = self.open_rounds[0]
+        viable_ids = set(open_round.delivered_ids)
+        if open_round.extension_count < 2:
+            present_ids = {client.client_id for client in self.roster.list_present_clients(now)}
+            viable_ids |= open_round.client_ids & present_ids
+        if len(viable_ids) >= self.descriptor.min_updates:
+            self._last_viable_at = now
+            return []
+        if now < self._last_viable_at + _DESERTION_STALL_TIMEOUTS * self.timing.stall_timeout_seconds:
+            return []
+        missing_count = self.descriptor.spec.clients_per_round - len(viable_ids)
+        additions = self.selector.select_additions(
+            open_round.client_ids, missing_count, self.latest_version, now
+        )
+        if not additions:
+            return []
+        self._last_viable_at = now
+        return [Cohort(open_round.number, (*additions, *job.cohorts[0].client_ids))]
+
+    def plan_next_cohort(
+        self, history: tuple[RoundSummary, ...], counted: Sequence[Contribution], population: int, now: float
+    ) -> list[Cohort]:
+        """Return the cohort of the round that the commit of `history[-1]` opens, if there is one."""
+        number = history[-1].round + self.descriptor.open_round_count
+        if number > self.descriptor.spec.rounds:
+            return []
+        missed_ids = self.open_rounds[0].client_ids - {contribution.client_id for contribution in counted}
+        return [Cohort(number, self.selector.select_cohort(history, missed_ids, population, now))]
+
+    def create_timing_hints(self, population: int) -> TimingHints:
+        return TimingHints(
+            block_seconds=dict(self.timing.block_seconds),
+            upload_bytes_per_second=self.timing.upload_bytes_per_second,
+            download_bytes_per_second=self.timing.download_bytes_per_second,
+            deadline_unix_seconds={item.number: item.deadline for item in self.open_rounds if item.deadline},
+            population=population,
+        )
+
+    def find_divergence(self, job: JobRecord) -> str | None:
+        """Return the reason for which the job must pause itself, if any."""
+        for open_round in self.open_rounds:
+            diverged_count = self.losses.count_diverged(open_round.number)
+            if open_round.number > job.resumed_version and 2 * diverged_count > len(open_round.client_ids):
+                return f"{diverged_count} clients reported a non-finite loss in round {open_round.number}"
+        return find_divergence(job.history[job.resumed_version :], self.descriptor.spec.divergence_factor)
+
+    def record_measurements(self, client_id: str, check_in: CheckIn) -> None:
+        if check_in.pace is not None:
+            open_round = self._find_round(check_in.pace.round)
+            if open_round is not None and client_id in open_round.client_ids:
+                open_round.pace_reports[client_id] = check_in.pace.train_seconds
+        for report in check_in.losses:
+            if 0 < report.round <= self.latest_version + len(self.open_rounds):
+                self.losses.add_report(client_id, report)
+
+    def _find_round(self, number: int) -> OpenRound | None:
+        return next((open_round for open_round in self.open_rounds if open_round.number == number), None)

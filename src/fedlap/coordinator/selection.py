@@ -1,0 +1,166 @@
+"""Sticky cohorts: whom to invite, assign and release. Nothing here does I/O or reads a clock.
+
+Clients are invited at a steady rate and catch up in the background. A cohort is the most recently
+invited clients that are ready, so each newcomer replaces the longest-serving member.
+"""
+
+import math
+from collections import deque
+from collections.abc import Collection
+
+from fedlap.coordinator.fleet_timing import FleetTiming
+from fedlap.coordinator.roster import InvitedClient, Roster
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.operator_messages import RoundSummary
+
+_MIN_SELECTION_FACTOR = 1.1
+# Expected counted steps / the steps that a round needs. It absorbs the variation between rounds.
+_WORK_SURPLUS = 1.08
+_YIELD_WINDOW_ROUNDS = 8
+# Clients that catch up at once, as a share of clients_per_round. It bounds the catch-up traffic.
+_PREFETCH_SHARE = 0.6
+# Ready clients kept beyond the cohort to replace dropouts, as a share of the cohort's surplus.
+_STANDBY_SHARE = 0.5
+# A client's first round has no provisional block, so very short tenures cost quality.
+_MIN_DEFAULT_TENURE_ROUNDS = 7
+# An absent client keeps its position in the rotation for this long.
+_ABSENCE_ROUNDS = 8
+_CANDIDATE_WINDOW = 32
+_START_SETTLE_SECONDS = 3.0
+_START_CATCH_UP_SECONDS = 60.0
+
+
+class Selector:
+    def __init__(self, descriptor: JobDescriptor, timing: FleetTiming, roster: Roster) -> None:
+        self._descriptor = descriptor
+        self._timing = timing
+        self._roster = roster
+        self._required_count = descriptor.spec.clients_per_round
+        self._recent_contributions: deque[int] = deque(maxlen=_CANDIDATE_WINDOW)
+        self._rotation_credit = 0.0
+        self._ready_count = 0
+        self._last_ready_at = 0.0
+        self.prefetching_count = 0
+        self.cohort_size = self._limit_cohort_size(_MIN_SELECTION_FACTOR)
+
+    @property
+    def is_short_of_clients(self) -> bool:
+        return self._ready_count + self.prefetching_count < self.cohort_size
+
+    def describe_readiness(self) -> str:
+        return (
+            f"{self._ready_count} clients are ready and {self.prefetching_count} are loading the model; "
+            f"round 1 wants {self.cohort_size} and needs min_updates = {self._descriptor.min_updates}"
+        )
+
+    def list_ready_clients(self, latest_version: int, now: float) -> list[InvitedClient]:
+        """Return the present, caught-up clients, latest invitation first, and refresh the counts."""
+        present_clients = self._roster.list_present_clients(now)
+        patch_size_bytes = self._timing.predict_download_size(self._descriptor.get_block(latest_version or 1))
+        ready_clients = [
+            client
+            for client in present_clients
+            if self._roster.is_ready(client, latest_version, patch_size_bytes, now)
+        ]
+        if len(ready_clients) > self._ready_count:
+            self._last_ready_at = now
+        self._ready_count = len(ready_clients)
+        self.prefetching_count = len(present_clients) - len(ready_clients)
+        return sorted(ready_clients, key=lambda client: -client.invitation_number)
+
+    def consider_invitation(self, contributed_rounds: int) -> bool:
+        """Decide on an uninvited client that checks in. Clients that have contributed least come first."""
+        self._recent_contributions.append(contributed_rounds)
+        if not self.is_short_of_clients:
+            threshold = sorted(self._recent_contributions)[len(self._recent_contributions) // 4]
+            has_capacity = self.prefetching_count < _PREFETCH_SHARE * self._required_count
+            if self._rotation_credit < 1 or contributed_rounds > threshold or not has_capacity:
+                return False
+        self._rotation_credit = max(self._rotation_credit - 1, 0.0)
+        self.prefetching_count += 1
+        return True
+
+    def select_first_cohort(self, retry_seconds: float, now: float) -> tuple[str, ...] | None:
+        """Return the cohort of the first rounds, or None while more clients are likely to become ready."""
+        ready_clients = self.list_ready_clients(0, now)
+        settle_seconds = _START_SETTLE_SECONDS + 2 * retry_seconds
+        if self.prefetching_count and len(ready_clients) < self._required_count:
+            settle_seconds += _START_CATCH_UP_SECONDS
+        has_settled = now >= self._last_ready_at + settle_seconds
+        if len(ready_clients) < (self._descriptor.min_updates if has_settled else self.cohort_size):
+            return None
+        return _enrol_clients(ready_clients[: self.cohort_size])
+
+    def select_cohort(
+        self, history: tuple[RoundSummary, ...], missed_ids: Collection[str], population: int, now: float
+    ) -> tuple[str, ...]:
+        """Return the next cohort, and release the clients that newcomers have replaced.
+
+        `history` ends with the round that is being committed, and `missed_ids` did not deliver in it.
+        """
+        self._adapt_cohort_size(history[-_YIELD_WINDOW_ROUNDS:])
+        ready_clients = self.list_ready_clients(history[-1].round - 1, now)
+        reliable_clients = [client for client in ready_clients if client.client_id not in missed_ids]
+        doubtful_clients = [client for client in ready_clients if client.client_id in missed_ids]
+        cohort = [*reliable_clients, *doubtful_clients][: self.cohort_size]
+
+        standby_count = int(_STANDBY_SHARE * (self.cohort_size - self._required_count))
+        for client in reliable_clients[self.cohort_size + standby_count :]:
+            del self._roster.clients[client.client_id]
+        self._release_absent_clients(now)
+        self._add_rotation_credit(history[-1].round, population, self.cohort_size - len(cohort))
+        return _enrol_clients(sorted(cohort, key=lambda client: -client.invitation_number))
+
+    def select_additions(
+        self, assigned_ids: Collection[str], count: int, latest_version: int, now: float
+    ) -> tuple[str, ...]:
+        """Return up to `count` more clients for a round that is below min_updates."""
+        ready_clients = self.list_ready_clients(latest_version, now)
+        return _enrol_clients(
+            [client for client in ready_clients if client.client_id not in assigned_ids][:count]
+        )
+
+    def _adapt_cohort_size(self, summaries: tuple[RoundSummary, ...]) -> None:
+        assigned_steps = (
+            sum(summary.assigned_count for summary in summaries) * self._descriptor.spec.local_steps
+        )
+        counted_steps = sum(summary.counted_steps for summary in summaries)
+        factor = _WORK_SURPLUS * assigned_steps / max(counted_steps, 1)
+        self.cohort_size = self._limit_cohort_size(max(factor, _MIN_SELECTION_FACTOR))
+
+    def _limit_cohort_size(self, factor: float) -> int:
+        return min(math.ceil(round(factor * self._required_count, 6)), self._descriptor.max_cohort_size)
+
+    def _add_rotation_credit(self, round_number: int, population: int, vacancy_count: int) -> None:
+        spec = self._descriptor.spec
+        tenure_rounds = spec.tenure_rounds or max(
+            spec.rounds * self.cohort_size / max(population, 1), _MIN_DEFAULT_TENURE_ROUNDS
+        )
+        credit = self.cohort_size / tenure_rounds + vacancy_count / 2
+        is_ending = round_number + self._descriptor.open_round_count + 1 >= spec.rounds
+        self._rotation_credit = 0.0 if is_ending else min(self._rotation_credit + credit, 3 * credit + 1)
+
+    def _release_absent_clients(self, now: float) -> None:
+        """Release clients that have left, and those whose link is too slow ever to catch up."""
+        round_seconds = self._timing.typical_train_seconds
+        if round_seconds is None:
+            return
+        patch_size_bytes = self._timing.predict_download_size(self._descriptor.get_block(1))
+        median_rate = self._timing.download_bytes_per_second or 0.0
+        minimum_rate = min(patch_size_bytes / round_seconds, median_rate / 2)
+        for client in list(self._roster.clients.values()):
+            has_left = not client.is_present(now - _ABSENCE_ROUNDS * round_seconds)
+            rate = client.report and client.report.download_bytes_per_second
+            is_too_slow = (
+                not client.has_served
+                and now > client.invited_at + _ABSENCE_ROUNDS * round_seconds
+                and (rate or 0.0) < minimum_rate
+            )
+            if has_left or (is_too_slow and not self.is_short_of_clients):
+                del self._roster.clients[client.client_id]
+
+
+def _enrol_clients(clients: list[InvitedClient]) -> tuple[str, ...]:
+    for client in clients:
+        client.has_served = True
+    return tuple(client.client_id for client in clients)

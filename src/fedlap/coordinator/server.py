@@ -1,0 +1,130 @@
+"""The coordinator process: a replica that also leads when it is elected."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from aiohttp import web
+
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.coordinator.aggregator_pool import AggregatorRegistry
+from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.local_blobs import LocalBlobs
+from fedlap.coordinator.metrics import LeaderCollector
+from fedlap.coordinator.operator_api import OperatorApi
+from fedlap.coordinator.state_store import decode_revocations
+from fedlap.protocol.device_messages import CHECK_IN_PATH, MAX_WAIT_SECONDS, AggregatorAddress, CheckIn
+from fedlap.protocol.errors import FedlapError, UnavailableError
+from fedlap.protocol.node_messages import REGISTER_PATH
+from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
+from fedlap.replication.service import ReplicationService
+from fedlap.replication.tasks import run_until_first_exit
+from fedlap.transport.node import NodeContext, open_node
+from fedlap.transport.server import create_response, get_identity, read_message, serve_routes
+from fedlap.transport.signal import ChangeSignal
+
+logger = logging.getLogger(__name__)
+
+_MAX_CHECK_IN_SIZE_BYTES = 4096
+_RETRY_AFTER_SECONDS = 0.25
+_REVOCATION_POLL_SECONDS = 0.25
+
+
+async def run_coordinator(directory: Path) -> None:
+    async with open_node(directory) as node:
+        await Coordinator(node).run()
+
+
+class Coordinator:
+    def __init__(self, node: NodeContext) -> None:
+        self._node = node
+        self._replication = ReplicationService(node)
+        self._registry = AggregatorRegistry()
+        self._leader: Leader | None = None
+        self._leader_changed = ChangeSignal()
+        self._revocations_payload: bytes | None = None
+        node.metrics.register(LeaderCollector(lambda: self._leader))
+
+    async def run(self) -> None:
+        routes = [
+            *self._replication.routes,
+            *OperatorApi(self._require_leader, self._node.config.retained_job_count).routes,
+            web.post(CHECK_IN_PATH, self._check_in),
+            web.post(REGISTER_PATH, self._register_aggregator),
+            web.get(NODE_STATUS_PATH, self._get_node_status),
+        ]
+        async with serve_routes(
+            self._node, routes, lambda: self._replication.get_status().role != "recovering"
+        ):
+            await run_until_first_exit(
+                self._replication.run(), self._lead_when_elected(), self._follow_revocations()
+            )
+
+    async def _lead_when_elected(self) -> None:
+        compilation = asyncio.create_task(asyncio.to_thread(compile_kernels))
+        while True:
+            leadership = await self._replication.acquire_leadership()
+            leader = Leader(self._node, leadership, LocalBlobs(self._replication), self._registry)
+            try:
+                await leader.run(self._set_leader)
+            except (FedlapError, OSError) as error:
+                logger.warning("resigning epoch %d: %s", leadership.epoch, error)
+            finally:
+                self._set_leader(None)
+                await leadership.resign()
+            await compilation
+
+    def _set_leader(self, leader: Leader | None) -> None:
+        self._leader = leader
+        self._apply_revocations()
+        self._leader_changed.notify()
+
+    def _require_leader(self) -> Leader:
+        if self._leader is None:
+            leader_url = self._replication.get_leader_url()
+            raise UnavailableError(
+                f"{self._node.config.node_id} is {self._replication.get_status().role} and serves no job yet"
+                if leader_url in (None, self._node.config.url)
+                else f"{self._node.config.node_id} does not lead",
+                _RETRY_AFTER_SECONDS,
+                None if leader_url == self._node.config.url else leader_url,
+            )
+        return self._leader
+
+    async def _follow_revocations(self) -> None:
+        while True:
+            self._apply_revocations()
+            if self._leader is None:
+                await asyncio.sleep(_REVOCATION_POLL_SECONDS)
+            else:
+                await self._leader.store.changed.wait_for_change(_REVOCATION_POLL_SECONDS)
+
+    def _apply_revocations(self) -> None:
+        payload = self._replication.get_payload()
+        if payload is not self._revocations_payload:
+            self._revocations_payload = payload
+            self._node.verifier.set_revocations(decode_revocations(payload))
+
+    async def _check_in(self, request: web.Request) -> web.Response:
+        check_in = await read_message(request, CheckIn, _MAX_CHECK_IN_SIZE_BYTES)
+        if self._leader is None and check_in.await_leadership:
+            await self._leader_changed.wait_for_change(min(check_in.wait_seconds, MAX_WAIT_SECONDS))
+        leader = self._require_leader()
+        reply = await leader.answer_check_in(get_identity(request).subject, check_in)
+        if self._leader is not leader:
+            raise UnavailableError(f"{self._node.config.node_id} lost the leadership", _RETRY_AFTER_SECONDS)
+        response = create_response(reply)
+        if reply.job is not None and len(reply.job.manifests) > 2:
+            # Successive manifests share all but one block digest.
+            response.enable_compression()
+        return response
+
+    async def _register_aggregator(self, request: web.Request) -> web.Response:
+        self._registry.register_aggregator(await read_message(request, AggregatorAddress))
+        return create_response()
+
+    async def _get_node_status(self, request: web.Request) -> web.Response:
+        aggregators = self._leader.pool.list_health() if self._leader else ()
+        return create_response(
+            CoordinatorStatus(replica=self._replication.get_status(), aggregators=aggregators)
+        )

@@ -1,0 +1,169 @@
+"""The replicated state of the service and its transitions. Nothing here does I/O."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlap.protocol.errors import ConflictError, NotFoundError
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.manifest import Change
+from fedlap.protocol.operator_messages import JobPhase, RoundSummary
+
+MAX_QUEUED_JOBS = 32
+
+_PHASE_TRANSITIONS: dict[str, tuple[JobPhase, tuple[JobPhase, ...]]] = {
+    "pause": ("paused", ("running",)),
+    "resume": ("running", ("paused",)),
+    "cancel": ("cancelled", ("queued", "running", "paused")),
+}
+
+
+class Cohort(msgspec.Struct, frozen=True):
+    round: int
+    client_ids: tuple[str, ...]
+    """Most recently invited first, so that a new leader continues the rotation."""
+
+
+class TimingHints(msgspec.Struct, frozen=True):
+    """Measurements that spare a new leader from measuring again. They affect timing only."""
+
+    block_seconds: dict[int, float] = msgspec.field(default_factory=dict)
+    upload_bytes_per_second: float | None = None
+    download_bytes_per_second: float | None = None
+    deadline_unix_seconds: dict[int, float] = msgspec.field(default_factory=dict)
+    population: int = 0
+
+
+class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
+    job_id: str
+    spec: JobSpec
+    submitted_unix_seconds: float
+    descriptor_digest: str
+    manifest_digests: tuple[str, ...]
+    permanent_blobs: tuple[str, ...]
+    """Descriptor, assets, version 0's blocks, patches and contributor lists."""
+    phase: JobPhase = "queued"
+    divergence_reason: str | None = None
+    resumed_version: int = 0
+    """The divergence check ignores the rounds up to this version."""
+    masters: dict[int, str] = msgspec.field(default_factory=dict)
+    """Digest of the master copy of each block that a round has changed."""
+    cohorts: tuple[Cohort, ...] = ()
+    """One per open round, oldest first."""
+    history: tuple[RoundSummary, ...] = ()
+    timing: TimingHints = TimingHints()
+
+    @property
+    def latest_version(self) -> int:
+        return len(self.manifest_digests) - 1
+
+    @property
+    def has_ended(self) -> bool:
+        return self.phase in ("finished", "cancelled")
+
+
+class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    jobs: tuple[JobRecord, ...] = ()
+    """In submission order."""
+    current_job_id: str | None = None
+    """The job that runs or is paused, or else the last one that ran."""
+    revocations: tuple[str, ...] = ()
+    draining_node_ids: tuple[str, ...] = ()
+
+    def get_job(self, job_id: str) -> JobRecord:
+        for job in self.jobs:
+            if job.job_id == job_id:
+                return job
+        raise NotFoundError(f"no job has the id {job_id!r}")
+
+    def get_current_job(self) -> JobRecord | None:
+        return None if self.current_job_id is None else self.get_job(self.current_job_id)
+
+    def replace_job(self, job: JobRecord) -> "ServiceState":
+        return replace(self, jobs=tuple(job if old.job_id == job.job_id else old for old in self.jobs))
+
+    def list_live_blobs(self) -> set[str]:
+        return {
+            digest
+            for job in self.jobs
+            for digest in (*job.permanent_blobs, *job.manifest_digests, *job.masters.values())
+        }
+
+
+def add_job(state: ServiceState, job: JobRecord, retained_job_count: int) -> ServiceState:
+    """Queue `job`, and delete the oldest ended jobs beyond `retained_job_count`."""
+    for existing in state.jobs:
+        if existing.job_id == job.job_id:
+            if existing.descriptor_digest != job.descriptor_digest:
+                raise ConflictError(f"another job already has the id {job.job_id!r}")
+            return state
+    if sum(existing.phase == "queued" for existing in state.jobs) >= MAX_QUEUED_JOBS:
+        raise ConflictError(f"{MAX_QUEUED_JOBS} jobs are already queued")
+    # Cancelled jobs without a trained version go first, so that they never displace a result.
+    ended_jobs = sorted((old for old in state.jobs if old.has_ended), key=lambda old: old.latest_version > 0)
+    expired_ids = {old.job_id for old in ended_jobs[: max(len(ended_jobs) - retained_job_count, 0)]}
+    expired_ids -= {state.current_job_id}
+    return replace(state, jobs=(*(old for old in state.jobs if old.job_id not in expired_ids), job))
+
+
+def start_next_job(state: ServiceState) -> ServiceState:
+    """Make the oldest queued job current, unless the current job has not ended."""
+    current_job = state.get_current_job()
+    next_job = next((job for job in state.jobs if job.phase == "queued"), None)
+    if next_job is None or (current_job is not None and not current_job.has_ended):
+        return state
+    return replace(state.replace_job(replace(next_job, phase="running")), current_job_id=next_job.job_id)
+
+
+def control_job(job: JobRecord, action: str, divergence_reason: str | None = None) -> JobRecord:
+    """Apply pause, resume or cancel. Repeating an action changes nothing."""
+    if action not in _PHASE_TRANSITIONS:
+        raise NotFoundError(f"unknown job action {action!r}")
+    phase, source_phases = _PHASE_TRANSITIONS[action]
+    if job.phase == phase:
+        return job
+    if job.phase not in source_phases:
+        raise ConflictError(f"cannot {action} job {job.job_id}: it is {job.phase}")
+    job = replace(job, phase=phase, divergence_reason=divergence_reason)
+    if action == "resume":
+        return replace(job, resumed_version=job.latest_version + len(job.cohorts))
+    return _release_working_state(job) if job.has_ended else job
+
+
+def record_cohorts(job: JobRecord, cohorts: Iterable[Cohort]) -> JobRecord:
+    """Open rounds, or replace the cohorts of open rounds."""
+    _require_running(job)
+    cohorts_by_round = {cohort.round: cohort for cohort in (*job.cohorts, *cohorts)}
+    return replace(job, cohorts=tuple(cohort for _, cohort in sorted(cohorts_by_round.items())))
+
+
+def record_version(
+    job: JobRecord, manifest_digest: str, change: Change, history: tuple[RoundSummary, ...]
+) -> JobRecord:
+    """Close the oldest open round. The last version ends the job in the same record."""
+    _require_running(job)
+    if history[-1].round != job.latest_version + 1:
+        raise ConflictError(f"round {history[-1].round} cannot follow version {job.latest_version}")
+    job = replace(
+        job,
+        manifest_digests=(*job.manifest_digests, manifest_digest),
+        permanent_blobs=(*job.permanent_blobs, change.patch, change.contributors),
+        masters={**job.masters, change.block: change.master},
+        cohorts=job.cohorts[1:],
+        history=history,
+    )
+    if job.latest_version == job.spec.rounds:
+        return _release_working_state(replace(job, phase="finished"))
+    return job
+
+
+def _require_running(job: JobRecord) -> None:
+    if job.phase != "running":
+        raise ConflictError(f"job {job.job_id} is {job.phase}")
+
+
+def _release_working_state(job: JobRecord) -> JobRecord:
+    return replace(job, masters={}, cohorts=(), timing=TimingHints(population=job.timing.population))
