@@ -50,6 +50,8 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     format_version: Literal[1] = 1
     rings: dict[KeyKind, KeyRing]
     external_token_keys: tuple[TokenKey, ...] = ()
+    generations: dict[str, int] = msgspec.field(default_factory=dict)
+    """How often each node was replaced."""
 
     @property
     def ca_certificate(self) -> str:
@@ -57,6 +59,14 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     def create_token_issuer(self) -> TokenIssuer:
         return TokenIssuer(self.rings["token"].active_key.private)
+
+    def get_token_id(self, node_id: str) -> str:
+        """Return the id that all tokens of a node's current machine share, so that one entry revokes them."""
+        return f"{node_id}.{self.generations.get(node_id, 0)}"
+
+    def increment_generation(self, node_id: str) -> Self:
+        generations = self.generations | {node_id: self.generations.get(node_id, 0) + 1}
+        return msgspec.structs.replace(self, generations=generations)
 
     def create_node_credentials(self, node_id: str) -> NodeCredentials:
         tickets = self.rings["ticket"]
@@ -66,7 +76,9 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             for key in self.rings["token"].keys
         )
         return NodeCredentials(
-            token=self.create_token_issuer().issue_token("node", node_id, NODE_LIFETIME.total_seconds()),
+            token=self.create_token_issuer().issue_token(
+                "node", node_id, NODE_LIFETIME.total_seconds(), self.get_token_id(node_id)
+            ),
             ticket_keys=tuple(bytes.fromhex(key.private) for key in ticket_keys),
             token_keys=own_token_keys + self.external_token_keys,
         )

@@ -62,6 +62,12 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def peers(self) -> tuple[PeerConfig, ...]:
         return self.coordinators + self.aggregators
 
+    def replace_peer(self, new_peer: PeerConfig) -> "Topology":
+        def substitute(peers: Sequence[PeerConfig]) -> tuple[PeerConfig, ...]:
+            return tuple(new_peer if peer.node_id == new_peer.node_id else peer for peer in peers)
+
+        return Topology(coordinators=substitute(self.coordinators), aggregators=substitute(self.aggregators))
+
     def get_peer(self, node_id: str) -> PeerConfig:
         for peer in self.peers:
             if peer.node_id == node_id:

@@ -4,7 +4,7 @@ import secrets
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
-from typing import Any, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 import jwt
 import msgspec
@@ -45,7 +45,7 @@ class TokenClaims(msgspec.Struct, frozen=True):
     sub: Identifier
     exp: float
     role: Role = "device"
-    jti: str = ""
+    jti: str = "none"
 
 
 def read_unverified_claims(token: str) -> TokenClaims:
@@ -56,44 +56,49 @@ def read_unverified_claims(token: str) -> TokenClaims:
         raise InvalidInputError(f"malformed token: {error}") from error
 
 
-def load_public_key(public_key_pem: str) -> tuple[Any, str]:
-    """Return the key and its JWT algorithm. The key fixes the algorithm; a token cannot choose it."""
+def load_public_key(public_key_pem: str) -> jwt.Key:
+    """Bind the key to the algorithm of its type, so that a token cannot choose another."""
     try:
         key = serialization.load_pem_public_key(public_key_pem.encode())
     except (ValueError, UnsupportedAlgorithm) as error:
         raise InvalidInputError("public_key is not a public key in PEM format") from error
     if isinstance(key, ed25519.Ed25519PublicKey):
-        return key, "EdDSA"
+        return jwt.Key.load(key, "EdDSA")
     if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
-        return key, "ES256"
+        return jwt.Key.load(key, "ES256")
     if isinstance(key, rsa.RSAPublicKey) and key.key_size >= _MIN_RSA_KEY_BITS:
-        return key, "RS256"
+        return jwt.Key.load(key, "RS256")
     raise InvalidInputError(f"public_key must be Ed25519, P-256, or RSA of at least {_MIN_RSA_KEY_BITS} bits")
 
 
 class TokenIssuer:
     def __init__(self, private_key_pem: str) -> None:
-        self._key: Any = serialization.load_pem_private_key(private_key_pem.encode(), password=None)
+        self._key = jwt.Key.load(private_key_pem, "EdDSA")
 
     def issue_token(
-        self, role: Role, subject: str, lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS
+        self,
+        role: Role,
+        subject: str,
+        lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS,
+        token_id: str | None = None,
     ) -> str:
+        token_id = token_id or secrets.token_hex(8)
         expiry_unix_seconds = int(time.time() + lifetime_seconds)
-        claims = {"sub": subject, "exp": expiry_unix_seconds, "role": role, "jti": secrets.token_hex(8)}
+        claims = {"sub": subject, "exp": expiry_unix_seconds, "role": role, "jti": token_id}
         try:
             msgspec.convert(claims, TokenClaims)
         except msgspec.ValidationError as error:
             raise InvalidInputError(
                 f"cannot issue a {role} token for subject {subject!r}: {error}"
             ) from error
-        return jwt.encode(claims | {"aud": AUDIENCE}, self._key, algorithm="EdDSA")
+        return jwt.encode(claims | {"aud": AUDIENCE}, self._key)
 
 
 class TokenVerifier:
     """Checks a token's signature once, and its expiry and revocation at every use."""
 
     def __init__(self, keys: Iterable[TokenKey], get_time: Callable[[], float] = time.time) -> None:
-        self._keys = [(key, *load_public_key(key.public_key)) for key in keys]
+        self._keys = [(key, load_public_key(key.public_key)) for key in keys]
         self._get_time = get_time
         self._verified: OrderedDict[str, tuple[Identity, float]] = OrderedDict()
         self._revocations: frozenset[str] = frozenset()
@@ -124,12 +129,11 @@ class TokenVerifier:
         )
 
     def _verify_signature(self, token: str) -> TokenClaims:
-        for trusted_key, public_key, algorithm in self._keys:
+        for trusted_key, public_key in self._keys:
             try:
                 payload = jwt.decode(
                     token,
                     public_key,
-                    algorithms=[algorithm],
                     audience=trusted_key.audience,
                     options={"verify_exp": False, "verify_iat": False},
                 )

@@ -1,0 +1,130 @@
+"""`fedlap cluster`: create, run, inspect and change a cluster."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from fedlap.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    DEFAULT_PROFILE_PATH,
+    REDEPLOY_INSTRUCTION,
+    ClusterOption,
+    JsonOption,
+    ProfileOption,
+    run_operator_call,
+)
+
+app = typer.Typer(help="Create, run, inspect and change a cluster.", no_args_is_help=True)
+
+NodeId = Annotated[str, typer.Argument(help="A node id, as `cluster status` shows it.")]
+CoordinatorDirectory = Annotated[Path, typer.Argument(help="A coordinator's node directory on this host.")]
+
+
+@app.command("init")
+def initialise_cluster(
+    coordinators: Annotated[
+        str | None,
+        typer.Option(
+            help="A number of local nodes (1, 3 or 5), or comma-separated HOST[:PORT] addresses. "
+            "Default: 3 if etcd is installed, else 1."
+        ),
+    ] = None,
+    aggregators: Annotated[
+        str, typer.Option(help="A number of local nodes, or comma-separated HOST[:PORT] addresses.")
+    ] = "2",
+    base_port: Annotated[int, typer.Option(help="First port for nodes without one.")] = 7400,
+    cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Create the keys, one directory per node, and the operator's access profile."""
+    from fedlap.operations import changes
+    from fedlap.transport.provisioning import OPERATOR_PROFILE_NAME, get_node_directory
+
+    for peer in changes.create_cluster(cluster, coordinators, aggregators, base_port):
+        typer.echo(f"{peer.node_id:<15} {peer.url}  {get_node_directory(cluster, peer.node_id)}")
+    typer.echo(f"Operator profile: {cluster / OPERATOR_PROFILE_NAME}")
+    typer.echo(
+        "Start local nodes with `fedlap cluster up`, or each on its host with `fedlap node DIRECTORY`."
+    )
+
+
+@app.command("up")
+def run_cluster(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
+    """Run all nodes of a local cluster until Ctrl-C."""
+    from fedlap.operations.processes import run_local_cluster
+    from fedlap.transport.node import run_until_signalled
+
+    run_until_signalled(run_local_cluster(cluster, typer.echo))
+
+
+@app.command("status")
+def show_status(profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOption = False) -> None:
+    """Show the leader, every node, and each problem with its fix. Exits with status 1 on a problem."""
+    from fedlap.operations.diagnosis import diagnose_cluster, format_report
+    from fedlap.protocol.encoding import encode_message
+
+    report = diagnose_cluster(run_operator_call(profile, lambda client: client.get_node_statuses()))
+    typer.echo(encode_message(report) if as_json else format_report(report))
+    raise typer.Exit(1 if report.problems else 0)
+
+
+@app.command("replace")
+def replace_node(
+    node_id: NodeId,
+    address: Annotated[str | None, typer.Option(help="New HOST[:PORT]. Default: unchanged.")] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Prepare the directory of a replacement for a lost node."""
+    from fedlap.operations import changes
+
+    for number, step in enumerate(changes.replace_node(cluster, node_id, address), start=1):
+        typer.echo(f"{number}. {step}")
+
+
+@app.command("add-aggregator")
+def add_aggregator(
+    address: Annotated[str, typer.Argument(help="HOST[:PORT].")] = "127.0.0.1",
+    cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Prepare the directory of a new aggregator. It joins when it starts, also during a job."""
+    from fedlap.operations import changes
+
+    node_directory = changes.add_aggregator(cluster, address)
+    typer.echo(f"Copy {node_directory} to its host and start it with `fedlap node DIRECTORY`.")
+
+
+@app.command("drain")
+def drain_aggregator(node_id: NodeId, profile: ProfileOption = DEFAULT_PROFILE_PATH) -> None:
+    """Send no new uploads to an aggregator, and wait until its updates are committed."""
+    from fedlap.operations import drain
+
+    run_operator_call(profile, lambda client: drain.drain_aggregator(client, node_id, typer.echo))
+    typer.echo(f"{node_id} holds no updates and can be stopped.")
+
+
+@app.command("undrain")
+def undrain_aggregator(node_id: NodeId, profile: ProfileOption = DEFAULT_PROFILE_PATH) -> None:
+    """Let a drained aggregator take uploads again."""
+    run_operator_call(profile, lambda client: client.drain_aggregator(node_id, is_draining=False))
+    typer.echo(f"{node_id} takes uploads again.")
+
+
+@app.command("rotate")
+def rotate_key(
+    kind: Annotated[Literal["certificate", "token", "ticket"], typer.Argument(help="Which signing key.")],
+    step: Annotated[Literal["add", "activate", "retire"], typer.Argument(help="Run them in this order.")],
+    cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Replace a signing key without downtime: trust a new key, sign with it, then drop the old one."""
+    from fedlap.operations import changes
+
+    typer.echo(f"{REDEPLOY_INSTRUCTION}\n{changes.rotate_key(cluster, kind, step)}")
+
+
+@app.command("renew")
+def renew_credentials(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
+    """Issue new certificates and tokens to all nodes, and a new operator profile, from the same keys."""
+    from fedlap.operations import changes
+
+    changes.renew_credentials(cluster)
+    typer.echo(REDEPLOY_INSTRUCTION)

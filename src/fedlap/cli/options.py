@@ -1,0 +1,41 @@
+"""Options and plumbing that several commands share."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+if TYPE_CHECKING:
+    from fedlap.transport.operator_client import OperatorClient
+
+ResultT = TypeVar("ResultT")
+
+DEFAULT_CLUSTER_DIRECTORY = Path("cluster")
+DEFAULT_PROFILE_PATH = DEFAULT_CLUSTER_DIRECTORY / "operator.toml"
+REDEPLOY_INSTRUCTION = (
+    "Copy each node's directory to its host and restart the nodes one at a time, "
+    "waiting for `fedlap cluster status` to succeed in between."
+)
+
+ClusterOption = Annotated[
+    Path, typer.Option("--cluster", envvar="FEDLAP_CLUSTER", help="The directory from `cluster init`.")
+]
+ProfileOption = Annotated[
+    Path, typer.Option("--profile", envvar="FEDLAP_PROFILE", help="An operator's access profile.")
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+def run_operator_call(profile_path: Path, call: Callable[["OperatorClient"], Awaitable[ResultT]]) -> ResultT:
+    """Run `call` with a client for the cluster of `profile_path`, and return its result."""
+    import asyncio
+
+    from fedlap.transport.config import load_access_profile
+    from fedlap.transport.operator_client import OperatorClient
+
+    async def run_call() -> ResultT:
+        async with OperatorClient(load_access_profile(profile_path)) as client:
+            return await call(client)
+
+    return asyncio.run(run_call())

@@ -1,0 +1,76 @@
+"""`fedlap token`: issue and revoke tokens, and trust other issuers."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from fedlap.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    DEFAULT_PROFILE_PATH,
+    REDEPLOY_INSTRUCTION,
+    ClusterOption,
+    ProfileOption,
+    run_operator_call,
+)
+
+app = typer.Typer(help="Issue and revoke tokens.", no_args_is_help=True)
+
+IssuerName = Annotated[str, typer.Argument(help="Your name for the issuer's key.")]
+
+
+@app.command("issue")
+def issue_token(
+    subject: Annotated[str, typer.Argument(help="The holder's name. For a device, its client id.")],
+    role: Literal["device", "operator"] = "device",
+    days: Annotated[float, typer.Option(min=0, max=3650, help="Lifetime.")] = 365,
+    output: Annotated[Path | None, typer.Option(help="Write an access profile to this file.")] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Print a new token, or write it to an access profile. The token's id goes to standard error."""
+    from fedlap.transport.config import write_access_profile
+    from fedlap.transport.provisioning import create_access_profile
+    from fedlap.transport.tokens import read_unverified_claims
+
+    profile = create_access_profile(cluster, role, subject, days * 86_400)
+    if output is None:
+        typer.echo(profile.token)
+    else:
+        write_access_profile(output, profile)
+    typer.echo(f"Issued token:{read_unverified_claims(profile.token).jti} to {role} {subject}.", err=True)
+
+
+@app.command("revoke")
+def revoke_token(
+    entry: Annotated[str, typer.Argument(help="token:ID, or subject:NAME for all tokens of a holder.")],
+    profile: ProfileOption = DEFAULT_PROFILE_PATH,
+) -> None:
+    """Refuse a token or a subject on all nodes, permanently."""
+    run_operator_call(profile, lambda client: client.revoke(entry))
+    typer.echo(f"Revoked {entry}.")
+
+
+@app.command("trust")
+def trust_issuer(
+    name: IssuerName,
+    public_key: Annotated[Path, typer.Argument(help="PEM file of an Ed25519, P-256 or RSA public key.")],
+    audience: Annotated[str, typer.Option(help="Required `aud` claim.")] = "fedlap",
+    allow_operators: Annotated[
+        bool, typer.Option("--allow-operators", help="Also accept its tokens with role operator.")
+    ] = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Accept device tokens that your own issuer signs."""
+    from fedlap.operations import changes
+
+    changes.trust_issuer(cluster, name, public_key, audience, allow_operators=allow_operators)
+    typer.echo(REDEPLOY_INSTRUCTION)
+
+
+@app.command("distrust")
+def distrust_issuer(name: IssuerName, cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
+    """Stop accepting the tokens of an issuer."""
+    from fedlap.operations import changes
+
+    changes.distrust_issuer(cluster, name)
+    typer.echo(REDEPLOY_INSTRUCTION)

@@ -1,0 +1,122 @@
+"""Changes to a cluster directory. They reach a node when its directory is copied and it restarts."""
+
+import shutil
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlap.protocol.errors import InvalidInputError, NotFoundError
+from fedlap.transport.addresses import choose_listen_host, create_peer, create_peers
+from fedlap.transport.authority import KeyKind, RotationStep
+from fedlap.transport.config import NODE_FILE_NAME, NodeRole, PeerConfig, update_node_settings
+from fedlap.transport.provisioning import (
+    get_node_directory,
+    initialise_cluster,
+    load_authority,
+    load_topology,
+    write_cluster,
+)
+from fedlap.transport.tokens import TokenKey, load_public_key
+
+_ROTATION_PREREQUISITES: dict[tuple[KeyKind, RotationStep], str] = {
+    ("certificate", "activate"): "give every device and operator the new ca.pem, and ",
+    ("token", "retire"): "give every device and operator a new token, and ",
+    ("ticket", "retire"): "wait until the rounds that are open now have committed, and ",
+}
+
+
+def create_cluster(
+    directory: Path, coordinators: str | None, aggregators: str, base_port: int
+) -> list[PeerConfig]:
+    """Create a cluster. Each role is a number of loopback nodes, or comma-separated addresses."""
+
+    def parse_peers(role: NodeRole, text: str) -> list[PeerConfig]:
+        addresses = ["127.0.0.1"] * int(text) if text.isdecimal() else text.replace(",", " ").split()
+        if not addresses:
+            raise InvalidInputError(f"a cluster needs at least one {role}")
+        return create_peers(role, addresses, base_port)
+
+    coordinator_peers = parse_peers("coordinator", coordinators or ("3" if shutil.which("etcd") else "1"))
+    aggregator_peers = parse_peers("aggregator", aggregators)
+    initialise_cluster(directory, coordinator_peers, aggregator_peers)
+    return coordinator_peers + aggregator_peers
+
+
+def add_aggregator(directory: Path, address: str) -> Path:
+    """Add an aggregator and return its node directory."""
+    topology = load_topology(directory)
+    peer = create_peer("aggregator", f"aggregator-{len(topology.aggregators) + 1}", address, topology.peers)
+    write_cluster(
+        directory, replace(topology, aggregators=(*topology.aggregators, peer)), load_authority(directory)
+    )
+    return get_node_directory(directory, peer.node_id)
+
+
+def replace_node(directory: Path, node_id: str, address: str | None) -> list[str]:
+    """Give `node_id` a new token id and optionally a new address. Return the operator's next steps."""
+    topology, authority = load_topology(directory), load_authority(directory)
+    node_directory = get_node_directory(directory, node_id)
+    old_peer = new_peer = topology.get_peer(node_id)
+    role: NodeRole = "coordinator" if old_peer in topology.coordinators else "aggregator"
+    if address is not None:
+        new_peer = create_peer(role, node_id, address, [peer for peer in topology.peers if peer != old_peer])
+        topology = topology.replace_peer(new_peer)
+        if (node_directory / NODE_FILE_NAME).exists():
+            listen_host = choose_listen_host(new_peer.host)
+            update_node_settings(
+                node_directory, listen_host=listen_host, port=new_peer.port, url=new_peer.url
+            )
+    write_cluster(directory, topology, authority.increment_generation(node_id))
+    steps = [
+        f"Make sure that the old {node_id} is stopped and cannot start again.",
+        f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`.",
+    ]
+    if role == "coordinator" and new_peer != old_peer:
+        steps.append(
+            "Copy the other nodes' directories, which name the new address, and restart those nodes one "
+            "at a time. Give devices and operators the new coordinator URL."
+        )
+    return [*steps, f"Revoke the old token: `fedlap token revoke token:{authority.get_token_id(node_id)}`."]
+
+
+def renew_credentials(directory: Path) -> None:
+    write_cluster(directory, load_topology(directory), load_authority(directory))
+
+
+def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
+    """Apply one step of a rotation. Return what the operator does after restarting the nodes."""
+    topology = load_topology(directory)
+    authority = load_authority(directory).rotate_key(kind, step)
+    write_cluster(directory, topology, authority)
+    if step == "retire":
+        return f"That completes the rotation of the {kind} key."
+    next_step = authority.rings[kind].next_step
+    prerequisite = _ROTATION_PREREQUISITES.get((kind, next_step), "")
+    return f"Then {prerequisite}run `fedlap cluster rotate {kind} {next_step}`."
+
+
+def trust_issuer(
+    directory: Path, name: str, public_key_path: Path, audience: str, *, allow_operators: bool
+) -> None:
+    """Accept tokens signed with the key in `public_key_path`. It replaces an earlier key called `name`."""
+    public_key = public_key_path.read_text(errors="replace")
+    load_public_key(public_key)
+    roles = ("device", "operator") if allow_operators else ("device",)
+    try:
+        new_key = msgspec.convert(
+            {"name": name, "public_key": public_key, "roles": roles, "audience": audience}, TokenKey
+        )
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid issuer {name!r}: {error}") from error
+    topology, authority = load_topology(directory), load_authority(directory)
+    keys = (*(key for key in authority.external_token_keys if key.name != name), new_key)
+    write_cluster(directory, topology, replace(authority, external_token_keys=keys))
+
+
+def distrust_issuer(directory: Path, name: str) -> None:
+    topology, authority = load_topology(directory), load_authority(directory)
+    keys = tuple(key for key in authority.external_token_keys if key.name != name)
+    if keys == authority.external_token_keys:
+        raise NotFoundError(f"the cluster trusts no issuer called {name!r}")
+    write_cluster(directory, topology, replace(authority, external_token_keys=keys))

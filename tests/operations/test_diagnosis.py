@@ -1,0 +1,84 @@
+from fedlap.operations.diagnosis import diagnose_cluster, format_report
+from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.operator_messages import AggregatorHealth, CoordinatorStatus, ReplicaStatus
+
+UNREACHABLE = UnavailableError("connection refused")
+
+
+def create_status(number, role, aggregators=(), epoch=1, awaited=(), missing_blob_count=0):
+    replica = ReplicaStatus(
+        node_id=f"coordinator-{number}",
+        role=role,
+        promised_epoch=epoch,
+        record_epoch=epoch,
+        record_index=7,
+        missing_blob_count=missing_blob_count,
+        leader_id=None,
+        awaited_peer_ids=awaited,
+    )
+    return CoordinatorStatus(replica=replica, aggregators=tuple(aggregators))
+
+
+def create_health(number, is_live=True, is_draining=False):
+    return AggregatorHealth(
+        node_id=f"aggregator-{number}",
+        url="",
+        is_live=is_live,
+        is_draining=is_draining,
+        held_update_count=0,
+        spool_bytes=0,
+    )
+
+
+def diagnose_statuses(*statuses):
+    return diagnose_cluster({f"https://host-{index}": status for index, status in enumerate(statuses)})
+
+
+def list_codes(report):
+    return [(problem.code, problem.node_id) for problem in report.problems]
+
+
+def test_highest_epoch_leads_and_a_drained_aggregator_is_no_problem():
+    aggregators = [create_health(1), create_health(2, is_live=False, is_draining=True)]
+    report = diagnose_statuses(
+        create_status(1, "leader"),
+        create_status(2, "leader", aggregators, epoch=2),
+        create_status(3, "follower"),
+    )
+    assert (report.leader_id, report.problems) == ("coordinator-2", ())
+    assert "epoch 2, record 7" in format_report(report)
+
+
+def test_waiting_recovery_names_the_missing_peer_and_the_fix():
+    report = diagnose_statuses(
+        create_status(1, "recovering", awaited=("coordinator-2", "coordinator-3")),
+        UNREACHABLE,
+        create_status(3, "follower"),
+    )
+    assert list_codes(report) == [
+        ("no_majority", None),
+        ("recovery_waiting", "coordinator-1"),
+        ("coordinator_unreachable", "coordinator-2"),
+    ]
+    assert all(
+        "coordinator-2" in problem.fix and "coordinator-3" not in problem.fix for problem in report.problems
+    )
+
+
+def test_majority_without_a_leader_and_backfill_are_reported():
+    report = diagnose_statuses(
+        create_status(1, "follower"),
+        create_status(2, "follower", missing_blob_count=2),
+        create_status(3, "recovering"),
+    )
+    assert list_codes(report) == [
+        ("no_leader", None),
+        ("catching_up", "coordinator-2"),
+        ("catching_up", "coordinator-3"),
+    ]
+
+
+def test_aggregator_problems_are_reported():
+    aggregators = [create_health(1, is_live=False), create_health(2, is_draining=True)]
+    report = diagnose_statuses(create_status(1, "leader", aggregators))
+    assert list_codes(report) == [("no_aggregator", None), ("aggregator_unreachable", "aggregator-1")]

@@ -1,0 +1,149 @@
+"""The commands that change a cluster directory, checked through the files that nodes load."""
+
+import shutil
+import stat
+import time
+
+import jwt
+import pytest
+from aiohttp import web
+from typer.testing import CliRunner
+
+from fedlap.cli.main import app
+from fedlap.operations import changes
+from fedlap.protocol.device_messages import Ticket
+from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
+from fedlap.transport.certificates import create_token_key
+from fedlap.transport.config import load_access_profile, load_node_config, update_node_settings
+from fedlap.transport.node import open_node
+from fedlap.transport.provisioning import get_node_directory, load_topology
+from fedlap.transport.server import create_response, serve_routes
+from tests.support.cluster import provision_cluster
+
+TICKET = Ticket("job", 1, "phone", "a" * 64)
+
+
+@pytest.fixture
+def run_command(tmp_path):
+    def invoke_command(*arguments):
+        environment = {"FEDLAP_CLUSTER": str(tmp_path)}
+        return CliRunner().invoke(app, list(map(str, arguments)), env=environment, catch_exceptions=False)
+
+    return invoke_command
+
+
+def load_config(directory, node_id):
+    return load_node_config(get_node_directory(directory, node_id))
+
+
+async def reply_empty(request):
+    return create_response()
+
+
+async def check_compatibility(sender_directory, receiver_directory):
+    """Raise unless the sender trusts the receiver's certificate and the receiver its token and tickets."""
+    async with (
+        open_node(sender_directory) as sender,
+        open_node(receiver_directory) as receiver,
+        serve_routes(receiver, [web.get("/node/check", reply_empty)], lambda: True),
+    ):
+        await sender.http.call("GET", receiver.config.url + "/node/check", timeout_seconds=60)
+        receiver.tickets.verify_ticket(sender.tickets.sign_ticket(TICKET))
+
+
+def test_local_cluster_listens_on_loopback_and_keeps_secrets_private(tmp_path, run_command):
+    run_command("cluster", "init", "--coordinators", 3)
+    assert [peer.ports for peer in load_topology(tmp_path).peers] == [
+        [7400, 7401, 7402], [7403, 7404, 7405], [7406, 7407, 7408], [7430], [7431]
+    ]  # fmt: skip
+    assert load_config(tmp_path, "aggregator-2").listen_host == "127.0.0.1"
+    for path in tmp_path.rglob("*.*"):
+        assert path.name in ("ca.pem", "certificate.pem") or stat.S_IMODE(path.stat().st_mode) == 0o600
+        assert "PRIVATE KEY" not in path.read_text() or path.name in ("authority.toml", "key.pem")
+    with pytest.raises(ConflictError, match="already holds"):
+        run_command("cluster", "init")
+
+
+def test_multi_host_cluster_takes_names_and_addresses(tmp_path, run_command):
+    run_command(
+        "cluster", "init", "--coordinators", "a.test,192.0.2.1:443,[2001:db8::1]", "--aggregators", "a.test"
+    )
+    expected_urls = ("https://a.test:7400", "https://192.0.2.1:443", "https://[2001:db8::1]:7400")
+    assert load_access_profile(tmp_path / "operator.toml").coordinator_urls == expected_urls
+    assert load_config(tmp_path, "aggregator-1").listen_host == "0.0.0.0"
+
+
+@pytest.mark.parametrize(
+    ("coordinators", "aggregators", "expected_message"),
+    [
+        ("2", "1", "1, 3 or 5"),
+        ("1", "0", "at least one aggregator"),
+        ("https://a.test", "1", "is not HOST"),
+        ("a.test:65535", "1", "out of range"),
+        ("a.test:7400", "a.test:7401", "share port 7401"),
+    ],
+)
+def test_invalid_topology_is_refused_before_any_file_is_written(
+    tmp_path, coordinators, aggregators, expected_message
+):
+    with pytest.raises(InvalidInputError, match=expected_message):
+        changes.create_cluster(tmp_path, coordinators, aggregators, 7400)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_misspelt_setting_is_named(tmp_path):
+    provision_cluster(tmp_path)
+    path = get_node_directory(tmp_path, "aggregator-1") / "node.toml"
+    path.write_text(path.read_text().replace("spool_limit_bytes", "spool_limit"))
+    with pytest.raises(InvalidInputError, match=r"node\.toml.*spool_limit"):
+        load_node_config(path.parent)
+
+
+def test_replacement_address_reaches_all_nodes_and_keeps_their_settings(tmp_path, run_command):
+    provision_cluster(tmp_path, coordinator_count=3)
+    update_node_settings(get_node_directory(tmp_path, "coordinator-2"), retained_job_count=3)
+    result = run_command("cluster", "replace", "coordinator-2", "--address", "new.test:8000")
+    assert "token:coordinator-2.0" in result.stdout
+    config = load_config(tmp_path, "coordinator-2")
+    assert (config.url, config.listen_host, config.retained_job_count) == (
+        "https://new.test:8000",
+        "0.0.0.0",
+        3,
+    )
+    assert load_config(tmp_path, "aggregator-1").coordinators[1].url == config.url
+
+
+async def test_issued_and_external_tokens_are_accepted_until_distrusted(tmp_path, run_command):
+    provision_cluster(tmp_path)
+    key = create_token_key()
+    (tmp_path / "issuer.pem").write_text(key.public)
+    external_token = jwt.encode(
+        {"sub": "b", "aud": "phones", "exp": time.time() + 3600}, jwt.Key.load(key.private, "EdDSA")
+    )
+    run_command("token", "issue", "a", "--role", "operator", "--output", tmp_path / "a.toml")
+    run_command("token", "trust", "accounts", tmp_path / "issuer.pem", "--audience", "phones")
+    async with open_node(get_node_directory(tmp_path, "aggregator-1")) as node:
+        assert node.verifier.verify_token(load_access_profile(tmp_path / "a.toml").token)[:2] == (
+            "operator",
+            "a",
+        )
+        assert node.verifier.verify_token(external_token)[:2] == ("device", "b")
+    run_command("token", "distrust", "accounts")
+    async with open_node(get_node_directory(tmp_path, "aggregator-1")) as node:
+        with pytest.raises(UnauthenticatedError):
+            node.verifier.verify_token(external_token)
+
+
+@pytest.mark.parametrize("kind", ["certificate", "token", "ticket"])
+async def test_nodes_one_rotation_step_apart_accept_each_other(tmp_path, run_command, kind):
+    provision_cluster(tmp_path)
+    with pytest.raises(ConflictError, match="is add, not retire"):
+        run_command("cluster", "rotate", kind, "retire")
+    current_directory = get_node_directory(tmp_path, "aggregator-1")
+    for step in ("add", "activate", "retire"):
+        previous_directory = shutil.copytree(current_directory, tmp_path / f"before-{step}")
+        run_command("cluster", "rotate", kind, step)
+        await check_compatibility(previous_directory, current_directory)
+        await check_compatibility(current_directory, previous_directory)
+    with pytest.raises(FedlapError):
+        await check_compatibility(tmp_path / "before-add", current_directory)

@@ -1,0 +1,127 @@
+import random
+
+import pytest
+from aiohttp import web
+
+from fedlap.protocol import operator_messages as api
+from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError, UnavailableError
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport import file_response
+from fedlap.transport.operator_client import OperatorClient
+from fedlap.transport.provisioning import create_access_profile
+from fedlap.transport.server import create_response, send_file
+from tests.support.cluster import wait_until
+
+CONTENT = random.Random(1).randbytes(3_000_000)
+
+
+@pytest.fixture
+def source(tmp_path):
+    return BlobStore(tmp_path / "source", is_durable=False)
+
+
+@pytest.fixture
+def target(tmp_path):
+    return BlobStore(tmp_path / "target", is_durable=False)
+
+
+def create_blob_routes(store):
+    async def send_blob(request):
+        digest = request.match_info["digest"]
+        return await send_file(request, store.get_path(digest), digest)
+
+    return [web.get(f"/{prefix}/blobs/{{digest}}", send_blob) for prefix in ("v1", "node", "operator/v1")]
+
+
+@pytest.mark.parametrize(
+    ("headers", "expected_status", "expected_slice"),
+    [
+        ({}, 200, slice(None)),
+        ({"Range": "bytes=1000-"}, 206, slice(1000, None)),
+        ({"Range": "bytes=5-5"}, 206, slice(5, 6)),
+        ({"Range": "bytes=-10"}, 206, slice(-10, None)),
+        ({"Range": "bytes=2999999-9999999"}, 206, slice(-1, None)),
+        ({"Range": "bytes=10-", "If-Range": '"{digest}"'}, 206, slice(10, None)),
+        ({"Range": "bytes=10-", "If-Range": '"other"'}, 200, slice(None)),
+        ({"Range": "bytes=3000000-"}, 416, slice(0)),
+    ],
+)
+async def test_range_request(servers, source, headers, expected_status, expected_slice):
+    digest = source.write_blob(CONTENT)
+    node = await servers.start_node(create_blob_routes(source))
+    headers = {name: value.format(digest=digest) for name, value in headers.items()}
+    async with node.http.session.get(f"{node.config.url}/node/blobs/{digest}", headers=headers) as response:
+        assert response.status == expected_status
+        assert await response.read() == CONTENT[expected_slice]
+        if expected_status == 206:
+            start, stop, _ = expected_slice.indices(len(CONTENT))
+            assert response.headers["Content-Range"] == f"bytes {start}-{stop - 1}/{len(CONTENT)}"
+
+
+async def test_download_is_verified(servers, source, target):
+    digest, empty_digest = source.write_blob(CONTENT), source.write_blob(b"")
+    node = await servers.start_node(create_blob_routes(source))
+    url = f"{node.config.url}/node/blobs/"
+    await node.http.download_blob(url + empty_digest, empty_digest, target)
+    with pytest.raises(IntegrityError):
+        await node.http.download_blob(url + digest, "0" * 64, target)
+    for method in ("GET", "HEAD"):
+        with pytest.raises(NotFoundError):
+            await node.http.call(method, url + "0" * 64, timeout_seconds=60)
+    with pytest.raises(InvalidInputError):
+        await node.http.download_blob(url + "..%2Flock", digest, target)
+    assert [path.name for path in target.directory.iterdir()] == [empty_digest]
+
+
+async def test_stalled_reader_is_disconnected(servers, source, monkeypatch):
+    monkeypatch.setattr(file_response, "WRITE_TIMEOUT_SECONDS", 0.1)
+    with source.get_path("0" * 64).open("wb") as file:
+        file.truncate(2**30)
+    node = await servers.start_node(create_blob_routes(source))
+    reader, _ = await servers.send_header(node, f"GET /v1/blobs/{'0' * 64}", "")
+    assert b" 200 " in await reader.readline()
+    await wait_until(lambda: node.metrics.get_sample_value("fedlap_http_connections") == 0)
+
+
+async def test_failure_case_02_operator_download_resumes_on_the_new_leader(servers, source, target):
+    digest = source.write_blob(CONTENT)
+    offsets = []
+
+    async def disconnect_once(request):
+        if offsets:
+            raise UnavailableError("not the leader", leader_url=new_leader.config.url)
+        offsets.append(0)
+        response = web.StreamResponse(headers={"Content-Length": str(len(CONTENT))})
+        await response.prepare(request)
+        await response.write(CONTENT[:2_000_000])
+        await wait_until(lambda: any(path.stat().st_size for path in target.directory.iterdir()))
+        raise TimeoutError
+
+    async def send_blob(request):
+        offsets.append(request.http_range.start)
+        return await send_file(request, source.get_path(digest), digest)
+
+    await servers.start_node([web.get(api.OPERATOR_BLOB_PATH, disconnect_once)])
+    new_leader = await servers.start_node([web.get(api.OPERATOR_BLOB_PATH, send_blob)], "coordinator-3")
+    async with OperatorClient(create_access_profile(servers.directory, "operator", "operator")) as client:
+        await client.download_blob(digest, target)
+    assert target.read_blob(digest) == CONTENT
+    assert len(offsets) == 2 and offsets[1] >= 2**20
+
+
+async def test_operator_client_finds_the_leader_behind_a_stale_redirect(servers):
+    profile = create_access_profile(servers.directory, "operator", "operator")
+
+    async def redirect_to_stopped_node(request):
+        raise UnavailableError("not the leader", leader_url=profile.coordinator_urls[0])
+
+    async def list_jobs(request):
+        return create_response(api.JobList(()))
+
+    await servers.start_node([web.get(api.JOBS_PATH, redirect_to_stopped_node)], "coordinator-2")
+    async with OperatorClient(profile, retry_seconds=0.1) as client:
+        with pytest.raises(UnavailableError, match="no leader answered"):
+            await client.list_jobs()
+    await servers.start_node([web.get(api.JOBS_PATH, list_jobs)], "coordinator-3")
+    async with OperatorClient(profile) as client:
+        assert await client.list_jobs() == api.JobList(())

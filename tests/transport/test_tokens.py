@@ -1,0 +1,137 @@
+import base64
+import time
+
+import jwt
+import pytest
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedlap.protocol.device_messages import Ticket
+from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnauthenticatedError
+from fedlap.transport import tokens
+from fedlap.transport.certificates import create_token_key
+from fedlap.transport.tickets import TicketSigner
+from fedlap.transport.tokens import TokenIssuer, TokenKey, TokenVerifier
+
+KEY = create_token_key()
+ISSUER = TokenIssuer(KEY.private)
+TRUSTED_KEY = TokenKey(name="cluster", public_key=KEY.public, roles=("device", "operator", "node"))
+TICKET = Ticket("job", 3, "phone-1", "a" * 64)
+
+
+def encode_public_key(private_key) -> str:
+    encoding, key_format = serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
+    return private_key.public_key().public_bytes(encoding, key_format).decode()
+
+
+def create_claims(**changes):
+    claims = {"sub": "phone-1", "aud": "fedlap", "exp": time.time() + 3600} | changes
+    return {name: value for name, value in claims.items() if value is not None}
+
+
+def test_cached_token_still_expires():
+    now = time.time()
+    verifier = TokenVerifier([TRUSTED_KEY], lambda: now)
+    token = ISSUER.issue_token("device", "phone-1", 3600)
+    assert verifier.verify_token(token)[:2] == ("device", "phone-1")
+    now += 7200
+    with pytest.raises(UnauthenticatedError, match="expired"):
+        verifier.verify_token(token)
+
+
+def test_cached_token_is_revoked_by_id_or_subject():
+    verifier = TokenVerifier([TRUSTED_KEY])
+    first, second = (ISSUER.issue_token("device", "shared-name") for _ in range(2))
+    verifier.set_revocations([f"token:{verifier.verify_token(first).token_id}"])
+    verifier.verify_token(second)
+    with pytest.raises(UnauthenticatedError, match="revoked"):
+        verifier.verify_token(first)
+    verifier.set_revocations(["subject:shared-name"])
+    with pytest.raises(UnauthenticatedError, match="revoked"):
+        verifier.verify_token(second)
+    assert verifier.verify_token(ISSUER.issue_token("node", "shared-name")).role == "node"
+
+
+def test_signature_is_checked_once_while_the_token_is_in_the_bounded_cache(monkeypatch):
+    decoded_tokens = []
+    decode = jwt.decode
+    monkeypatch.setattr(tokens, "_MAX_CACHED_TOKENS", 2)
+    monkeypatch.setattr(
+        jwt,
+        "decode",
+        lambda token, *args, **kwargs: decoded_tokens.append(token) or decode(token, *args, **kwargs),
+    )
+    verifier = TokenVerifier([TRUSTED_KEY])
+    first, second, third = (ISSUER.issue_token("device", "phone-1") for _ in range(3))
+    for token in (first, first, second, first, third, first):
+        verifier.verify_token(token)
+    assert decoded_tokens == [first, second, third, first]
+
+
+@pytest.mark.parametrize(
+    "token",
+    [
+        TokenIssuer(create_token_key().private).issue_token("device", "phone-1"),
+        jwt.encode(create_claims(), None, algorithm="none"),
+        jwt.encode(create_claims(), jwt.Key.from_secret(KEY.public)),
+        *(
+            jwt.encode(create_claims(**changes), jwt.Key.load(KEY.private, "EdDSA"))
+            for changes in ({"exp": None}, {"aud": "other"}, {"aud": None}, {"sub": "../a"}, {"role": "root"})
+        ),
+        base64.urlsafe_b64encode(b"[" * 5001).decode() + ".e30.",
+        "\udcff.a.b",
+        "",
+    ],
+    ids=lambda token: "token",
+)
+def test_wrong_token_is_refused(token):
+    with pytest.raises(UnauthenticatedError):
+        TokenVerifier([TRUSTED_KEY]).verify_token(token)
+
+
+@pytest.mark.parametrize(
+    ("algorithm", "create_key"),
+    [
+        ("EdDSA", ed25519.Ed25519PrivateKey.generate),
+        ("ES256", lambda: ec.generate_private_key(ec.SECP256R1())),
+        ("RS256", lambda: rsa.generate_private_key(65537, 2048)),
+    ],
+)
+def test_external_issuer_grants_only_its_roles(algorithm, create_key):
+    key = create_key()
+    verifier = TokenVerifier([TRUSTED_KEY, TokenKey(name="accounts", public_key=encode_public_key(key))])
+    assert verifier.verify_token(jwt.encode(create_claims(), jwt.Key.load(key, algorithm))) == (
+        "device",
+        "phone-1",
+        "none",
+    )
+    with pytest.raises(UnauthenticatedError, match="may not grant role node"):
+        verifier.verify_token(jwt.encode(create_claims(role="node"), jwt.Key.load(key, algorithm)))
+
+
+def test_invalid_subject_or_key_is_refused():
+    with pytest.raises(InvalidInputError, match="subject"):
+        ISSUER.issue_token("device", "two words")
+    for text in (KEY.private, encode_public_key(rsa.generate_private_key(65537, 1024))):
+        with pytest.raises(InvalidInputError, match="public_key"):
+            tokens.load_public_key(text)
+
+
+def test_ticket_is_deterministic_and_bound_to_its_keys():
+    signed_ticket = TicketSigner([b"old"]).sign_ticket(TICKET)
+    assert signed_ticket == TicketSigner([b"old", b"new"]).sign_ticket(TICKET)
+    assert TicketSigner([b"new", b"old"]).verify_ticket(signed_ticket) == TICKET
+    with pytest.raises(ForbiddenError):
+        TicketSigner([b"new"]).verify_ticket(signed_ticket)
+
+
+@given(st.data())
+def test_any_changed_character_invalidates_a_ticket(data):
+    signer = TicketSigner([b"key"])
+    signed_ticket = signer.sign_ticket(TICKET)
+    index = data.draw(st.integers(0, len(signed_ticket) - 1))
+    character = data.draw(st.characters(exclude_characters=signed_ticket[index]))
+    with pytest.raises(ForbiddenError):
+        signer.verify_ticket(signed_ticket[:index] + character + signed_ticket[index + 1 :])

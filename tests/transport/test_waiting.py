@@ -1,0 +1,23 @@
+import asyncio
+
+from fedlap.transport.retry import Backoff
+from fedlap.transport.signal import ChangeSignal
+
+
+def test_backoff_doubles_to_its_limit_and_honours_retry_after():
+    backoff = Backoff(1.0, 4.0)
+    for limit_seconds in (1, 2, 4, 4):
+        assert limit_seconds / 2 <= backoff.compute_delay() <= limit_seconds
+    assert backoff.compute_delay(retry_after_seconds=60) >= 60
+    backoff.reset()
+    assert backoff.compute_delay() <= 1
+
+
+async def test_signal_wakes_only_current_waiters():
+    signal = ChangeSignal()
+    waiters = [asyncio.create_task(signal.wait_for_change(timeout)) for timeout in (None, 60, 60)]
+    await asyncio.sleep(0)
+    waiters.pop().cancel()
+    signal.notify()
+    assert await asyncio.gather(*waiters) == [True, True]
+    assert await signal.wait_for_change(0) is False
