@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from fedlap.cli import cluster, node, token
+from fedlap.cli import client, cluster, node, token
 from fedlap.protocol.errors import FedlapError
 
 app = typer.Typer(
@@ -14,6 +14,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
+app.add_typer(client.app, name="client")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(token.app, name="token")
 app.command("node")(node.run_node)

@@ -24,7 +24,11 @@ class RoundResult:
 
 
 class Trainer(Protocol):
-    """Owns the model's tensors and the private data. All calls come from one worker thread."""
+    """Owns the model's tensors and the private data.
+
+    All calls come from one worker thread, except read_block: a second thread also calls it during other
+    calls, for blocks that are not being trained or written.
+    """
 
     def load_model(
         self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits]

@@ -1,0 +1,50 @@
+"""`fedlap client`: run one device, or seed its model from a local checkpoint."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+app = typer.Typer(rich_markup_mode=None)
+
+DEFAULT_DIRECTORY = Path("fedlap-client")
+DirectoryOption = Annotated[Path, typer.Option(help="Holds the device's model. It survives restarts.")]
+
+
+@app.callback(invoke_without_command=True)
+def run_client(
+    context: typer.Context,
+    profile: Annotated[Path | None, typer.Option(help="The device's access profile.")] = None,
+    data: Annotated[Path | None, typer.Option(help="Chats as JSON Lines. They are never sent.")] = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    data_client_id: Annotated[str | None, typer.Option(help="Use only lines with this client_id.")] = None,
+    stop_after_job: Annotated[bool, typer.Option(help="Exit when the job has finished.")] = False,
+) -> None:
+    """Train on this device's chats whenever the service invites it."""
+    if context.invoked_subcommand is not None:
+        return
+    if profile is None or data is None:
+        raise typer.BadParameter("--profile and --data are required")
+    from fedlap.client.runner import serve_client
+    from fedlap.transport.config import load_access_profile
+    from fedlap.transport.node import run_until_signalled
+
+    access_profile = load_access_profile(profile)
+    from fedlap.training.trainer import TransformersTrainer
+
+    trainer = TransformersTrainer(data, data_client_id)
+    run_until_signalled(serve_client(access_profile, directory, trainer, stop_after_job=stop_after_job))
+
+
+@app.command("seed")
+def seed_client(
+    checkpoint: Annotated[str, typer.Argument(help="Hub name or directory of the job's checkpoint.")],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+) -> None:
+    """Import a local copy of the checkpoint, so that the client need not download version 0."""
+    from fedlap.client.seed import seed_store
+
+    model = seed_store(directory, checkpoint)
+    typer.echo(
+        f"stored {len(model.block_digests)} blocks and {len(model.layout.assets)} assets in {directory}"
+    )

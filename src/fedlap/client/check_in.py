@@ -1,0 +1,111 @@
+"""Check-ins that find the leader, and find its successor without polling."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from fedlap.client.events import CheckInAnswered, Observer
+from fedlap.client.tasks import run_until_first
+from fedlap.protocol.device_messages import CHECK_IN_PATH, MAX_WAIT_SECONDS, CheckIn, CheckInReply
+from fedlap.protocol.errors import UnavailableError
+from fedlap.transport.http_client import HttpClient
+from fedlap.transport.retry import Backoff
+
+logger = logging.getLogger(__name__)
+
+_HOLD_FRACTION = 0.25
+"""Part of the stall timeout for which the leader holds a check-in past the expected announcement."""
+_UNINVITED_TIMEOUT_SECONDS = 10.0
+_MIN_UNINVITED_BACKOFF_SECONDS = 5.0
+
+
+class LeaderConnection:
+    def __init__(self, coordinator_urls: Sequence[str], http: HttpClient, report_event: Observer) -> None:
+        self._urls = coordinator_urls
+        self._http = http
+        self._report_event = report_event
+        self._leader_url: str | None = None
+        self._last_reply = CheckInReply(is_invited=False)
+        self._highest_version: tuple[str, int] = ("", -1)
+
+    async def check_in(self, create_request: Callable[[], CheckIn]) -> CheckInReply:
+        """Ask one coordinator at a time until the leader answers. The request is not held."""
+        backoff = Backoff(0.2, max(self._last_reply.retry_after_seconds, _MIN_UNINVITED_BACKOFF_SECONDS))
+        timeout_seconds = max(self._last_reply.stall_timeout_seconds, _UNINVITED_TIMEOUT_SECONDS)
+        url = self._leader_url or random.choice(self._urls)
+        is_redirected = False
+        while True:
+            try:
+                return await self._send(url, create_request(), timeout_seconds)
+            except UnavailableError as error:
+                # Two coordinators may name each other during an election, so only one redirect is free.
+                is_redirected = not is_redirected and error.leader_url not in (None, url)
+                if not is_redirected:
+                    logger.log(logging.DEBUG if self._leader_url else logging.INFO, "retrying: %s", error)
+                    await backoff.sleep(error.retry_after_seconds)
+                url = error.leader_url or random.choice([u for u in self._urls if u != url] or [url])
+
+    async def poll(self, create_request: Callable[[], CheckIn], should_hold: bool) -> CheckInReply:
+        """Wait at the leader for a change. If it fails or is overdue, wait at all coordinators."""
+        assert self._leader_url is not None, "poll follows a successful check-in"
+        leader_url, reply = self._leader_url, self._last_reply
+        stall_seconds = reply.stall_timeout_seconds
+        expected_seconds = reply.next_announcement_seconds
+        expected_seconds = stall_seconds if expected_seconds is None else max(expected_seconds, 0.0)
+        wait_seconds = min(expected_seconds + _HOLD_FRACTION * stall_seconds, MAX_WAIT_SECONDS)
+        request = create_request()
+        if should_hold:
+            request = msgspec.structs.replace(request, state_tag=reply.state_tag, wait_seconds=wait_seconds)
+        try:
+            timeout_seconds = request.wait_seconds + (1 - _HOLD_FRACTION) * stall_seconds
+            return await self._send(leader_url, request, timeout_seconds)
+        except UnavailableError as error:
+            delays = dict.fromkeys(self._urls, 0.0)
+            delays[leader_url] = Backoff().compute_delay(error.retry_after_seconds)
+        return await run_until_first(
+            *(self._wait_for_election(url, create_request, delay) for url, delay in delays.items())
+        )
+
+    async def withdraw(self, request: CheckIn) -> None:
+        """Tell the leader, in one short attempt, that the client gives up its invitation."""
+        if self._leader_url is not None and self._last_reply.is_invited:
+            timeout_seconds = min(self._last_reply.stall_timeout_seconds, 2.0)
+            try:
+                await self._send(self._leader_url, request, timeout_seconds)
+            except UnavailableError as error:
+                logger.debug("the leader missed the withdrawal: %s", error)
+
+    async def _wait_for_election(
+        self, url: str, create_request: Callable[[], CheckIn], delay_seconds: float
+    ) -> CheckInReply:
+        stall_seconds = self._last_reply.stall_timeout_seconds
+        wait_seconds = min(2 * stall_seconds, MAX_WAIT_SECONDS)
+        backoff = Backoff(0.1, max(stall_seconds / 2, 0.1))
+        while True:
+            await asyncio.sleep(delay_seconds)
+            request = msgspec.structs.replace(
+                create_request(), wait_seconds=wait_seconds, await_leadership=True
+            )
+            try:
+                return await self._send(url, request, wait_seconds + stall_seconds)
+            except UnavailableError as error:
+                delay_seconds = backoff.compute_delay(error.retry_after_seconds)
+                if error.leader_url and error.leader_url not in self._urls:
+                    self._urls = (*self._urls, error.leader_url)
+                    url = error.leader_url
+
+    async def _send(self, url: str, request: CheckIn, timeout_seconds: float) -> CheckInReply:
+        reply = await self._http.call(
+            "POST", url + CHECK_IN_PATH, request, CheckInReply, timeout_seconds=timeout_seconds
+        )
+        self._report_event(CheckInAnswered(url, reply))
+        if reply.job is not None:
+            descriptor_digest, version = self._highest_version
+            if reply.job.descriptor_digest == descriptor_digest and reply.job.latest_version < version:
+                raise UnavailableError(f"{url} announced version {reply.job.latest_version} after {version}")
+            self._highest_version = (reply.job.descriptor_digest, reply.job.latest_version)
+        self._leader_url, self._last_reply = url, reply
+        return reply

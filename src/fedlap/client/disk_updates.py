@@ -1,0 +1,82 @@
+"""Pending updates on disk. They are not synced: an update that a power loss damages is dropped."""
+
+import asyncio
+import contextlib
+import dataclasses
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedlap.client.interfaces import PendingUpdate
+from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.storage.blobs import BlobStore
+
+_COPY_BYTES = 4 * 2**20
+
+
+class _UpdateRecord(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    job_id: str
+    round: int
+    block: int
+    ticket: str
+
+
+@dataclasses.dataclass(frozen=True)
+class _FilePayload:
+    path: Path
+    size_bytes: int
+    digest: str
+
+    async def read(self, offset: int, length: int) -> bytes:
+        return await asyncio.to_thread(self._read_range, offset, length)
+
+    def _read_range(self, offset: int, length: int) -> bytes:
+        with self.path.open("rb") as file:
+            file.seek(offset)
+            data = file.read(length)
+        if not data:
+            raise OSError(f"{self.path} ends before offset {offset}")
+        return data
+
+
+class UpdateDirectory:
+    """Holds each payload as a blob, with its ticket in DIGEST.json."""
+
+    def __init__(self, directory: Path) -> None:
+        self._payloads = BlobStore(directory, is_durable=False)
+
+    async def save_update(self, update: PendingUpdate) -> PendingUpdate:
+        payload = update.payload
+        with self._payloads.open_writer() as writer:
+            while writer.size_bytes < payload.size_bytes:
+                await asyncio.to_thread(writer.write, await payload.read(writer.size_bytes, _COPY_BYTES))
+            path = self._payloads.get_path(await asyncio.to_thread(writer.finish, payload.digest))
+        record = _UpdateRecord(
+            job_id=update.job_id, round=update.round, block=update.block, ticket=update.ticket
+        )
+        await asyncio.to_thread(path.with_suffix(".json").write_bytes, encode_message(record))
+        return dataclasses.replace(update, payload=_FilePayload(path, payload.size_bytes, payload.digest))
+
+    def load_updates(self) -> list[PendingUpdate]:
+        """Return the intact updates and delete the others. Blocks."""
+        updates = []
+        for digest in self._payloads.list_digests():
+            path = self._payloads.get_path(digest)
+            with contextlib.suppress(FileNotFoundError, InvalidInputError):
+                record = decode_message(path.with_suffix(".json").read_bytes(), _UpdateRecord)
+                if self._payloads.verify_blob(digest):
+                    payload = _FilePayload(path, path.stat().st_size, digest)
+                    updates.append(
+                        PendingUpdate(record.job_id, record.round, record.block, record.ticket, payload)
+                    )
+                    continue
+            self.delete_update(digest)
+        return updates
+
+    def delete_update(self, digest: str) -> None:
+        """Blocks."""
+        self._payloads.get_path(digest).with_suffix(".json").unlink(missing_ok=True)
+        self._payloads.delete_blob(digest)

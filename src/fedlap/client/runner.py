@@ -1,0 +1,90 @@
+"""Entry points for programs that run one client with a Trainer."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+import uvloop
+
+from fedlap.client import events
+from fedlap.client.client import Client
+from fedlap.client.disk_store import DiskStore
+from fedlap.client.interfaces import Availability
+from fedlap.client.learner import TrainerLearner
+from fedlap.client.trainer import Trainer
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.transport.config import AccessProfile
+from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.tokens import read_unverified_claims
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_client(
+    profile: AccessProfile,
+    directory: Path,
+    trainer: Trainer,
+    *,
+    availability: Availability | None = None,
+    observer: events.Observer | None = None,
+    stop_after_job: bool = False,
+) -> None:
+    """Take part in jobs until cancelled. `directory` holds the model and survives restarts.
+
+    With stop_after_job, return once the final version of a job that invited this client is installed.
+    """
+    client_id = read_unverified_claims(profile.token).sub
+    await asyncio.to_thread(compile_kernels)
+    with DiskStore(directory) as store, TrainerLearner(trainer, store) as learner:
+        async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
+            client = Client(
+                client_id,
+                profile.coordinator_urls,
+                http,
+                store,
+                learner,
+                availability=availability,
+                observer=observer or log_event,
+            )
+            await client.run(stop_after_job)
+
+
+def run_client(
+    profile: AccessProfile,
+    directory: Path,
+    trainer: Trainer,
+    *,
+    availability: Availability | None = None,
+    observer: events.Observer | None = None,
+    stop_after_job: bool = False,
+) -> None:
+    """Blocking form of serve_client."""
+    uvloop.run(
+        serve_client(
+            profile,
+            directory,
+            trainer,
+            availability=availability,
+            observer=observer,
+            stop_after_job=stop_after_job,
+        )
+    )
+
+
+def log_event(event: events.Event) -> None:
+    """The default observer: logs the events that a person follows."""
+    match event:
+        case events.JobOpened():
+            logger.info("opened job %s", event.job_id)
+        case events.VersionInstalled():
+            logger.info("installed version %d", event.version)
+        case events.TrainingEnded():
+            logger.info("trained %d steps of round %d", event.step_count, event.round)
+        case events.UpdateDiscarded():
+            logger.warning("discarded the update of round %d: %s", event.round, event.reason)
+        case events.UploadEnded() if event.reply is not None:
+            logger.info("update of round %d: %s", event.update.round, event.reply.status)
+        case events.ResyncStarted():
+            logger.warning("started a resync: %s", event.reason)
+        case events.JobCompleted():
+            logger.info("job %s finished at version %d", event.job_id, event.version)
