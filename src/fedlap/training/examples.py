@@ -48,9 +48,8 @@ def _find_reply_spans(tokenizer: Any, chat: Chat) -> dict[str, list[_Span]]:
         prompt = render_messages(tokenizer, chat.messages[:index], is_prompt=True)
         text = render_messages(tokenizer, chat.messages[: index + 1]).rstrip()
         longest_text = next((other for other in spans_by_text if other.startswith(text)), text)
-        spans_by_text.setdefault(longest_text, []).append(
-            (len(os.path.commonprefix([prompt, text])), len(text))
-        )
+        reply_start = len(os.path.commonprefix([prompt, text]))  # noqa: RUF071
+        spans_by_text.setdefault(longest_text, []).append((reply_start, len(text)))
     return spans_by_text
 
 
