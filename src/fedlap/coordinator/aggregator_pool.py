@@ -150,7 +150,7 @@ class AggregatorPool:
     async def _poll_aggregator(self, address: AggregatorAddress) -> None:
         """Push the view, then poll until the view changes or the aggregator's entry is dropped."""
         view = self._create_view()
-        job_id = view.job and view.job.job_id
+        job_id = view.job.job_id if view.job else None
         await self._http.call("POST", address.url + VIEW_PATH, view, timeout_seconds=self.timeout_seconds)
         while view.sequence == self._store.sequence:
             aggregator = self.live.get(address.node_id)

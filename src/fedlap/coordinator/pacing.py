@@ -70,7 +70,7 @@ class Pacer:
 
     def measure_train_seconds(self, open_round: OpenRound) -> float | None:
         """Return and remember the round's median training time, once half of its cohort has reported."""
-        if 2 * len(open_round.pace_reports) < len(open_round.client_ids):
+        if 2 * len(open_round.pace_reports) < max(len(open_round.client_ids), 1):
             return None
         self._timing.block_seconds[open_round.block] = median(open_round.pace_reports.values())
         return self._timing.block_seconds[open_round.block]

@@ -102,13 +102,21 @@ class Selector:
         ready_clients = self.list_ready_clients(history[-1].round - 1, now)
         reliable_clients = [client for client in ready_clients if client.client_id not in missed_ids]
         doubtful_clients = [client for client in ready_clients if client.client_id in missed_ids]
-        cohort = [*reliable_clients, *doubtful_clients][: self.cohort_size]
+        # An otherwise unused ticket costs nothing, and an absent client may return in time for it.
+        absent_clients = [
+            client
+            for client in reversed(self._roster.clients.values())
+            if client.has_served and not client.is_present(now)
+        ]
+        cohort = [*reliable_clients, *doubtful_clients, *absent_clients][: self.cohort_size]
 
         standby_count = int(_STANDBY_SHARE * (self.cohort_size - self._required_count))
         for client in reliable_clients[self.cohort_size + standby_count :]:
             del self._roster.clients[client.client_id]
         self._release_absent_clients(now)
-        self._add_rotation_credit(history[-1].round, population, self.cohort_size - len(cohort))
+        self._add_rotation_credit(
+            history[-1].round, population, max(self.cohort_size - len(ready_clients), 0)
+        )
         return _enrol_clients(sorted(cohort, key=lambda client: -client.invitation_number))
 
     def select_additions(

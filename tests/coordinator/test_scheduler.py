@@ -1,0 +1,98 @@
+import statistics
+
+from fedlap.coordinator.population import Population, add_jitter
+from fedlap.coordinator.scheduler import Scheduler
+from fedlap.coordinator.state import record_cohorts, record_version
+from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.manifest import Contribution
+from tests.coordinator.jobs import create_change, create_job, create_summary
+
+
+class Fleet:
+    """Drives a Scheduler with clients that check in once per round and are always caught up."""
+
+    def __init__(self, population, **settings):
+        self.descriptor, self.job = create_job(**settings)
+        self.scheduler = Scheduler(self.descriptor, self.job, 0.0)
+        self.contributions = {f"client-{index}": 0 for index in range(population)}
+        self.now = 0.0
+        self.cohorts = []
+        self.check_in_clients()
+        self.open_rounds(self.scheduler.plan_first_cohorts(1.0, self.now))
+
+    def check_in_clients(self, absent_ids=()):
+        for client_id, count in sorted(self.contributions.items(), key=lambda item: item[1]):
+            if client_id not in absent_ids:
+                check_in = CheckIn("job", self.job.latest_version, 0, contributed_rounds=count)
+                if client := self.scheduler.admit_client(client_id, check_in, self.now):
+                    client.present_until = self.now + 1
+
+    def open_rounds(self, cohorts):
+        self.cohorts += [set(cohort.client_ids) for cohort in cohorts]
+        self.job = record_cohorts(self.job, cohorts)
+        self.scheduler.apply_record(self.job, self.now)
+
+    def commit_round(self, absent_ids=()):
+        self.now += 100
+        self.check_in_clients(absent_ids)
+        open_round = self.scheduler.open_rounds[0]
+        counted = [
+            Contribution(client_id=client_id, digest="", weight=1, step_count=20, bits=4)
+            for client_id in open_round.client_ids - set(absent_ids)
+        ]
+        for contribution in counted:
+            self.contributions[contribution.client_id] += 1
+        summary = create_summary(
+            open_round.number, assigned_count=len(open_round.client_ids), counted_steps=20 * len(counted)
+        )
+        history = (*self.job.history, summary)
+        self.open_rounds(self.scheduler.plan_next_cohort(history, counted, len(self.contributions), self.now))
+        self.job = record_version(self.job, "manifest", create_change(open_round.number, 0), history)
+        self.scheduler.apply_record(self.job, self.now)
+
+
+def test_rotation_covers_the_fleet_in_consecutive_tenures():
+    fleet = Fleet(40)
+    for _ in range(40):
+        fleet.commit_round()
+    assert fleet.job.phase == "finished"
+    assert {len(cohort) for cohort in fleet.cohorts} == {11}
+    assert all(fleet.contributions.values())
+    newcomer_counts = [len(new - old) for old, new in zip(fleet.cohorts, fleet.cohorts[1:], strict=False)]
+    assert max(newcomer_counts) <= 2
+
+
+def test_over_selection_grows_with_losses_and_stops_at_its_limit():
+    fleet = Fleet(100)
+    for _ in range(12):
+        fleet.commit_round(absent_ids=sorted(fleet.scheduler.open_rounds[0].client_ids)[:4])
+    assert max(len(cohort) for cohort in fleet.cohorts) == 13
+
+
+def test_a_new_leader_keeps_the_cohort_before_any_check_in():
+    fleet = Fleet(40)
+    fleet.commit_round()
+    successor = Scheduler(fleet.descriptor, fleet.job, fleet.now)
+    counted = [
+        Contribution(client_id=client_id, digest="", weight=1, step_count=20, bits=4)
+        for client_id in fleet.cohorts[1]
+    ]
+    (cohort,) = successor.plan_next_cohort((*fleet.job.history, create_summary(2)), counted, 40, fleet.now)
+    assert set(cohort.client_ids) == fleet.cohorts[2]
+
+
+def test_a_deserted_round_gets_more_clients():
+    fleet = Fleet(40)
+    absent_ids = fleet.cohorts[0]
+    fleet.now += 100
+    fleet.scheduler.refresh_estimates(fleet.now)
+    fleet.check_in_clients(absent_ids)
+    (cohort,) = fleet.scheduler.plan_additions(fleet.job, fleet.now)
+    assert cohort.round == 1
+    assert len(set(cohort.client_ids) - absent_ids) == 10
+
+
+def test_a_fleet_that_returns_at_once_is_spread_out():
+    delays = [add_jitter(Population(20_000).compute_retry_seconds()) for _ in range(20_000)]
+    busiest_second = statistics.mode(int(delay) for delay in delays)
+    assert sum(int(delay) == busiest_second for delay in delays) < 250

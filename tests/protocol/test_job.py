@@ -1,0 +1,24 @@
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.job import create_schedule
+from tests.coordinator.jobs import create_job
+
+
+@given(st.integers(2, 31), st.integers(1, 200), st.integers(0, 2**53))
+def test_the_schedule_visits_each_block_once_per_pass_and_never_twice_in_a_row(
+    block_count, round_count, seed
+):
+    schedule = create_schedule(block_count, round_count, seed)
+    assert len(schedule) == round_count
+    assert all(schedule[index] != schedule[index - 1] for index in range(1, round_count))
+    for start in range(0, round_count - block_count + 1, block_count):
+        assert sorted(schedule[start : start + block_count]) == list(range(block_count))
+
+
+def test_overlap_needs_two_blocks():
+    with pytest.raises(InvalidInputError, match="at least 2 blocks"):
+        create_job(block_count=1)
+    assert create_job(block_count=1, overlap=False)[0].get_base_version(5) == 4
