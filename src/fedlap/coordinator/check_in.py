@@ -20,6 +20,8 @@ from fedlap.transport.node import NodeContext
 # that it reports its readiness soon without polling quickly through a long download.
 _LOADING_HOLD_SHARE = 0.25
 _MIN_LOADING_HOLD_SECONDS = 0.5
+# A client that closes its check-in is absent after this share of the stall timeout, unless it sends another.
+_RECONNECT_SHARE = 0.2
 
 
 class CheckInHandler:
@@ -61,14 +63,14 @@ class CheckInHandler:
         is_current = (
             check_in.state_tag == self._state_tag and check_in.manifest_version >= runner.chain.latest_version
         )
-        # A closed connection cancels this handler, and the client is then absent at once.
-        client.present_until = get_time()
+        presence_share = _RECONNECT_SHARE
         client.open_check_in_count += 1
         try:
             if is_current and wait_seconds > 0:
                 await runner.announced.wait_for_change(wait_seconds)
-            client.present_until = get_time() + runner.scheduler.timing.stall_timeout_seconds
+            presence_share = 1.0
         finally:
+            client.present_until = get_time() + presence_share * runner.scheduler.timing.stall_timeout_seconds
             client.open_check_in_count -= 1
 
     def _create_dismissal(self, check_in: CheckIn) -> CheckInReply:

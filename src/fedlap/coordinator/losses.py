@@ -9,7 +9,7 @@ from fedlap.protocol.device_messages import LossReport
 from fedlap.protocol.operator_messages import RoundSummary
 
 # A report arrives with the check-in after its round's commit, so it is merged into the summary later.
-REPORT_WINDOW_ROUNDS = 3
+REPORT_WINDOW_ROUNDS = 4
 _LEVEL_WINDOW_ROUNDS = 5
 _DIVERGENCE_ROUNDS = 3
 # Near zero, a large ratio of two losses is noise.
@@ -23,7 +23,15 @@ class LossLedger:
         self._reports: dict[int, dict[str, LossReport]] = {}
 
     def add_report(self, client_id: str, report: LossReport) -> None:
-        self._reports.setdefault(report.round, {})[client_id] = report
+        """A client reports the training loss and the held-out loss of one round separately."""
+        reports = self._reports.setdefault(report.round, {})
+        earlier = reports.get(client_id, report)
+        reports[client_id] = LossReport(
+            report.round,
+            earlier.train_loss if report.train_loss is None else report.train_loss,
+            earlier.held_out_loss if report.held_out_loss is None else report.held_out_loss,
+            earlier.is_diverged or report.is_diverged,
+        )
 
     def count_diverged(self, round_number: int) -> int:
         return sum(report.is_diverged for report in self._reports.get(round_number, {}).values())
@@ -40,8 +48,8 @@ class LossLedger:
             return summary
         return replace(
             summary,
-            train_loss=_compute_median([report.train_loss for report in reports]),
-            held_out_loss=_compute_median([report.held_out_loss for report in reports]),
+            train_loss=_compute_median([report.train_loss for report in reports], summary.train_loss),
+            held_out_loss=_compute_median([report.held_out_loss for report in reports], summary.held_out_loss),
             diverged_count=self.count_diverged(summary.round),
         )
 
@@ -63,7 +71,7 @@ def find_divergence(history: Sequence[RoundSummary], divergence_factor: float) -
     )
 
 
-def _compute_median(values: list[float | None]) -> float | None:
+def _compute_median(values: list[float | None], default: float | None) -> float | None:
     # The bound keeps the mean of the two middle values finite.
     usable_values = [value for value in values if value is not None and abs(value) < 1e30]
-    return median(usable_values) if usable_values else None
+    return median(usable_values) if usable_values else default
