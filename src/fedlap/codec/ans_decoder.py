@@ -17,7 +17,15 @@ from fedlap.codec.ans_tables import (
     get_context,
     spread_symbols,
 )
-from fedlap.codec.kernels import Bits, Bytes, Integers, compile_inline, compile_kernel, load_uint32
+from fedlap.codec.kernels import (
+    Bits,
+    Bytes,
+    Integers,
+    compile_inline,
+    compile_kernel,
+    load_uint32,
+    view_bytes,
+)
 
 # The decoder reads at most one frequency table (60 x 21 bits) between two checks of its position.
 _PADDING_SIZE_BYTES = 256
@@ -26,7 +34,7 @@ _PADDING_SIZE_BYTES = 256
 @compile_inline
 def _peek_bits(address: int, position: Any) -> Any:
     """Return at least 25 bits from bit `position` on."""
-    return np.int64(load_uint32(address + (position >> 3))) >> (position & 7)
+    return np.int64(load_uint32(address, position >> 3)) >> (position & 7)
 
 
 @compile_inline
@@ -137,7 +145,6 @@ def _decode_padded(padded: Bytes, old: Bits, mantissa_bits: int, output: Bits) -
     return True
 
 
-def decode_chunk(body: Bytes, old: Bits, mantissa_bits: int, output: Bits) -> bool:
+def decode_chunk(body: bytes, old: Bits, mantissa_bits: int, output: Bits) -> bool:
     """Decode `body` into `output`; `old` is empty without a source. Return False if `body` is malformed."""
-    padded = np.concatenate((body, np.zeros(_PADDING_SIZE_BYTES, np.uint8)))
-    return _decode_padded(padded, old, mantissa_bits, output)
+    return _decode_padded(view_bytes(body + bytes(_PADDING_SIZE_BYTES)), old, mantissa_bits, output)

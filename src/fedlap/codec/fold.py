@@ -13,11 +13,11 @@ from fedlap.codec.kernels import (
     Integers,
     compile_inline,
     compile_kernel,
-    load_uint8,
     load_uint16,
     view_read_only,
 )
-from fedlap.codec.quantiser import GROUP_PARAMETERS, SCALE_SIZE_BYTES, count_groups, read_level
+from fedlap.codec.quantiser import SCALE_SIZE_BYTES, count_groups, read_level
+from fedlap.codec.simd import GROUP_PARAMETERS, add_levels
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError, compute_update_size, parse_header
 from fedlap.protocol.job import JobDescriptor
 
@@ -36,9 +36,9 @@ def get_fraction_bits(job: JobDescriptor) -> int:
 
 
 @compile_inline
-def _read_term(address: int, unit: float, weight: int) -> Any:
+def _read_term(address: int, offset: int, unit: float, weight: int) -> Any:
     """Return the bfloat16 at `address` in fixed point, times `weight`."""
-    return np.int64(np.rint(np.float64(widen_bfloat16(load_uint16(address))) * unit)) * weight
+    return np.int64(np.rint(np.float64(widen_bfloat16(load_uint16(address, offset))) * unit)) * weight
 
 
 @compile_inline
@@ -46,7 +46,6 @@ def _fold_groups(
     sums: Integers, chunks: Any, weights: Any, chunk_parameters: int, bits: int, unit: float
 ) -> None:
     """Add _PASS_UPDATES quantised chunks to `sums`, with one read and one write of each sum."""
-    max_code = (1 << bits) - 1
     group_size_bytes = GROUP_PARAMETERS * bits // 8
     codes_offset = SCALE_SIZE_BYTES * count_groups(chunk_parameters)
     for group in range(count_groups(sums.size)):
@@ -54,31 +53,18 @@ def _fold_groups(
         scale_offset = SCALE_SIZE_BYTES * group
         offset = codes_offset + group * group_size_bytes
         terms = (
-            _read_term(chunks[0] + scale_offset, unit, weights[0]),
-            _read_term(chunks[1] + scale_offset, unit, weights[1]),
-            _read_term(chunks[2] + scale_offset, unit, weights[2]),
-            _read_term(chunks[3] + scale_offset, unit, weights[3]),
+            _read_term(chunks[0], scale_offset, unit, weights[0]),
+            _read_term(chunks[1], scale_offset, unit, weights[1]),
+            _read_term(chunks[2], scale_offset, unit, weights[2]),
+            _read_term(chunks[3], scale_offset, unit, weights[3]),
         )
         if first + GROUP_PARAMETERS > sums.size:
             for index in range(sums.size - first):
                 for update in range(_PASS_UPDATES):
                     sums[first + index] += read_level(chunks[update] + offset, bits, index) * terms[update]
             return
-        bias = max_code * (terms[0] + terms[1] + terms[2] + terms[3])
-        for lane in range(group_size_bytes):
-            packed_0 = np.int64(load_uint8(chunks[0] + offset + lane))
-            packed_1 = np.int64(load_uint8(chunks[1] + offset + lane))
-            packed_2 = np.int64(load_uint8(chunks[2] + offset + lane))
-            packed_3 = np.int64(load_uint8(chunks[3] + offset + lane))
-            for plane in range(8 // bits):
-                shift = plane * bits
-                total = (
-                    ((packed_0 >> shift) & max_code) * terms[0]
-                    + ((packed_1 >> shift) & max_code) * terms[1]
-                    + ((packed_2 >> shift) & max_code) * terms[2]
-                    + ((packed_3 >> shift) & max_code) * terms[3]
-                )
-                sums[np.uint64(first + plane * group_size_bytes + lane)] += 2 * total - bias
+        addresses = (chunks[0] + offset, chunks[1] + offset, chunks[2] + offset, chunks[3] + offset)
+        add_levels(np.int64(sums.ctypes.data) + 8 * first, addresses, terms, bits)
 
 
 @compile_kernel
@@ -97,7 +83,7 @@ def _fold_range(
             for update in range(addresses.size):
                 address, weight = addresses[update] + 2 * start, weights[update]
                 for index in range(sums.size if weight else 0):
-                    sums[index] += _read_term(address + 2 * index, unit, weight)
+                    sums[index] += _read_term(address, 2 * index, unit, weight)
             continue
         offset = count_groups(start) * (SCALE_SIZE_BYTES + GROUP_PARAMETERS * bits // 8)
         chunk_parameters = min(remaining_parameters - start, UPDATE_CHUNK_PARAMETERS)
@@ -123,8 +109,8 @@ def fold_updates(
     """Add `sign` times each validated payload to `accumulator`, the sums of parameters from `start` on."""
     if start < 0 or start % RANGE_ALIGNMENT:
         raise ValueError(f"start ({start}) is not a non-negative multiple of {RANGE_ALIGNMENT}")
-    if accumulator.dtype != np.int64 or accumulator.ndim != 1 or not accumulator.flags.c_contiguous:
-        raise ValueError("accumulator is not a flat, contiguous int64 array")
+    if accumulator.dtype != np.int64 or accumulator.ndim != 1 or not accumulator.flags.carray:
+        raise ValueError("accumulator is not a flat, contiguous, writable int64 array")
     batches: dict[tuple[int, int], list[tuple[Buffer, int]]] = {}
     for payload in payloads:
         header = parse_header(payload)

@@ -1,6 +1,12 @@
-"""Numba options, memory primitives and array types that all kernels share."""
+"""Numba options, memory primitives and array types that all kernels share.
+
+Numba invalidates a cached kernel when its own file changes, not when a function that it inlines does:
+delete this package's __pycache__ after editing such a function. Kernels cast array indices to uint64 in
+hot loops, which removes Numba's branch for negative indices.
+"""
 
 from collections.abc import Callable
+from contextlib import suppress
 from mmap import mmap
 from typing import Any, TypeVar, cast
 
@@ -22,12 +28,21 @@ _ScalarT = TypeVar("_ScalarT", bound=np.generic)
 
 def compile_kernel(function: _FunctionT) -> _FunctionT:
     """Compile `function` on first use, cache it on disk, and release the GIL while it runs."""
-    return cast(_FunctionT, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+    kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
+    # Without a writable cache directory, each process compiles for itself.
+    with suppress(RuntimeError):
+        kernel.enable_caching()
+    return cast(_FunctionT, kernel)
 
 
 def compile_inline(function: _FunctionT) -> _FunctionT:
     """Compile `function` into its callers, so that constant arguments specialise its loops."""
     return cast(_FunctionT, numba.njit(forceinline=True, error_model="numpy")(function))
+
+
+def define_intrinsic(type_call: Callable[..., Any]) -> Callable[..., Any]:
+    """Make `type_call`, which returns a signature and an LLVM code generator, callable from kernels."""
+    return cast(Callable[..., Any], intrinsic(prefer_literal=True)(type_call))
 
 
 def view_read_only(array: NDArray[Any], dtype: type[_ScalarT]) -> NDArray[_ScalarT]:
@@ -41,19 +56,24 @@ def view_bytes(buffer: Buffer) -> Bytes:
     return view_read_only(np.frombuffer(buffer, np.uint8), np.uint8)
 
 
-def _define_load(value_type: Any) -> Callable[[Any], Any]:
-    """Return a kernel function that reads one `value_type` at an unaligned address, with no bounds check."""
+def _define_load(value_type: Any) -> Callable[[Any, Any], Any]:
+    """Return a kernel function that reads one unaligned `value_type`, with no bounds check.
 
-    def type_load(_typing_context: Any, address: Any) -> Any:
+    It takes an address and an offset in bytes. A loop vectorises only if the address is invariant in it.
+    """
+
+    def type_load(_typing_context: Any, address: Any, offset: Any) -> Any:
         def generate_load(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-            pointer = builder.inttoptr(arguments[0], context.get_value_type(value_type).as_pointer())
-            return builder.load(pointer, align=1)
+            base = builder.inttoptr(arguments[0], context.get_value_type(types.uint8).as_pointer())
+            pointer = builder.gep(base, [arguments[1]], inbounds=True)
+            pointer_type = context.get_value_type(value_type).as_pointer()
+            return builder.load(builder.bitcast(pointer, pointer_type), align=1)
 
-        return value_type(types.int64), generate_load
+        return value_type(types.int64, types.int64), generate_load
 
-    return cast(Callable[[Any], Any], intrinsic(type_load))
+    return define_intrinsic(type_load)
 
 
+load_uint8 = _define_load(types.uint8)
 load_uint16 = _define_load(types.uint16)
 load_uint32 = _define_load(types.uint32)
-load_uint8 = _define_load(types.uint8)

@@ -9,7 +9,7 @@ import numpy as np
 
 from fedlap.codec.ans_decoder import decode_chunk
 from fedlap.codec.ans_encoder import encode_chunk
-from fedlap.codec.kernels import Bits, Buffer, Bytes, view_bytes, view_read_only
+from fedlap.codec.kernels import Bits, Buffer, view_bytes, view_read_only
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER, BlockDtype
 
@@ -56,16 +56,19 @@ def encode_patch(old: Bits | None, new: Bits, dtype: BlockDtype) -> bytes:
     return encode_patch_header(new.size, dtype, old is not None) + encode_patch_range(old, new, dtype)
 
 
-def _create_reader(patch: Buffer | BinaryIO) -> Callable[[int], Bytes]:
-    """Return a function that returns the next bytes of `patch`, fewer than requested only at its end."""
-    if not isinstance(patch, bytes | bytearray | memoryview | mmap | np.ndarray):
-        return lambda size: view_bytes(patch.read(size))
-    remainder = view_bytes(patch)
+def _create_reader(patch: Buffer | BinaryIO) -> Callable[[int], bytes]:
+    """Return a function that copies the next bytes of `patch`, fewer than requested only at its end.
 
-    def read_bytes(size: int) -> Bytes:
-        nonlocal remainder
-        data, remainder = remainder[:size], remainder[size:]
-        return data
+    A view in place of the copy would outlive an error in its traceback, and keep an mmap from closing.
+    """
+    if not isinstance(patch, bytes | bytearray | memoryview | mmap | np.ndarray):
+        return patch.read
+    offset = 0
+
+    def read_bytes(size: int) -> bytes:
+        nonlocal offset
+        offset += size
+        return bytes(patch[offset - size : offset])
 
     return read_bytes
 
@@ -78,7 +81,7 @@ def _decode_chunks(
     get_output: Callable[[int, int], Bits],
 ) -> Iterator[Bits]:
     read_bytes = _create_reader(patch)
-    header = read_bytes(_HEADER.size).tobytes()
+    header = read_bytes(_HEADER.size)
     if header == encode_patch_header(parameter_count, dtype, has_source=False):
         old = None
     elif header != encode_patch_header(parameter_count, dtype, has_source=True):
@@ -92,17 +95,17 @@ def _decode_chunks(
         stop = min(start + PATCH_CHUNK_PARAMETERS, parameter_count)
         output = get_output(start, stop)
         frame = read_bytes(_FRAME.size)
-        size_bytes = int.from_bytes(frame.tobytes(), "little")
+        size_bytes = int.from_bytes(frame, "little")
         if size_bytes > output.nbytes:
             raise InvalidInputError(f"patch chunk at {start} has {size_bytes} bytes, above {output.nbytes}")
         body = read_bytes(size_bytes)
-        if frame.size + body.size < _FRAME.size + size_bytes:
+        if len(frame) + len(body) < _FRAME.size + size_bytes:
             raise InvalidInputError(f"patch ends inside the chunk at {start}")
         if size_bytes == output.nbytes:
-            output.view(np.uint8)[:] = body
+            output.view(np.uint8)[:] = view_bytes(body)
         elif not decode_chunk(body, source[start:stop], _MANTISSA_BITS[dtype], output):
             raise InvalidInputError(f"patch chunk at {start} is malformed or has another source")
-        if stop == parameter_count and read_bytes(1).size:
+        if stop == parameter_count and read_bytes(1):
             raise InvalidInputError(f"patch continues past the block's {parameter_count} values")
         yield output
 

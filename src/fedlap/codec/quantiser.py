@@ -6,8 +6,8 @@ import numpy as np
 
 from fedlap.codec.floats import widen_bfloat16
 from fedlap.codec.kernels import Bytes, Floats, compile_inline, compile_kernel, load_uint8, load_uint16
+from fedlap.codec.simd import GROUP_PARAMETERS, sum_level_squares
 
-GROUP_PARAMETERS = 128
 SCALE_SIZE_BYTES = 2
 
 _MIN_SCALE = 0x0D80  # 2**-100 as bfloat16: the reciprocal of a smaller scale can overflow float32.
@@ -85,7 +85,7 @@ def read_level(codes_address: int, bits: int, index: int) -> Any:
     """Return the odd integer that multiplies the scale, for value `index` of the group at `codes_address`."""
     group_size_bytes = GROUP_PARAMETERS * bits // 8
     max_code = (1 << bits) - 1
-    packed = load_uint8(codes_address + index % group_size_bytes)
+    packed = load_uint8(codes_address, index % group_size_bytes)
     return 2 * ((packed >> (index // group_size_bytes * bits)) & max_code) - max_code
 
 
@@ -97,20 +97,16 @@ def _measure_groups(address: int, bits: int, parameter_count: int) -> tuple[floa
     largest_scale = 0
     square_sum = 0.0
     for group in range(group_count):
-        scale = load_uint16(address + SCALE_SIZE_BYTES * group)
+        scale = load_uint16(address, SCALE_SIZE_BYTES * group)
         largest_scale = max(largest_scale, scale)
         codes_address = address + SCALE_SIZE_BYTES * group_count + group * group_size_bytes
-        level_square_sum = np.int32(0)
         value_count = parameter_count - group * GROUP_PARAMETERS
         if value_count >= GROUP_PARAMETERS:
-            for lane in range(group_size_bytes):
-                packed = load_uint8(codes_address + lane)
-                for plane in range(8 // bits):
-                    level = np.int16(2 * ((packed >> (plane * bits)) & max_code) - max_code)
-                    level_square_sum = np.int32(level_square_sum + np.int32(level * level))
+            level_square_sum = sum_level_squares(codes_address, bits)
         else:
+            level_square_sum = 0
             for index in range(value_count):
-                level_square_sum = np.int32(level_square_sum + read_level(codes_address, bits, index) ** 2)
+                level_square_sum += read_level(codes_address, bits, index) ** 2
         square_sum += np.float64(widen_bfloat16(scale)) ** 2 * level_square_sum
     # As integers, infinity, NaN and every scale with the sign bit are above all finite scales.
     magnitude = np.float64(widen_bfloat16(largest_scale)) * max_code if largest_scale < 0x8000 else np.nan
@@ -121,12 +117,12 @@ def _measure_groups(address: int, bits: int, parameter_count: int) -> tuple[floa
 def _measure_plain(address: int, parameter_count: int) -> tuple[float, float]:
     largest = np.int16(0)
     for index in range(parameter_count):
-        largest = max(largest, np.int16(load_uint16(address + 2 * index) & 0x7FFF))
+        largest = max(largest, np.int16(load_uint16(address, 2 * index) & 0x7FFF))
     # Partial sums vectorise without reordering any addition, so every machine gets the same total.
     partial_sums = np.zeros(GROUP_PARAMETERS)
     for first in range(0, parameter_count, GROUP_PARAMETERS):
         for lane in range(min(GROUP_PARAMETERS, parameter_count - first)):
-            partial_sums[lane] += np.float64(widen_bfloat16(load_uint16(address + 2 * (first + lane)))) ** 2
+            partial_sums[lane] += np.float64(widen_bfloat16(load_uint16(address, 2 * (first + lane)))) ** 2
     return np.float64(widen_bfloat16(largest)), partial_sums.sum()
 
 

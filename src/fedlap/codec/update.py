@@ -10,7 +10,8 @@ import numpy as np
 
 from fedlap.codec.floats import round_to_bits
 from fedlap.codec.kernels import Buffer, Bytes, Floats, view_bytes, view_read_only
-from fedlap.codec.quantiser import GROUP_PARAMETERS, SCALE_SIZE_BYTES, measure_chunk, quantise_chunk
+from fedlap.codec.quantiser import SCALE_SIZE_BYTES, measure_chunk, quantise_chunk
+from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 
@@ -22,7 +23,7 @@ _FORMAT_VERSION = 1
 _HEADER = struct.Struct("<4sBB2sIIq32s8s")
 HEADER_SIZE_BYTES = _HEADER.size
 
-InvalidUpdateReason = Literal["base", "size", "digest", "weight", "values", "format"]
+InvalidUpdateReason = Literal["base", "size", "weight", "values", "format"]
 
 
 class InvalidUpdateError(InvalidInputError):
@@ -113,12 +114,9 @@ def encode_update(delta: Floats, header: UpdateHeader, seed: int) -> bytearray:
     output[:HEADER_SIZE_BYTES] = view_bytes(encode_header(header))
     for index, start in enumerate(range(0, delta.size, UPDATE_CHUNK_PARAMETERS)):
         values = delta[start : start + UPDATE_CHUNK_PARAMETERS]
-        _write_chunk(
-            values,
-            header.bits,
-            seed + index,
-            output[compute_update_size(start, header.bits) :][: compute_chunk_size(values.size, header.bits)],
-        )
+        offset = compute_update_size(start, header.bits)
+        chunk = output[offset : offset + compute_chunk_size(values.size, header.bits)]
+        _write_chunk(values, header.bits, seed + index, chunk)
     return payload
 
 

@@ -6,7 +6,8 @@ from fedlap.codec.floats import round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.kernels import view_bytes
 from fedlap.codec.patch import apply_patch, encode_patch
-from fedlap.codec.quantiser import GROUP_PARAMETERS, measure_chunk
+from fedlap.codec.quantiser import measure_chunk
+from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update
 
 

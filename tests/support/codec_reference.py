@@ -1,0 +1,129 @@
+"""docs/formats.md transcribed to plain Python, as an oracle for the kernels. It imports no fedlap code."""
+
+import math
+import struct
+from collections.abc import Sequence
+
+
+def widen_bfloat16(bits: int) -> float:
+    return struct.unpack("<f", struct.pack("<I", bits << 16))[0]
+
+
+def read_update_factors(payload: bytes) -> list[tuple[int, float]]:
+    """Return (level, scale) for each value of an update. A 16-bit value has level 1."""
+    bits, count = struct.unpack_from("<B2xI", payload, 5)
+    if bits == 16:
+        return [(1, widen_bfloat16(value)) for value in struct.unpack_from(f"<{count}H", payload, 64)]
+    group_size, max_code = 16 * bits, 2**bits - 1
+    factors, offset = [], 64
+    for start in range(0, count, 65_536):
+        group_count = math.ceil(min(count - start, 65_536) / 128)
+        scales = struct.unpack_from(f"<{group_count}H", payload, offset)
+        offset += 2 * group_count
+        for scale in map(widen_bfloat16, scales):
+            for index in range(128):
+                code = (payload[offset + index % group_size] >> (bits * (index // group_size))) & max_code
+                factors.append((2 * code - max_code, scale))
+            offset += group_size
+    return factors[:count]
+
+
+def decode_update(payload: bytes) -> list[float]:
+    return [level * scale for level, scale in read_update_factors(payload)]
+
+
+def sum_updates(payloads: Sequence[bytes], fraction_bits: int) -> list[int]:
+    """Return the fixed-point sums as integers of unlimited size."""
+    terms = []
+    for payload in payloads:
+        (weight,) = struct.unpack_from("<q", payload, 16)
+        factors = read_update_factors(payload)
+        terms.append([weight * level * round(scale * 2.0**fraction_bits) for level, scale in factors])
+    return [sum(column) for column in zip(*terms, strict=True)]
+
+
+class _BitReader:
+    def __init__(self, body: bytes) -> None:
+        self.body = body
+        self.position = 0
+
+    def read_bits(self, bit_count: int) -> int:
+        first, shift = divmod(self.position, 8)
+        self.position += bit_count
+        _require(self.position <= 8 * len(self.body))
+        return (int.from_bytes(self.body[first : first + 3], "little") >> shift) & ((1 << bit_count) - 1)
+
+
+def _require(condition: bool) -> None:
+    if not condition:
+        raise ValueError("malformed patch")
+
+
+def _read_table(reader: _BitReader) -> list[tuple[int, int, int]]:
+    frequencies: list[int] = []
+    while sum(frequencies) < 1024:
+        zero_count = 0
+        while reader.read_bits(1) == 0:
+            zero_count += 1
+            _require(zero_count <= 10)
+        frequencies.append((1 << zero_count) + reader.read_bits(zero_count) - 1)
+        _require(len(frequencies) <= 60 and sum(frequencies) <= 1024)
+    symbols, slot = [0] * 1024, 0
+    for symbol, frequency in enumerate(frequencies):
+        for _ in range(frequency):
+            symbols[slot] = symbol
+            slot = (slot + 643) & 1023
+    table = []
+    for symbol in symbols:
+        rank = frequencies[symbol]
+        frequencies[symbol] += 1
+        bit_count = 11 - rank.bit_length()
+        table.append((symbol, bit_count, (rank << bit_count) - 1024))
+    return table
+
+
+def _decode_chunk(body: bytes, old: Sequence[int] | None, count: int, mantissa_bits: int) -> list[int]:
+    reader = _BitReader(body)
+    if old is None:
+        reference, context_count = reader.read_bits(15), 1
+    else:
+        lowest_exponent, context_count = reader.read_bits(8), reader.read_bits(4) + 1
+    tables = [_read_table(reader) for _ in range(context_count)]
+    states = [reader.read_bits(10) for _ in range(4)]
+    new = []
+    for index in range(count):
+        context = 0
+        if old is not None:
+            exponent = (old[index] & 0x7FFF) >> mantissa_bits
+            context = min(max(exponent - lowest_exponent, 0), context_count - 1)
+        symbol, bit_count, base = tables[context][states[index & 3]]
+        states[index & 3] = base + reader.read_bits(bit_count)
+        extra_bits = max((symbol >> 2) - 1, 0)
+        residual = ((symbol - 4 * extra_bits) << extra_bits) + reader.read_bits(extra_bits)
+        if old is None:
+            new.append(((reference - (residual >> 1)) & 0x7FFF) | ((residual & 1) << 15))
+        else:
+            ordered = ((old[index] & 0x7FFF) + ((residual >> 1) ^ -(residual & 1))) & 0xFFFF
+            new.append((ordered ^ 0x7FFF if ordered >= 0x8000 else ordered) ^ (old[index] & 0x8000))
+    _require(not any(states) and 8 * len(body) - reader.position < 8)
+    return new
+
+
+def decode_patch(old: Sequence[int] | None, patch: bytes, count: int, dtype: str) -> list[int]:
+    """Return the new revision's bit patterns. Raise ValueError if `patch` is malformed."""
+    mantissa_bits = {"bfloat16": 7, "float16": 10}[dtype]
+    _require(len(patch) >= 12 and patch[6] <= (old is not None))
+    _require(patch[:12] == b"FLPA" + struct.pack("<4BI", 1, mantissa_bits, patch[6], 0, count))
+    new, offset = [], 12
+    for start in range(0, count, 262_144):
+        chunk_count = min(count - start, 262_144)
+        size = int.from_bytes(patch[offset : offset + 4], "little")
+        body = patch[offset + 4 : offset + 4 + size]
+        offset += 4 + size
+        _require(size <= 2 * chunk_count and offset <= len(patch))
+        if size == 2 * chunk_count:
+            new += struct.unpack(f"<{chunk_count}H", body)
+        else:
+            new += _decode_chunk(body, old[start:] if patch[6] else None, chunk_count, mantissa_bits)
+    _require(offset == len(patch))
+    return new
