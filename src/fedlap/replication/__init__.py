@@ -1,1 +1,1 @@
-"""Epoch-fenced replicated record, recovery, and election on etcd."""
+"""One replicated record with its blobs: epochs, commit, recovery and election. See docs/replication.md."""

@@ -1,0 +1,92 @@
+"""The Disk of a real replica: its data directory."""
+
+import asyncio
+import errno
+import logging
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from fedlap.protocol.errors import IntegrityError
+from fedlap.replication import state_files
+from fedlap.replication.messages import EMPTY_RECORD, Record
+from fedlap.storage.blobs import BlobStore
+from fedlap.storage.durable import sync_directory
+
+ResultT = TypeVar("ResultT")
+
+logger = logging.getLogger(__name__)
+
+
+class FileDisk:
+    def __init__(self, data_directory: Path, blobs: BlobStore, *, has_peers: bool) -> None:
+        self.corrupt_file_count = 0
+        self._directory = data_directory
+        self._blobs = blobs
+        self._has_peers = has_peers
+        # A commit must not queue behind block-sized work in the default executor.
+        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
+
+    async def read_state(self) -> tuple[int, Record]:
+        promised_epoch = await self._read_file(state_files.read_promise)
+        record = await self._read_file(state_files.read_record)
+        if record is None and not self._has_peers:
+            raise IntegrityError(
+                f"{self._directory / state_files.RECORD_FILE_NAME} is corrupt and this coordinator has no "
+                "peer to recover from: restore a backup"
+            )
+        return promised_epoch or 0, record or EMPTY_RECORD
+
+    async def write_promise(self, epoch: int) -> None:
+        await self._run_blocking(lambda: state_files.write_promise(self._directory, epoch))
+
+    async def write_record(self, record: Record) -> None:
+        await self._run_blocking(lambda: state_files.write_record(self._directory, record))
+
+    async def repair_state(self, promised_epoch: int, record: Record) -> None:
+        """Rewrite the files that no longer hold these values."""
+        stored_epoch = await self._read_file(state_files.read_promise)
+        if stored_epoch is None or max(stored_epoch, record.epoch) < promised_epoch:
+            await self.write_promise(promised_epoch)
+        if await self._read_file(state_files.read_record) != record:
+            await self.write_record(record)
+
+    async def find_missing_blobs(self, digests: Collection[str]) -> set[str]:
+        def find_missing() -> set[str]:
+            missing_blobs = {digest for digest in digests if not self._blobs.has_blob(digest)}
+            # A blob is visible between its rename and the directory's fsync, which a crash can separate.
+            if len(missing_blobs) < len(digests):
+                sync_directory(self._blobs.directory)
+            return missing_blobs
+
+        return await self._run_blocking(find_missing)
+
+    async def discard_if_corrupt(self, digest: str) -> bool:
+        return await asyncio.to_thread(self._discard_if_corrupt, digest)
+
+    def _discard_if_corrupt(self, digest: str) -> bool:
+        if not self._blobs.has_blob(digest):
+            return True
+        try:
+            if self._blobs.verify_blob(digest):
+                return False
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+        logger.error("blob %s is corrupt and is deleted", digest)
+        self.corrupt_file_count += 1
+        self._blobs.delete_blob(digest)
+        return True
+
+    async def _read_file(self, read: Callable[[Path], ResultT]) -> ResultT | None:
+        """Return None if the file is corrupt."""
+        try:
+            return await self._run_blocking(lambda: read(self._directory))
+        except IntegrityError as error:
+            logger.error("%s", error)
+            self.corrupt_file_count += 1
+            return None
+
+    async def _run_blocking(self, operation: Callable[[], ResultT]) -> ResultT:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, operation)

@@ -1,0 +1,79 @@
+"""What the protocol needs from outside. The deterministic simulation replaces exactly these and the clock."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Protocol
+
+from fedlap.replication.messages import Record, ReplicaState, Request
+
+
+@dataclass(frozen=True)
+class Membership:
+    """The fixed set of replicas, in the same order on every node."""
+
+    node_ids: tuple[str, ...]
+    own_id: str
+
+    @property
+    def peer_ids(self) -> tuple[str, ...]:
+        return tuple(node_id for node_id in self.node_ids if node_id != self.own_id)
+
+    @property
+    def majority_count(self) -> int:
+        return len(self.node_ids) // 2 + 1
+
+    @property
+    def own_index(self) -> int:
+        return self.node_ids.index(self.own_id)
+
+    def get_epoch_owner(self, epoch: int) -> str:
+        """Each epoch belongs to one node, so two candidates never choose the same epoch."""
+        return self.node_ids[epoch % len(self.node_ids)]
+
+    def choose_epoch(self, highest_epoch: int) -> int:
+        """Return an epoch above `highest_epoch` that this node owns."""
+        node_count = len(self.node_ids)
+        return (highest_epoch // node_count + 1) * node_count + self.own_index
+
+
+class Disk(Protocol):
+    """Writes are atomic, are durable when they return, and raise OSError on failure."""
+
+    async def read_state(self) -> tuple[int, Record]:
+        """Return the promised epoch and the record. A missing or corrupt file reads as empty."""
+
+    async def write_promise(self, epoch: int) -> None: ...
+
+    async def write_record(self, record: Record) -> None: ...
+
+    async def find_missing_blobs(self, digests: Collection[str]) -> set[str]:
+        """Return the absent `digests`. The others are durable."""
+
+    async def discard_if_corrupt(self, digest: str) -> bool:
+        """Delete the blob if it does not match `digest`. Return whether it is absent now."""
+
+
+class Network(Protocol):
+    """Both calls raise UnavailableError when the peer is unreachable or refuses."""
+
+    async def send_request(self, peer_id: str, request: Request) -> ReplicaState:
+        """The caller applies the timeout."""
+
+    async def download_blob(self, peer_id: str, digest: str) -> None:
+        """Store the peer's blob durably. Raise NotFoundError, IntegrityError, or OSError of the disk."""
+
+
+class Election(Protocol):
+    """A lease that lets one candidate run at a time. It is a hint: safety rests on epochs alone."""
+
+    async def acquire_lease(self, epoch: int, superseded_epoch: int) -> bool:
+        """Take the lease for `epoch` unless an epoch above `superseded_epoch` holds it.
+
+        Raise UnavailableError if there is no answer within about a second.
+        """
+
+    async def renew_lease(self, epoch: int) -> None:
+        """Keep the lease until cancelled."""
+
+    async def release_lease(self) -> None:
+        """Give up the lease, or let it expire if that fails."""

@@ -1,0 +1,201 @@
+"""The etcd member that a coordinator runs as its child process.
+
+etcd holds only a lease, so a member is never repaired. Whenever one starts or fails, all coordinators
+adopt a higher generation and bootstrap an empty etcd cluster, which needs no quorum of the old one.
+"""
+
+import asyncio
+import logging
+import os
+import shutil
+import socket
+import time
+from contextlib import suppress
+
+from fedlap.protocol.errors import FedlapError, UnavailableError
+from fedlap.replication.etcd_election import EtcdElection
+from fedlap.replication.messages import ETCD_GENERATION_PATH, EtcdGeneration
+from fedlap.replication.tasks import run_until_first_exit
+from fedlap.transport.config import NodeConfig, PeerConfig
+from fedlap.transport.node import NodeContext
+from fedlap.transport.retry import Backoff
+from fedlap.transport.signal import ChangeSignal
+
+REQUIRED_FREE_BYTES = 160 * 2**20
+"""etcd preallocates two log segments of 64 MB."""
+HEALTH_CHECK_SECONDS = 3.0
+MAX_FAILED_HEALTH_CHECKS = 4
+SETTLE_SECONDS = 0.05
+"""Coordinators that start together agree on a generation within this time, which saves restarts."""
+
+_INHERITED_VARIABLES = ("PATH", "ETCD_UNSUPPORTED_ARCH")
+
+logger = logging.getLogger(__name__)
+
+
+def get_client_url(config: NodeConfig) -> str:
+    peer = next(peer for peer in config.coordinators if peer.node_id == config.node_id)
+    return _format_url(peer.host, peer.etcd_client_port)
+
+
+class EtcdMember:
+    def __init__(self, node: NodeContext, election: EtcdElection) -> None:
+        self.start_count = 0
+        self.is_healthy = False
+        self._node = node
+        self._election = election
+        self._directory = node.config.data_directory / "etcd"
+        self._changes = ChangeSignal()
+        self._generation = 0
+        self._start_generation()
+
+    def merge_generation(self, message: EtcdGeneration) -> EtcdGeneration:
+        if message.generation > self._generation:
+            self._generation = message.generation
+            self._changes.notify()
+        return EtcdGeneration(self._generation)
+
+    async def run(self) -> None:
+        config = self._node.config
+        peers = [peer for peer in config.coordinators if peer.node_id != config.node_id]
+        await run_until_first_exit(self._supervise_process(), *map(self._announce_generations, peers))
+
+    def _start_generation(self) -> None:
+        # With a slow clock this loses against the peers' generation. etcd then exits, and this runs again.
+        self.merge_generation(EtcdGeneration(max(time.time_ns() // 10**6, self._generation + 1)))
+
+    async def _wait_until_superseded(self, generation: int) -> None:
+        while self._generation == generation:
+            await self._changes.wait_for_change()
+
+    async def _announce_generations(self, peer: PeerConfig) -> None:
+        while True:
+            message = EtcdGeneration(self._generation)
+            try:
+                reply = await self._node.http.call(
+                    "POST", peer.url + ETCD_GENERATION_PATH, message, EtcdGeneration, timeout_seconds=1.0
+                )
+            except FedlapError:
+                await self._changes.wait_for_change(1.0)
+            else:
+                self.merge_generation(reply)
+                await self._wait_until_superseded(reply.generation)
+
+    async def _supervise_process(self) -> None:
+        backoff = Backoff(initial_seconds=0.5, max_seconds=30.0)
+        while True:
+            await asyncio.sleep(SETTLE_SECONDS)
+            try:
+                await asyncio.to_thread(self._prepare_directory)
+            except OSError as error:
+                logger.warning("the etcd member cannot start: %s", error)
+                await asyncio.sleep(HEALTH_CHECK_SECONDS)
+                continue
+            try:
+                await self._run_process(self._generation, backoff)
+            except (UnavailableError, OSError) as error:
+                logger.warning("the etcd member failed, so all members restart empty: %s", error)
+                await self._changes.wait_for_change(backoff.compute_delay())
+                self._start_generation()
+
+    def _prepare_directory(self) -> None:
+        shutil.rmtree(self._directory, ignore_errors=True)
+        self._directory.mkdir(mode=0o700, parents=True)
+        free_bytes = shutil.disk_usage(self._directory).free
+        if free_bytes < REQUIRED_FREE_BYTES:
+            raise OSError(f"{self._directory} has {free_bytes} free bytes, and needs {REQUIRED_FREE_BYTES}")
+
+    async def _run_process(self, generation: int, backoff: Backoff) -> None:
+        """Run etcd until `generation` is superseded. Raise UnavailableError if it exits or hangs."""
+        environment = await asyncio.to_thread(self._build_environment, generation)
+        # With setpriv the kernel kills etcd when this process dies, also by SIGKILL.
+        prefix = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
+        process = await asyncio.create_subprocess_exec(
+            *prefix, "etcd", env=environment, stdin=asyncio.subprocess.DEVNULL, stderr=asyncio.subprocess.PIPE
+        )
+        self.start_count += 1
+        try:
+            await run_until_first_exit(
+                _watch_output(process), self._watch_health(backoff), self._wait_until_superseded(generation)
+            )
+        finally:
+            self.is_healthy = False
+            with suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+
+    async def _watch_health(self, backoff: Backoff) -> None:
+        failure_count = 0
+        while True:
+            await asyncio.sleep(HEALTH_CHECK_SECONDS)
+            try:
+                await self._election.check_health()
+            except UnavailableError:
+                self.is_healthy = False
+                failure_count += 1
+                if failure_count >= MAX_FAILED_HEALTH_CHECKS:
+                    raise
+            else:
+                self.is_healthy = True
+                failure_count = 0
+                backoff.reset()
+
+    def _build_environment(self, generation: int) -> dict[str, str]:
+        """Configure etcd by variables, because a release ignores the ones it lacks but refuses such flags."""
+        config = self._node.config
+        own = next(peer for peer in config.coordinators if peer.node_id == config.node_id)
+        # etcd listens on IP addresses only.
+        listen_address = str(socket.getaddrinfo(config.listen_host, None)[0][4][0])
+        settings: dict[str, object] = {
+            "name": own.node_id,
+            "data_dir": self._directory,
+            "listen_client_urls": _format_url(listen_address, own.etcd_client_port),
+            "listen_peer_urls": _format_url(listen_address, own.etcd_peer_port),
+            "advertise_client_urls": get_client_url(config),
+            "initial_advertise_peer_urls": _format_url(own.host, own.etcd_peer_port),
+            "initial_cluster": ",".join(
+                f"{peer.node_id}={_format_url(peer.host, peer.etcd_peer_port)}"
+                for peer in config.coordinators
+            ),
+            "initial_cluster_token": f"fedlap-{generation}",
+            "heartbeat_interval": 100,
+            "election_timeout": 500,
+            "pre_vote": "true",
+            # No start reads the data again, and an fsync would wait behind those of large blobs.
+            "unsafe_no_fsync": "true",
+            "snapshot_count": 1000,
+            "max_snapshots": 1,
+            "max_wals": 1,
+            "auto_compaction_retention": 1,
+            "logger": "zap",
+            "log_level": "error",
+            # The source address of a peer need not be in its certificate. The second name is that of 3.6.
+            "experimental_peer_skip_client_san_verification": "true",
+            "peer_skip_client_san_verification": "true",
+        }
+        for prefix in ("", "peer_"):
+            settings[f"{prefix}client_cert_auth"] = "true"
+            settings[f"{prefix}trusted_ca_file"] = config.ca_path
+            settings[f"{prefix}cert_file"] = config.certificate_path
+            settings[f"{prefix}key_file"] = config.key_path
+        inherited = {name: value for name, value in os.environ.items() if name in _INHERITED_VARIABLES}
+        return (
+            inherited
+            | {"GOMAXPROCS": "1"}
+            | {f"ETCD_{name.upper()}": str(value) for name, value in settings.items()}
+        )
+
+
+def _format_url(host: str, port: int) -> str:
+    return PeerConfig("etcd", host, port).url
+
+
+async def _watch_output(process: asyncio.subprocess.Process) -> None:
+    """Raise UnavailableError with the end of the process's log when it exits."""
+    assert process.stderr is not None
+    log_tail = b""
+    while chunk := await process.stderr.read(2**16):
+        log_tail = (log_tail + chunk)[-1000:]
+    raise UnavailableError(
+        f"etcd exited with status {await process.wait()}: {log_tail.decode(errors='replace')}"
+    )

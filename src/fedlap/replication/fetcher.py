@@ -1,0 +1,74 @@
+"""Downloads of blobs from peers that outlive the requests which need them."""
+
+import asyncio
+import logging
+from collections.abc import Collection
+
+from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
+from fedlap.replication.environment import Disk, Membership, Network
+from fedlap.replication.messages import VerifyBlob
+from fedlap.replication.quorum import try_request
+
+MAX_DOWNLOADS_PER_SOURCE = 3
+
+logger = logging.getLogger(__name__)
+
+
+class BlobFetcher:
+    def __init__(self, membership: Membership, disk: Disk, network: Network) -> None:
+        self._peer_ids = membership.peer_ids
+        self._disk = disk
+        self._network = network
+        # Keyed by source too, so that downloads from a paused leader do not delay those from its successor.
+        self._downloads: dict[tuple[str, str], asyncio.Task[bool]] = {}
+        self._semaphores = {
+            node_id: asyncio.Semaphore(MAX_DOWNLOADS_PER_SOURCE) for node_id in membership.node_ids
+        }
+        self.fetched_count = 0
+
+    async def fetch_blobs(self, digests: Collection[str], source_id: str) -> set[str]:
+        """Download `digests`, from `source_id` if possible. Return those that every peer reports absent.
+
+        Raise UnavailableError or OSError if another download fails. Cancellation stops no download.
+        """
+        downloads = {digest: self._start_download(digest, source_id) for digest in sorted(digests)}
+        return {digest for digest, download in downloads.items() if not await asyncio.shield(download)}
+
+    def cancel_downloads(self) -> None:
+        for download in self._downloads.values():
+            download.cancel()
+
+    def _start_download(self, digest: str, source_id: str) -> asyncio.Task[bool]:
+        key = digest, source_id
+
+        def forget_download(download: asyncio.Task[bool]) -> None:
+            del self._downloads[key]
+            if not download.cancelled() and (error := download.exception()):
+                logger.debug("download of blob %s failed: %s", digest, error)
+
+        if key not in self._downloads:
+            self._downloads[key] = asyncio.create_task(self._download_blob(digest, source_id))
+            self._downloads[key].add_done_callback(forget_download)
+        return self._downloads[key]
+
+    async def _download_blob(self, digest: str, source_id: str) -> bool:
+        failure: Exception | None = None
+        async with self._semaphores[source_id]:
+            if not await self._disk.find_missing_blobs([digest]):
+                return True
+            for peer_id in sorted(self._peer_ids, key=lambda peer_id: peer_id != source_id):
+                try:
+                    await self._network.download_blob(peer_id, digest)
+                except NotFoundError:
+                    continue
+                except UnavailableError as error:
+                    failure = error
+                except IntegrityError as error:
+                    failure = error
+                    await try_request(self._network, peer_id, VerifyBlob(digest))
+                else:
+                    self.fetched_count += 1
+                    return True
+        if failure is not None:
+            raise UnavailableError(f"no reachable coordinator has an intact copy of blob {digest}: {failure}")
+        return False

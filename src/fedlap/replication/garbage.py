@@ -1,0 +1,73 @@
+"""Deletion of blobs that no record references."""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+
+from fedlap.replication.replica import Replica
+from fedlap.storage.blobs import BlobStore
+
+INTERVAL_SECONDS = 2.0
+GRACE_SECONDS = 120.0
+"""How long a new blob may wait for the record that references it."""
+
+logger = logging.getLogger(__name__)
+
+
+class GarbageCollector:
+    def __init__(self, replica: Replica, blobs: BlobStore) -> None:
+        self.deleted_count = 0
+        self._replica = replica
+        self._blobs = blobs
+        self._pin_expiry_times: dict[str, float] = {}
+        self._released_times: dict[str, float] = {}
+        """Unix time at which a record stopped referencing a blob. Such a blob needs no grace."""
+        replica.release_blobs = self._release_blobs
+
+    def pin_blob(self, digest: str, seconds: float) -> None:
+        expiry_time = time.monotonic() + seconds
+        self._pin_expiry_times[digest] = max(expiry_time, self._pin_expiry_times.get(digest, 0.0))
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(INTERVAL_SECONDS)
+            try:
+                await self.collect_garbage()
+            except OSError as error:
+                logger.warning("garbage collection failed: %s", error)
+
+    async def collect_garbage(self) -> None:
+        now = time.monotonic()
+        self._pin_expiry_times = {
+            digest: expiry_time for digest, expiry_time in self._pin_expiry_times.items() if expiry_time > now
+        }
+        stored_blobs = await asyncio.to_thread(self._blobs.list_digests)
+        candidates = stored_blobs.difference(self._replica.record.blobs, self._pin_expiry_times)
+        for digest in await asyncio.to_thread(lambda: list(filter(self._is_expired, candidates))):
+            await self._delete_blob(digest)
+
+    def _release_blobs(self, digests: set[str]) -> None:
+        self._released_times.update(dict.fromkeys(digests, time.time()))
+
+    def _is_expired(self, digest: str) -> bool:
+        with suppress(FileNotFoundError):
+            write_time = self._blobs.get_path(digest).stat().st_mtime
+            # The margin covers the coarse clock of modification times.
+            return write_time < max(time.time() - GRACE_SECONDS, self._released_times.get(digest, 0.0) - 0.02)
+        return False
+
+    async def _delete_blob(self, digest: str) -> None:
+        def delete_if_expired() -> None:
+            if digest not in self._pin_expiry_times and self._is_expired(digest):
+                self._blobs.delete_blob(digest)
+                self._released_times.pop(digest, None)
+                self.deleted_count += 1
+
+        async def delete_if_unreferenced() -> None:
+            replica = self._replica
+            # Until recovery ends, the local record says nothing about which blobs are live.
+            if replica.is_recovered and digest not in (*replica.record.blobs, *replica.incoming_blobs):
+                await asyncio.to_thread(delete_if_expired)
+
+        await self._replica.run_exclusively(delete_if_unreferenced)

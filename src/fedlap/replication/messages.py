@@ -1,0 +1,81 @@
+"""The replicated record, and the messages between replicas."""
+
+from fedlap.protocol.encoding import Count, Digest, Message
+
+REPLICA_PATH = "/node/v1/replica"  # POST Envelope -> ReplicaState
+ETCD_GENERATION_PATH = "/node/v1/etcd-generation"  # POST EtcdGeneration -> EtcdGeneration
+
+
+class Record(Message, frozen=True):
+    """The whole service state. A record replaces every record with a lower position."""
+
+    epoch: Count
+    index: Count
+    blobs: tuple[Digest, ...]
+    payload: bytes | None
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.epoch, self.index
+
+
+EMPTY_RECORD = Record(0, 0, (), None)
+
+
+class Query(Message, frozen=True, tag="query"):
+    """Read the replica's state. A recovering replica answers from its disk."""
+
+    includes_record: bool = False
+
+
+class Prepare(Message, frozen=True, tag="prepare"):
+    """Promise durably to refuse epochs below `epoch`, and return the record."""
+
+    epoch: Count
+
+
+class Accept(Message, frozen=True, tag="accept"):
+    """Fetch the blobs of `record`, then store it durably."""
+
+    record: Record
+
+
+class Heartbeat(Message, frozen=True, tag="heartbeat"):
+    epoch: Count
+
+
+class Resign(Message, frozen=True, tag="resign"):
+    """The leader of `epoch` has stopped, so an election need not wait for a timeout."""
+
+    epoch: Count
+
+
+class VerifyBlob(Message, frozen=True, tag="verify_blob"):
+    """The sender downloaded a corrupt copy of `digest` from the receiver."""
+
+    digest: Digest
+
+
+Request = Query | Prepare | Accept | Heartbeat | Resign | VerifyBlob
+
+
+class Envelope(Message, frozen=True):
+    request: Request
+
+
+class ReplicaState(Message, frozen=True):
+    """The reply to every request: the replica's state after the request took effect or was refused."""
+
+    incarnation: str
+    """Changes whenever the replica may have forgotten an acknowledgement."""
+    is_recovered: bool
+    promised_epoch: Count
+    position: tuple[Count, Count]
+    leader_epoch: Count | None
+    """Epoch of the leader or candidate that the replica considers alive."""
+    record: Record = EMPTY_RECORD
+    """Filled in for Prepare, and for a Query with `includes_record`."""
+
+
+class EtcdGeneration(Message, frozen=True):
+    generation: Count

@@ -1,0 +1,47 @@
+"""The Network of a real replica: HTTPS with the node's token."""
+
+import asyncio
+
+import aiohttp
+
+from fedlap.protocol.errors import FedlapError, IntegrityError, NotFoundError, UnavailableError
+from fedlap.protocol.node_messages import NODE_BLOB_PATH
+from fedlap.replication.messages import REPLICA_PATH, Envelope, ReplicaState, Request
+from fedlap.storage.blobs import BlobStore, BlobWriter
+from fedlap.transport.node import NodeContext
+
+_CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
+_STALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=3.0, sock_read=5.0)
+
+
+class HttpNetwork:
+    def __init__(self, node: NodeContext, blobs: BlobStore) -> None:
+        self.urls = {peer.node_id: peer.url for peer in node.config.coordinators}
+        self._http = node.http
+        self._blobs = blobs
+
+    async def send_request(self, peer_id: str, request: Request) -> ReplicaState:
+        url = self.urls[peer_id] + REPLICA_PATH
+        try:
+            return await self._http.call(
+                "POST", url, Envelope(request), ReplicaState, timeout_seconds=_CALL_TIMEOUT_SECONDS
+            )
+        except FedlapError as error:
+            raise UnavailableError(f"{peer_id}: {error}") from error
+
+    async def download_blob(self, peer_id: str, digest: str) -> None:
+        with await asyncio.to_thread(self._blobs.open_writer) as writer:
+            await self._copy_blob(self.urls[peer_id] + NODE_BLOB_PATH.format(digest=digest), writer)
+            await asyncio.to_thread(writer.finish, digest)
+
+    async def _copy_blob(self, url: str, writer: BlobWriter) -> None:
+        """Resume after every stall or reset, until an attempt makes no progress."""
+        while True:
+            start_offset = writer.size_bytes
+            try:
+                return await self._http.append_download(url, writer, timeout=_STALL_TIMEOUT)
+            except (NotFoundError, IntegrityError):
+                raise
+            except FedlapError as error:
+                if writer.size_bytes == start_offset:
+                    raise UnavailableError(str(error)) from error

@@ -1,0 +1,183 @@
+"""The life cycle of one coordinator in the protocol: recover, follow, campaign and lead."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.operator_messages import ReplicaStatus
+from fedlap.replication.environment import Election
+from fedlap.replication.leadership import Leadership
+from fedlap.replication.messages import Query, Resign
+from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
+from fedlap.replication.recovery import backfill_blobs, recover_replica
+from fedlap.replication.replica import Replica
+from fedlap.replication.tasks import run_until_first_exit
+
+TICK_SECONDS = 0.1
+PROBE_TICK_COUNT = 4
+"""Ticks without a heartbeat until a follower checks whether the leader's process is gone."""
+LEADER_TIMEOUT_TICK_COUNT = 12
+"""Ticks, not seconds, so that a stall of the follower's own process does not count against the leader."""
+SHORT_TIMEOUT_SECONDS = 0.3
+CAMPAIGN_DELAY_SECONDS = 1.0
+"""How long a former leader leaves the election to the others, since its disk may be the cause."""
+
+logger = logging.getLogger(__name__)
+
+
+class Participant:
+    """`election` is None where no lease exists: with one coordinator, or without an etcd executable."""
+
+    def __init__(
+        self, replica: Replica, election: Election | None, observe_commit: Callable[[float], None]
+    ) -> None:
+        self.replica = replica
+        self.epoch_count = 0
+        self._membership = replica.membership
+        self._election = election
+        self._observe_commit = observe_commit
+        self._leadership: Leadership | None = None
+        self._broadcaster: Broadcaster | None = None
+
+    async def run(self) -> None:
+        await self.replica.load_state()
+        try:
+            await run_until_first_exit(self._watch_leader(), self._participate())
+        finally:
+            self.replica.fetcher.cancel_downloads()
+
+    async def acquire_leadership(self) -> Leadership:
+        while self._leadership is None or not self._leadership.is_active:
+            await self.replica.changes.wait_for_change()
+        return self._leadership
+
+    def get_leader_id(self) -> str | None:
+        if self._leadership is not None and self._leadership.is_active:
+            return self._membership.own_id
+        return self._get_remote_leader_id()
+
+    def get_status(self) -> ReplicaStatus:
+        replica, leader_id = self.replica, self.get_leader_id()
+        is_leader = leader_id == self._membership.own_id
+        return ReplicaStatus(
+            node_id=self._membership.own_id,
+            role="leader" if is_leader else "follower" if replica.is_recovered else "recovering",
+            promised_epoch=replica.promised_epoch,
+            record_epoch=replica.record.epoch,
+            record_index=replica.record.index,
+            missing_blob_count=len(replica.missing_blobs),
+            leader_id=leader_id,
+            awaited_peer_ids=self._list_awaited_peers(),
+        )
+
+    def _list_awaited_peers(self) -> tuple[str, ...]:
+        poll = None if self._broadcaster is None else self._broadcaster.poll
+        if poll is None or not poll.is_open:
+            return ()
+        return tuple(
+            peer_id
+            for peer_id in self._membership.peer_ids
+            if peer_id not in poll.replies
+            or (self.replica.is_recovered and not poll.replies[peer_id].is_recovered)
+        )
+
+    def _get_remote_leader_id(self) -> str | None:
+        epoch = self.replica.leader_epoch
+        leader_id = None if epoch is None else self._membership.get_epoch_owner(epoch)
+        return None if leader_id == self._membership.own_id else leader_id
+
+    async def _participate(self) -> None:
+        while True:
+            async with open_broadcaster(self.replica.network, self._membership.peer_ids) as broadcaster:
+                self._broadcaster = broadcaster
+                await recover_replica(self.replica, broadcaster)
+            await run_until_first_exit(backfill_blobs(self.replica), self._campaign_forever())
+
+    async def _watch_leader(self) -> None:
+        """Forget a leader that is silent, whose port refuses connections, or whose process restarted."""
+        silent_count = 0
+        while True:
+            heartbeat_count, epoch = self.replica.heartbeat_count, self.replica.leader_epoch
+            leader_id = self._get_remote_leader_id()
+            await asyncio.sleep(TICK_SECONDS)
+            silent_count += 1
+            if epoch is None or leader_id is None or heartbeat_count != self.replica.heartbeat_count:
+                silent_count = 0
+            elif silent_count >= LEADER_TIMEOUT_TICK_COUNT or (
+                silent_count == PROBE_TICK_COUNT and await self._has_leader_stopped(leader_id, epoch)
+            ):
+                logger.info("%s, the leader of epoch %d, does not answer", leader_id, epoch)
+                self.replica.forget_leader(epoch)
+
+    async def _has_leader_stopped(self, leader_id: str, epoch: int) -> bool:
+        try:
+            async with asyncio.timeout(SHORT_TIMEOUT_SECONDS):
+                return (await self.replica.network.send_request(leader_id, Query())).leader_epoch != epoch
+        except TimeoutError:
+            return False
+        except UnavailableError:
+            return True
+
+    async def _campaign_forever(self) -> None:
+        while True:
+            while self.replica.leader_epoch is not None:
+                await self.replica.changes.wait_for_change()
+            async with open_broadcaster(self.replica.network, self._membership.peer_ids) as broadcaster:
+                self._broadcaster = broadcaster
+                has_led = await self._campaign(broadcaster)
+            await asyncio.sleep(
+                CAMPAIGN_DELAY_SECONDS if has_led and self._membership.peer_ids else TICK_SECONDS
+            )
+
+    async def _campaign(self, broadcaster: Broadcaster) -> bool:
+        """Start an epoch if a majority has no leader and the lease is free. Return whether one started."""
+
+        def is_decided(replies: Replies) -> bool:
+            vote_count = 1 + sum(
+                reply.is_recovered and reply.leader_epoch is None for reply in replies.values()
+            )
+            return self.replica.leader_epoch is not None or vote_count >= self._membership.majority_count
+
+        # This pre-vote changes no state, so a node that was cut off cannot depose a working leader.
+        replies = await broadcaster.collect_replies(Query(), is_decided, needs_confirmation=False)
+        highest_epoch = max(
+            [self.replica.promised_epoch]
+            + [reply.promised_epoch for reply in replies.values() if reply.leader_epoch is None]
+        )
+        epoch = self._membership.choose_epoch(highest_epoch)
+        if self.replica.leader_epoch is not None or not await self._acquire_lease(epoch, highest_epoch):
+            return False
+        try:
+            if self.replica.leader_epoch is not None:
+                return False
+            await self._lead_epoch(broadcaster, epoch)
+            return True
+        finally:
+            if self._election is not None:
+                await self._election.release_lease()
+
+    async def _acquire_lease(self, epoch: int, superseded_epoch: int) -> bool:
+        if self._election is not None:
+            try:
+                return await self._election.acquire_lease(epoch, superseded_epoch)
+            except UnavailableError as error:
+                logger.warning("campaigning for epoch %d without a lease: %s", epoch, error)
+        # Candidates that start together waste an epoch, so they start in the order of the membership.
+        await asyncio.sleep(self._membership.own_index * TICK_SECONDS)
+        return True
+
+    async def _lead_epoch(self, broadcaster: Broadcaster, epoch: int) -> None:
+        self.epoch_count += 1
+        self._leadership = Leadership(self.replica, broadcaster, epoch, self._observe_commit)
+        renewals = [] if self._election is None else [self._election.renew_lease(epoch)]
+        try:
+            await run_until_first_exit(self._leadership.run(), *renewals)
+        finally:
+            self.replica.forget_leader(epoch)
+            await asyncio.gather(
+                *(
+                    try_request(self.replica.network, peer_id, Resign(epoch), SHORT_TIMEOUT_SECONDS)
+                    for peer_id in self._membership.peer_ids
+                )
+            )

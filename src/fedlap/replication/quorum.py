@@ -1,0 +1,128 @@
+"""Sending one request to all peers until a sufficient set of them has answered."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+
+from fedlap.protocol.errors import UnavailableError
+from fedlap.replication.environment import Network
+from fedlap.replication.messages import ReplicaState, Request
+from fedlap.transport.signal import ChangeSignal
+
+REQUEST_TIMEOUT_SECONDS = 3.0
+"""Ends one attempt only. The receiver's downloads and writes continue, and the retry joins them."""
+REPEAT_SECONDS = 0.1
+BACKGROUND_REPEAT_SECONDS = 0.5
+
+Replies = dict[str, ReplicaState]
+
+
+class Poll:
+    """The replies to one request. It does no I/O and counts time in received replies.
+
+    A replica can acknowledge, lose its disk, and recover from peers that the request has not reached
+    yet. Replies therefore count together only if their incarnations were alive at one instant: each was
+    first heard before that instant and answered a request sent after it. See journal/replication-protocol.md.
+    """
+
+    def __init__(self, request: Request, needs_confirmation: bool) -> None:
+        self.request = request
+        self.replies: Replies = {}
+        self.time = 0
+        self.is_open = True
+        self._needs_confirmation = needs_confirmation
+        self._first_heard_times: dict[str, int] = {}
+        self._last_sent_times: dict[str, int] = {}
+
+    def add_reply(self, peer_id: str, reply: ReplicaState, sent_time: int) -> None:
+        self.time += 1
+        previous = self.replies.get(peer_id)
+        if previous is None or previous.incarnation != reply.incarnation:
+            self._first_heard_times[peer_id] = self.time
+        self._last_sent_times[peer_id] = sent_time
+        self.replies[peer_id] = reply
+
+    def is_confirmation_due(self, peer_id: str) -> bool:
+        return (
+            self.is_open
+            and self._needs_confirmation
+            and self._last_sent_times[peer_id] < max(self._first_heard_times.values())
+        )
+
+    def list_simultaneous_replies(self) -> list[Replies]:
+        if not (self._needs_confirmation and self.replies):
+            return [dict(self.replies)]
+        return [
+            {
+                peer_id: reply
+                for peer_id, reply in self.replies.items()
+                if self._first_heard_times[peer_id] <= instant <= self._last_sent_times[peer_id]
+            }
+            for instant in self._first_heard_times.values()
+        ]
+
+
+class Broadcaster:
+    """Keeps one request in flight per peer, and delivers the latest request to slow peers eventually."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._changes = ChangeSignal()
+        self.poll: Poll | None = None
+
+    async def collect_replies(
+        self, request: Request, is_sufficient: Callable[[Replies], bool], *, needs_confirmation: bool
+    ) -> Replies:
+        """Repeat `request` until `is_sufficient` accepts a set of replies, and return that set."""
+        self.poll = poll = Poll(request, needs_confirmation)
+        self._changes.notify()
+        try:
+            while True:
+                for replies in poll.list_simultaneous_replies():
+                    if is_sufficient(replies):
+                        return replies
+                await self._changes.wait_for_change(REPEAT_SECONDS)
+        finally:
+            poll.is_open = False
+
+    async def serve_peer(self, peer_id: str) -> None:
+        while True:
+            poll = self.poll
+            if poll is None or (not poll.is_open and peer_id in poll.replies):
+                await self._changes.wait_for_change()
+            else:
+                await self._send_poll(peer_id, poll)
+
+    async def _send_poll(self, peer_id: str, poll: Poll) -> None:
+        """Send the request once, then wait until another attempt is due."""
+        sent_time = poll.time
+        reply = await try_request(self._network, peer_id, poll.request)
+        if reply is not None:
+            poll.add_reply(peer_id, reply, sent_time)
+            self._changes.notify()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(REPEAT_SECONDS if poll.is_open else BACKGROUND_REPEAT_SECONDS):
+                while self.poll is poll and not (reply is not None and poll.is_confirmation_due(peer_id)):
+                    await self._changes.wait_for_change()
+
+
+@asynccontextmanager
+async def open_broadcaster(network: Network, peer_ids: tuple[str, ...]) -> AsyncIterator[Broadcaster]:
+    broadcaster = Broadcaster(network)
+    tasks = [asyncio.create_task(broadcaster.serve_peer(peer_id)) for peer_id in peer_ids]
+    try:
+        yield broadcaster
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def try_request(
+    network: Network, peer_id: str, request: Request, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+) -> ReplicaState | None:
+    """Return the peer's reply, or None if it is unavailable or `timeout_seconds` pass."""
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            return await network.send_request(peer_id, request)
+    except (UnavailableError, TimeoutError):
+        return None

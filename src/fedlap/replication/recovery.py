@@ -1,0 +1,77 @@
+"""Catching up: the recovery that every start runs, and the backfill of blobs that are lost later."""
+
+import asyncio
+import logging
+
+from fedlap.protocol.errors import UnavailableError
+from fedlap.replication.environment import Membership
+from fedlap.replication.messages import EMPTY_RECORD, Query, Record
+from fedlap.replication.quorum import Broadcaster, Replies, try_request
+from fedlap.replication.replica import Replica
+
+RETRY_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+def is_recovery_quorum(membership: Membership, replies: Replies) -> bool:
+    """An old disk looks like a current one, so the replica's own disk never counts."""
+    recovered_count = sum(reply.is_recovered for reply in replies.values())
+    return recovered_count >= membership.majority_count or len(replies) == len(membership.peer_ids)
+
+
+def find_highest_record(replica: Replica, replies: Replies) -> tuple[Record, str]:
+    """Return the record with the highest position among `replica` and `replies`, and who holds it."""
+    records = [(replica.record, replica.membership.own_id)]
+    records += [(reply.record, peer_id) for peer_id, reply in replies.items()]
+    return max(records, key=lambda entry: entry[0].position)
+
+
+async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
+    """Copy the highest promise and record of a recovery quorum, with its blobs."""
+    while not replica.is_recovered:
+        replies = await broadcaster.collect_replies(
+            Query(includes_record=True),
+            lambda replies: is_recovery_quorum(replica.membership, replies),
+            needs_confirmation=True,
+        )
+        record, holder_id = find_highest_record(replica, replies)
+        try:
+            await replica.store_promise(max((reply.promised_epoch for reply in replies.values()), default=0))
+            if record is not replica.record:
+                await replica.store_record(record, holder_id)
+        except (UnavailableError, OSError) as error:
+            logger.warning("recovery of record %s failed and is retried: %s", record.position, error)
+            await asyncio.sleep(RETRY_SECONDS)
+        else:
+            replica.is_recovered = True
+            logger.info("recovered record %s, promised_epoch %d", record.position, replica.promised_epoch)
+
+
+async def backfill_blobs(replica: Replica) -> None:
+    """Fetch missing blobs of the current record. Return if that record had to be discarded."""
+    while replica.is_recovered:
+        record, missing_blobs = replica.record, set(replica.missing_blobs)
+        if not missing_blobs:
+            await replica.changes.wait_for_change(RETRY_SECONDS)
+            continue
+        try:
+            lost_blobs = await replica.fetcher.fetch_blobs(missing_blobs, replica.membership.own_id)
+            await replica.recheck_blobs(missing_blobs)
+            if lost_blobs and await _is_uncommitted(replica, record):
+                await replica.discard_record(record)
+        except (UnavailableError, OSError) as error:
+            logger.warning("backfill of %d blobs failed and is retried: %s", len(missing_blobs), error)
+        if replica.missing_blobs:
+            await asyncio.sleep(RETRY_SECONDS)
+
+
+async def _is_uncommitted(replica: Replica, record: Record) -> bool:
+    """Return whether a majority holds older records. Without its lost blob `record` can never reach them."""
+    replies = await asyncio.gather(
+        *(try_request(replica.network, peer_id, Query()) for peer_id in replica.membership.peer_ids)
+    )
+    older_count = sum(
+        reply is not None and EMPTY_RECORD.position < reply.position < record.position for reply in replies
+    )
+    return older_count >= replica.membership.majority_count

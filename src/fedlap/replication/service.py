@@ -1,0 +1,128 @@
+"""The replica of a coordinator process: the protocol on a real disk, network and etcd."""
+
+import asyncio
+import logging
+import shutil
+
+from aiohttp import web
+from prometheus_client import Histogram
+
+from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.node_messages import NODE_BLOB_PATH
+from fedlap.protocol.operator_messages import ReplicaStatus
+from fedlap.replication.disk import FileDisk
+from fedlap.replication.environment import Membership
+from fedlap.replication.etcd_election import EtcdElection
+from fedlap.replication.etcd_member import EtcdMember, get_client_url
+from fedlap.replication.garbage import GarbageCollector
+from fedlap.replication.leadership import Leadership, LeadershipLostError
+from fedlap.replication.messages import ETCD_GENERATION_PATH, REPLICA_PATH, Envelope, EtcdGeneration
+from fedlap.replication.metrics import PREFIX, ReplicaCollector
+from fedlap.replication.network import HttpNetwork
+from fedlap.replication.participant import Participant
+from fedlap.replication.replica import Replica
+from fedlap.replication.scrub import Scrubber
+from fedlap.replication.tasks import run_until_first_exit
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport.node import NodeContext
+from fedlap.transport.server import create_response, read_message, send_file
+
+__all__ = ["Leadership", "LeadershipLostError", "ReplicationService"]
+
+MAX_REQUEST_SIZE_BYTES = 64 * 2**20
+COMMIT_BUCKETS_SECONDS = (0.005, 0.02, 0.1, 0.5, 2.0, 10.0, 60.0)
+
+logger = logging.getLogger(__name__)
+
+
+class ReplicationService:
+    def __init__(self, node: NodeContext) -> None:
+        config = node.config
+        self.blobs = BlobStore(config.data_directory / "blobs")
+        self.routes = [
+            web.post(REPLICA_PATH, self._handle_request),
+            web.post(ETCD_GENERATION_PATH, self._merge_etcd_generation),
+            web.get(NODE_BLOB_PATH, self._send_blob),
+        ]
+        membership = Membership(tuple(peer.node_id for peer in config.coordinators), config.node_id)
+        disk = FileDisk(config.data_directory, self.blobs, has_peers=bool(membership.peer_ids))
+        self._network = HttpNetwork(node, self.blobs)
+        self._replica = Replica(membership, disk, self._network)
+        self._garbage = GarbageCollector(self._replica, self.blobs)
+        self._scrubber = Scrubber(self._replica, disk, self.blobs)
+        self._election, self._etcd_member = _create_election(node)
+        commit_seconds = Histogram(
+            f"{PREFIX}commit_seconds",
+            "From the start of a write until it is durable on a majority.",
+            buckets=COMMIT_BUCKETS_SECONDS,
+            registry=node.metrics,
+        )
+        self._participant = Participant(self._replica, self._election, commit_seconds.observe)
+        node.metrics.register(ReplicaCollector(self._participant, disk, self._garbage, self._etcd_member))
+
+    async def run(self) -> None:
+        """Run until cancelled. A leader hands over before this returns."""
+        # etcd stops last, so that a departing leader can release its lease.
+        member_tasks = [] if self._etcd_member is None else [asyncio.create_task(self._etcd_member.run())]
+        try:
+            await run_until_first_exit(self._participant.run(), self._garbage.run(), self._scrubber.run())
+        finally:
+            for task in member_tasks:
+                task.cancel()
+                await asyncio.wait([task])
+            if self._election is not None:
+                await self._election.close()
+
+    async def acquire_leadership(self) -> Leadership:
+        """Wait until this node leads and has committed the highest record again."""
+        return await self._participant.acquire_leadership()
+
+    def get_status(self) -> ReplicaStatus:
+        return self._participant.get_status()
+
+    def get_leader_url(self) -> str | None:
+        leader_id = self._participant.get_leader_id()
+        return None if leader_id is None else self._network.urls[leader_id]
+
+    def get_payload(self) -> bytes | None:
+        """Return the latest payload on this replica, which may not be committed."""
+        return self._replica.record.payload
+
+    def pin_blob(self, digest: str, seconds: float) -> None:
+        """Protect `digest` from garbage collection for `seconds`, whether or not it exists yet."""
+        self._garbage.pin_blob(digest, seconds)
+
+    async def repair_blob(self, digest: str) -> None:
+        """Replace a corrupt or absent local copy from a peer.
+
+        Raise NotFoundError if no replica has one, and UnavailableError if only unreachable ones may.
+        """
+        await self._replica.verify_blob(digest)
+        if await self._replica.fetcher.fetch_blobs([digest], self._replica.membership.own_id):
+            raise NotFoundError(f"no coordinator has an intact copy of blob {digest}")
+        await self._replica.recheck_blobs([digest])
+
+    async def _handle_request(self, request: web.Request) -> web.Response:
+        envelope = await read_message(request, Envelope, max_size_bytes=MAX_REQUEST_SIZE_BYTES)
+        return create_response(await self._replica.handle_request(envelope.request))
+
+    async def _merge_etcd_generation(self, request: web.Request) -> web.Response:
+        message = await read_message(request, EtcdGeneration)
+        return create_response(self._etcd_member.merge_generation(message) if self._etcd_member else message)
+
+    async def _send_blob(self, request: web.Request) -> web.StreamResponse:
+        digest = request.match_info["digest"]
+        return await send_file(request, self.blobs.get_path(digest), digest)
+
+
+def _create_election(node: NodeContext) -> tuple[EtcdElection | None, EtcdMember | None]:
+    config = node.config
+    if len(config.coordinators) == 1:
+        return None, None
+    if config.etcd_endpoints:
+        return EtcdElection(config, config.etcd_endpoints), None
+    if shutil.which("etcd") is None:
+        logger.error("etcd is not on PATH, so elections run without a lease: install etcd-server")
+        return None, None
+    election = EtcdElection(config, [get_client_url(config)])
+    return election, EtcdMember(node, election)

@@ -1,0 +1,74 @@
+"""The formats of record.json and promise.json. Every call blocks."""
+
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
+from fedlap.protocol.errors import IntegrityError, InvalidInputError
+from fedlap.replication.messages import EMPTY_RECORD, Record
+from fedlap.storage.durable import write_file_durably
+
+RECORD_FILE_NAME = "record.json"
+PROMISE_FILE_NAME = "promise.json"
+FORMAT_VERSION = 1
+
+
+class _PromiseFile(msgspec.Struct, kw_only=True):
+    format_version: Annotated[int, msgspec.Meta(ge=FORMAT_VERSION, le=FORMAT_VERSION)] = FORMAT_VERSION
+    checksum: str = ""
+    """SHA-256 of the file's JSON with this field empty."""
+    epoch: int
+
+
+class _RecordFile(_PromiseFile, kw_only=True):
+    index: int
+    blobs: tuple[str, ...]
+    payload: bytes | None
+
+
+_FileT = TypeVar("_FileT", bound=_PromiseFile)
+
+
+def read_record(data_directory: Path) -> Record:
+    """Return EMPTY_RECORD if the file does not exist. Raise IntegrityError if it is corrupt."""
+    content = _read_file(data_directory / RECORD_FILE_NAME, _RecordFile)
+    if content is None:
+        return EMPTY_RECORD
+    return Record(content.epoch, content.index, content.blobs, content.payload)
+
+
+def write_record(data_directory: Path, record: Record) -> None:
+    _write_file(data_directory / RECORD_FILE_NAME, _RecordFile(**msgspec.structs.asdict(record)))
+
+
+def read_promise(data_directory: Path) -> int:
+    """Return 0 if the file does not exist. Raise IntegrityError if it is corrupt."""
+    content = _read_file(data_directory / PROMISE_FILE_NAME, _PromiseFile)
+    return 0 if content is None else content.epoch
+
+
+def write_promise(data_directory: Path, epoch: int) -> None:
+    _write_file(data_directory / PROMISE_FILE_NAME, _PromiseFile(epoch=epoch))
+
+
+def _compute_checksum(content: _PromiseFile) -> str:
+    return compute_digest(encode_message(msgspec.structs.replace(content, checksum="")))
+
+
+def _write_file(path: Path, content: _PromiseFile) -> None:
+    content.checksum = _compute_checksum(content)
+    write_file_durably(path, encode_message(content))
+
+
+def _read_file(path: Path, file_type: type[_FileT]) -> _FileT | None:
+    try:
+        content = decode_message(path.read_bytes(), file_type)
+    except FileNotFoundError:
+        return None
+    except InvalidInputError as error:
+        raise IntegrityError(f"{path} is corrupt: {error}") from error
+    if content.checksum != _compute_checksum(content):
+        raise IntegrityError(f"{path} does not match its checksum")
+    return content
