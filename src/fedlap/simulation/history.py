@@ -5,9 +5,11 @@ audit read these files. A file may be compressed with gzip after the run.
 """
 
 import gzip
+import hashlib
 import os
 import socket
 import threading
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
@@ -49,6 +51,9 @@ class RoundTrained(_ClientRecord, frozen=True):
     start_time: float
     round: int
     step_count: int
+    provisional_blocks: tuple[int, ...]
+    model_digest: str
+    """compute_model_digest of the trainer's other blocks at start_time."""
 
 
 class UpdateCreated(_ClientRecord, frozen=True):
@@ -62,7 +67,7 @@ class UpdateCreated(_ClientRecord, frozen=True):
     step_count: int
     weight: int
     seed: int | None = None
-    """Scenario seed that regenerates a synthetic payload. None: the payload is in get_payload_directory."""
+    """Scenario seed that regenerates a synthetic payload. Real ones are in get_payload_directory."""
     defect: Defect | None = None
     """Set for a payload that was made invalid on purpose."""
 
@@ -73,7 +78,7 @@ class UploadAnswered(_ClientRecord, frozen=True):
     start_time: float
     round: int
     digest: str
-    aggregator_url: str
+    aggregator_id: str
     status: str
     """An UploadStatus, or "failed" if no answer arrived."""
     sent_bytes: int
@@ -83,8 +88,12 @@ class UploadAnswered(_ClientRecord, frozen=True):
 
 
 class DownloadFinished(_ClientRecord, frozen=True):
+    """One download request, complete or not."""
+
     start_time: float
     size_bytes: int
+    full_block: int | None = None
+    """The block that the phone now holds from this download alone, verified."""
 
 
 class ManifestAccepted(_ClientRecord, frozen=True):
@@ -99,7 +108,7 @@ class VersionInstalled(_ClientRecord, frozen=True):
 
     version: int
     model_digest: str
-    """SHA-256 of the concatenated hexadecimal digests of the blocks that the phone now holds."""
+    """compute_model_digest of the blocks that the phone now holds."""
 
 
 class BlockCorrected(_ClientRecord, frozen=True):
@@ -111,7 +120,7 @@ class BlockCorrected(_ClientRecord, frozen=True):
 
 
 class BlockResynced(_ClientRecord, frozen=True):
-    """The phone downloaded and verified a full block."""
+    """A resync replaced `block` with a download of the full block."""
 
     block: int
 
@@ -160,6 +169,11 @@ Record = (
 RecordT = TypeVar("RecordT", bound=_Record)
 
 _decoder: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record)
+
+
+def compute_model_digest(block_digests: Iterable[str]) -> str:
+    """Return one short digest that stands for a sequence of block checksums."""
+    return hashlib.sha256("".join(block_digests).encode()).hexdigest()[:16]
 
 
 def get_payload_directory(history_directory: Path) -> Path:

@@ -1,0 +1,66 @@
+"""P2 and the servers' part of P4: what the contributor lists count, and what uploads were told."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from fedlap.simulation.audit.documents import ContributionDocument
+from fedlap.simulation.audit.ledger import Ledger, Violation
+from fedlap.simulation.history import History, UploadAnswered
+
+
+def check_contributors(ledger: Ledger) -> Iterator[Violation]:
+    for number, contributors in ledger.list_rounds():
+        base_digest = ledger.versions[ledger.job.get_base_version(number)].digest
+        if (contributors.round, contributors.base) != (number, base_digest):
+            yield Violation("P4", f"the contributor list of version {number} names another round or base")
+        client_counts = Counter(item.client_id for item in contributors.contributions)
+        if len(client_counts) < ledger.job.min_updates:
+            yield Violation("P2", f"version {number} has {len(client_counts)} clients, below min_updates")
+        for client_id, count in client_counts.items():
+            if count > 1:
+                yield Violation("P2", f"version {number} counts {client_id} {count} times")
+        for contribution in contributors.contributions:
+            yield from _check_contribution(ledger, number, base_digest, contribution)
+
+
+def _check_contribution(
+    ledger: Ledger, number: int, base_digest: str, contribution: ContributionDocument
+) -> Iterator[Violation]:
+    subject = f"version {number} counts an update of {contribution.client_id}"
+    update = ledger.updates.get((contribution.client_id, contribution.digest))
+    if update is None:
+        yield Violation("P2", f"{subject} that the phone never created")
+    elif update.round != number:
+        yield Violation("P2", f"{subject} that belongs to round {update.round}")
+    elif update.base_digest != base_digest or update.defect == "base":
+        yield Violation("P4", f"{subject} with a wrong base")
+    elif update.defect:
+        yield Violation("P2", f"{subject} with the defect {update.defect!r}")
+    elif (update.weight, update.step_count) != (contribution.weight, contribution.step_count):
+        yield Violation("P2", f"{subject} with another weight or step_count than it has")
+
+
+def check_answers(
+    ledger: Ledger, history: History, majority_times: dict[str, float], clock_tolerance_seconds: float
+) -> Iterator[Violation]:
+    """Check every final answer to an upload against the contributor lists and the versions of its time."""
+    counted = {
+        (number, item.client_id, item.digest)
+        for number, contributors in ledger.list_rounds()
+        for item in contributors.contributions
+    }
+    for answer in history.get_records(UploadAnswered):
+        subject = f"the round {answer.round} update of {answer.client_id} was answered {answer.status!r}"
+        update = ledger.updates.get((answer.client_id, answer.digest))
+        is_counted = (answer.round, answer.client_id, answer.digest) in counted
+        if answer.status == "counted" and not is_counted and answer.round < len(ledger.versions):
+            yield Violation("P2", f"{subject}, but its version does not list it")
+        elif answer.status in ("stale", "round_closed") and is_counted:
+            yield Violation("P2", f"{subject}, but its version lists it")
+        elif answer.status == "received" and update is not None and update.defect:
+            yield Violation("P4" if update.defect == "base" else "P2", f"{subject} despite {update.defect!r}")
+        stale_version = ledger.job.get_base_version(answer.round) + 2
+        if answer.status == "stale" and stale_version < len(ledger.versions):
+            commit_time = majority_times[ledger.versions[stale_version].digest]
+            if answer.time + clock_tolerance_seconds < commit_time:
+                yield Violation("P4", f"{subject} before version {stale_version} was committed")

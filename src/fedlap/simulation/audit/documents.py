@@ -1,0 +1,66 @@
+"""The audit's own reading of the stored JSON documents. It imports nothing from fedlap.protocol."""
+
+import msgspec
+
+
+class JobSettings(msgspec.Struct, frozen=True):
+    rounds: int
+    local_steps: int
+    overlap: bool
+    server_learning_rate: float
+
+
+class BlockShape(msgspec.Struct, frozen=True):
+    parameter_count: int
+
+
+class ModelShape(msgspec.Struct, frozen=True):
+    dtype: str
+    blocks: tuple[BlockShape, ...]
+
+
+class JobDocument(msgspec.Struct, frozen=True):
+    spec: JobSettings
+    layout: ModelShape
+    schedule: tuple[int, ...]
+    min_updates: int
+    max_update_magnitude: float
+    max_update_weight: int
+
+    def get_base_version(self, round_number: int) -> int:
+        return max(round_number - (2 if self.spec.overlap else 1), 0)
+
+
+class ChangeDocument(msgspec.Struct, frozen=True):
+    block: int
+    patch: str
+    master: str
+    contributors: str
+
+
+class ManifestDocument(msgspec.Struct, frozen=True):
+    version: int
+    parent: str
+    blocks: tuple[str, ...]
+    change: ChangeDocument | None = None
+
+    def list_permanent_blobs(self) -> tuple[str, ...]:
+        """Return the digests, besides the manifest's own, that a replica needs to hold this version."""
+        return (self.change.patch, self.change.contributors) if self.change else (self.parent, *self.blocks)
+
+
+class ContributionDocument(msgspec.Struct, frozen=True):
+    client_id: str
+    digest: str
+    weight: int
+    step_count: int
+
+
+class ContributorsDocument(msgspec.Struct, frozen=True):
+    round: int
+    base: str
+    contributions: tuple[ContributionDocument, ...]
+
+
+class ReplicaRecord(msgspec.Struct, frozen=True):
+    blobs: tuple[str, ...]

@@ -1,0 +1,104 @@
+"""P3 and the phones' part of P4: the order of versions, checksums, and the resync after a stale update."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import chain
+
+from fedlap.simulation.audit.ledger import Ledger, Violation
+from fedlap.simulation.history import (
+    BlockCorrected,
+    DownloadFinished,
+    History,
+    ManifestAccepted,
+    PresenceChanged,
+    RoundTrained,
+    UploadAnswered,
+    VersionInstalled,
+    compute_model_digest,
+)
+
+
+def check_version_order(history: History) -> Iterator[Violation]:
+    """A restarted phone may verify again the manifests that it had not installed, and no others."""
+    accepted: dict[str, int] = defaultdict(lambda: -1)
+    installed: dict[str, int] = defaultdict(lambda: -1)
+    restarted: set[str] = set()
+    records: list[PresenceChanged | ManifestAccepted | VersionInstalled] = [
+        *history.get_records(PresenceChanged),
+        *history.get_records(ManifestAccepted),
+        *history.get_records(VersionInstalled),
+    ]
+    for record in sorted(records, key=lambda record: record.time):
+        client_id = record.client_id
+        if isinstance(record, PresenceChanged):
+            if record.cause != "window":
+                restarted.add(client_id)
+            if record.is_disk_replaced:
+                installed[client_id] = -1
+        elif isinstance(record, ManifestAccepted):
+            oldest_previous = installed[client_id] if client_id in restarted else accepted[client_id]
+            if not oldest_previous < record.version <= accepted[client_id] + 1:
+                detail = f"{client_id} accepted version {record.version} after version {accepted[client_id]}"
+                yield Violation("P3", detail)
+            accepted[client_id] = record.version
+            restarted.discard(client_id)
+        else:
+            if not installed[client_id] < record.version <= accepted[client_id]:
+                yield Violation(
+                    "P3",
+                    f"{client_id} installed version {record.version} over version {installed[client_id]}, "
+                    f"with manifests up to {accepted[client_id]}",
+                )
+            installed[client_id] = record.version
+
+
+def check_checksums(ledger: Ledger, history: History) -> Iterator[Violation]:
+    models = {number: version.manifest.blocks for number, version in enumerate(ledger.versions)}
+    model_digests = {number: compute_model_digest(blocks) for number, blocks in models.items()}
+    for install in history.get_records(VersionInstalled):
+        if model_digests.get(install.version, install.model_digest) != install.model_digest:
+            yield Violation("P3", f"{install.client_id} installed other blocks as version {install.version}")
+    for correction in history.get_records(BlockCorrected):
+        if correction.version in models and models[correction.version][correction.block] != correction.digest:
+            yield Violation(
+                "P3",
+                f"block {correction.block} of {correction.client_id} differs from version "
+                f"{correction.version} after its correction",
+            )
+    for span in history.get_records(RoundTrained):
+        base_version = ledger.job.get_base_version(span.round)
+        if base_version not in models:
+            continue
+        permitted_blocks = ledger.job.schedule[base_version : span.round - 1]
+        digests = (d for block, d in enumerate(models[base_version]) if block not in span.provisional_blocks)
+        is_base = compute_model_digest(digests) == span.model_digest
+        if not is_base or span.provisional_blocks not in ((), permitted_blocks):
+            detail = (
+                f"{span.client_id} trained round {span.round} on another model than version {base_version}"
+            )
+            yield Violation("P4", detail)
+
+
+def check_resyncs(ledger: Ledger, history: History) -> Iterator[Violation]:
+    """After a "stale" answer, a phone must download that block in full before it starts another round."""
+    pending_blocks: dict[str, set[int]] = defaultdict(set)
+    events = chain[tuple[float, UploadAnswered | DownloadFinished | PresenceChanged | RoundTrained]](
+        ((item.time, item) for item in history.get_records(UploadAnswered) if item.status == "stale"),
+        ((item.time, item) for item in history.get_records(DownloadFinished) if item.full_block is not None),
+        ((item.time, item) for item in history.get_records(PresenceChanged) if item.is_disk_replaced),
+        ((item.start_time, item) for item in history.get_records(RoundTrained)),
+    )
+    for _, record in sorted(events, key=lambda event: event[0]):
+        blocks = pending_blocks[record.client_id]
+        if isinstance(record, UploadAnswered):
+            blocks.add(ledger.job.schedule[record.round - 1])
+        elif isinstance(record, DownloadFinished):
+            blocks -= {record.full_block}
+        else:
+            if blocks and isinstance(record, RoundTrained):
+                yield Violation(
+                    "P4",
+                    f"{record.client_id} trained round {record.round} after a stale update, "
+                    f"without a resync of blocks {sorted(blocks)}",
+                )
+            blocks.clear()

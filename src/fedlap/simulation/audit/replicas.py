@@ -1,0 +1,108 @@
+"""Observation of the coordinators' disks, during a run and after it."""
+
+import hashlib
+import threading
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from fedlap.simulation.audit.documents import ManifestDocument, ReplicaRecord
+from fedlap.simulation.history import HistoryWriter, ReplicaInspected, ReplicaObserved
+
+_POLL_INTERVAL_SECONDS = 0.002
+"""An announcement that precedes the majority by less than this interval goes undetected."""
+_MANIFEST_PREFIX_BYTES = 256
+
+
+@contextmanager
+def watch_replicas(history_directory: Path, data_directories: Mapping[str, Path]) -> Iterator[None]:
+    """Record when each version reaches each replica's disk, and on exit what the disks still hold."""
+    observers = [ReplicaObserver(node_id, directory) for node_id, directory in data_directories.items()]
+    is_stopped = threading.Event()
+
+    def poll_disks() -> None:
+        for observer in observers:
+            if observation := observer.poll_disk():
+                writer.write_record(observation)
+
+    def poll_until_stopped() -> None:
+        while not is_stopped.wait(_POLL_INTERVAL_SECONDS):
+            poll_disks()
+
+    with HistoryWriter(history_directory, "replicas") as writer:
+        thread = threading.Thread(target=poll_until_stopped, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_stopped.set()
+            thread.join()
+            poll_disks()
+            for observer in observers:
+                writer.write_record(observer.inspect_disk())
+
+
+class ReplicaObserver:
+    """Reads one replica's data directory. An unchanged disk costs one stat call per poll."""
+
+    def __init__(self, node_id: str, data_directory: Path) -> None:
+        self._node_id = node_id
+        self._record_path = data_directory / "record.json"
+        self._blob_directory = data_directory / "blobs"
+        self._record_identity: tuple[int, int] | None = None
+        self._unresolved_digests: set[str] = set()
+        self._resolved_digests: set[str] = set()
+        self._absent_time = 0.0
+
+    def poll_disk(self) -> ReplicaObserved | None:
+        """Return the versions that the disk holds for the first time, if any."""
+        absent_time, self._absent_time = self._absent_time, time.time()
+        with suppress(OSError, msgspec.DecodeError):
+            status = self._record_path.stat()
+            if (identity := (status.st_ino, status.st_ctime_ns)) != self._record_identity:
+                self._unresolved_digests = set(self._read_record().blobs) - self._resolved_digests
+                self._record_identity = identity
+        versions = {}
+        for digest in tuple(self._unresolved_digests):
+            with suppress(OSError):
+                if manifest := self._read_manifest(digest):
+                    for dependency in manifest.list_permanent_blobs():
+                        (self._blob_directory / dependency).stat()
+                    versions[manifest.version] = digest
+                self._unresolved_digests.remove(digest)
+                self._resolved_digests.add(digest)
+        return ReplicaObserved(time.time(), self._node_id, absent_time, versions) if versions else None
+
+    def inspect_disk(self) -> ReplicaInspected:
+        """Hash every blob of the replica's record, and copy the documents of its manifests."""
+        digests: tuple[str, ...] = ()
+        with suppress(OSError, msgspec.DecodeError):
+            digests = self._read_record().blobs
+        intact_digests = {digest for digest in digests if self._is_intact(digest)}
+        documents = {}
+        for digest in intact_digests:
+            if manifest := self._read_manifest(digest):
+                companion = manifest.change.contributors if manifest.change else manifest.parent
+                for name in {digest, companion} & intact_digests:
+                    documents[name] = (self._blob_directory / name).read_text()
+        return ReplicaInspected(time.time(), self._node_id, documents, tuple(intact_digests))
+
+    def _read_record(self) -> ReplicaRecord:
+        return msgspec.json.decode(self._record_path.read_bytes(), type=ReplicaRecord)
+
+    def _read_manifest(self, digest: str) -> ManifestDocument | None:
+        """Return the blob as a manifest, or None if it is another kind of blob."""
+        with (self._blob_directory / digest).open("rb") as file:
+            prefix = file.read(_MANIFEST_PREFIX_BYTES)
+            if prefix.startswith(b"{") and b'"parent"' in prefix:
+                with suppress(msgspec.DecodeError, UnicodeError):
+                    return msgspec.json.decode(prefix + file.read(), type=ManifestDocument)
+        return None
+
+    def _is_intact(self, digest: str) -> bool:
+        with suppress(OSError), (self._blob_directory / digest).open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest() == digest
+        return False

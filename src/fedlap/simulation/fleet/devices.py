@@ -1,0 +1,50 @@
+"""What differs between a synthetic phone and one that really trains: its disk and its learner."""
+
+import random
+from typing import Literal, Protocol
+
+from fedlap.client.interfaces import Learner, ModelStore, UpdatePayload
+from fedlap.simulation.fleet.memory_store import MemoryStore
+from fedlap.simulation.fleet.shared_blobs import SharedBlobs
+from fedlap.simulation.fleet.spec import PhoneSpec
+from fedlap.simulation.fleet.synthetic_learner import SyntheticLearner
+
+DiskDamage = Literal["wipe_disk", "restore_old_disk", "corrupt_disk"]
+
+
+class Device(Protocol):
+    def boot_device(self) -> tuple[ModelStore, Learner]:
+        """Return the store on the device's disk, and a learner without a model."""
+
+    def preserve_payload(self, payload: UpdatePayload) -> int | None:
+        """Make `payload` available to the audit. Return UpdateCreated.seed."""
+
+    def pause_training(self, duration_seconds: float) -> None: ...
+
+    def damage_disk(self, damage: DiskDamage, generator: random.Random) -> None:
+        """Apply `damage` while no client runs."""
+
+
+class SyntheticDevice:
+    def __init__(self, phone: PhoneSpec, seed: int, blobs: SharedBlobs) -> None:
+        self._phone = phone
+        self._seed = seed
+        self._store = MemoryStore(blobs)
+
+    def boot_device(self) -> tuple[ModelStore, Learner]:
+        self._learner = SyntheticLearner(self._phone, self._seed, self._store)
+        return self._store, self._learner
+
+    def preserve_payload(self, payload: UpdatePayload) -> int:
+        return self._seed
+
+    def pause_training(self, duration_seconds: float) -> None:
+        self._learner.pause_training(duration_seconds)
+
+    def damage_disk(self, damage: DiskDamage, generator: random.Random) -> None:
+        if damage == "wipe_disk":
+            self._store.erase_state()
+        elif damage == "restore_old_disk":
+            self._store.restore_old_state()
+        elif digests := sorted(self._store.get_blob_digests()):
+            self._store.corrupt_digests.update(generator.choices(digests, k=2))

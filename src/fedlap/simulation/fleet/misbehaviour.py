@@ -1,0 +1,83 @@
+"""Payloads that break their connection, and payloads that are invalid on purpose."""
+
+import asyncio
+import dataclasses
+import hashlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+from fedlap.client.interfaces import UpdatePayload
+from fedlap.codec.update import HEADER_SIZE_BYTES, encode_header, parse_header
+from fedlap.simulation.history import Defect
+
+_READ_SIZE_BYTES = 256 * 1024
+# The first value after the header is a bfloat16 at every bit width: a scale or a plain value.
+_FIRST_VALUES = {"nan": b"\xc0\x7f", "norm": b"\x49\x71"}
+_HUGE_WEIGHT = 2**40
+
+
+class CutPayload:
+    """Breaks the connection `cut_count` times, once the bytes before `cut_offset` have crossed the link."""
+
+    def __init__(
+        self,
+        payload: UpdatePayload,
+        cut_offset: int,
+        cut_count: int,
+        wait_until_drained: Callable[[], Awaitable[None]],
+    ) -> None:
+        self.size_bytes = payload.size_bytes
+        self.digest = payload.digest
+        self._payload = payload
+        self._cut_offset = cut_offset
+        self._remaining_cut_count = cut_count
+        self._wait_until_drained = wait_until_drained
+
+    async def read(self, offset: int, length: int) -> bytes | memoryview:
+        if self._remaining_cut_count == 0:
+            return await self._payload.read(offset, length)
+        if offset < self._cut_offset:
+            return await self._payload.read(offset, min(length, self._cut_offset - offset))
+        await self._wait_until_drained()
+        self._remaining_cut_count -= 1
+        self._cut_offset = 0
+        raise ConnectionResetError(f"emulated loss of the connection at offset {offset}")
+
+
+@dataclasses.dataclass
+class DefectivePayload:
+    """The first size_bytes of `payload`, with `prefix` in place of its leading bytes."""
+
+    payload: UpdatePayload
+    prefix: bytes
+    size_bytes: int
+    digest: str = ""
+
+    async def read(self, offset: int, length: int) -> bytes | memoryview:
+        if offset < len(self.prefix):
+            return self.prefix[offset : offset + length]
+        return await self.payload.read(offset, min(length, self.size_bytes - offset))
+
+
+async def create_defective_payload(payload: UpdatePayload, defect: Defect) -> DefectivePayload:
+    """Return a copy of `payload` with `defect` and with a matching digest."""
+    header = parse_header(await payload.read(0, HEADER_SIZE_BYTES))
+    if defect == "weight":
+        header = dataclasses.replace(header, weight=_HUGE_WEIGHT)
+    elif defect == "base":
+        header = dataclasses.replace(header, base_digest=header.base_digest[::-1])
+    prefix = encode_header(header) + _FIRST_VALUES.get(defect, b"")
+    result = DefectivePayload(payload, prefix, payload.size_bytes - (defect == "length"))
+    checksum = hashlib.sha256()
+    async for data in iterate_payload(result):
+        checksum.update(data)
+    result.digest = checksum.hexdigest()
+    return result
+
+
+async def iterate_payload(payload: UpdatePayload) -> AsyncIterator[bytes | memoryview]:
+    offset = 0
+    while offset < payload.size_bytes:
+        data = await payload.read(offset, min(_READ_SIZE_BYTES, payload.size_bytes - offset))
+        offset += len(data)
+        yield data
+        await asyncio.sleep(0)

@@ -1,0 +1,111 @@
+"""The life of one phone: it runs a client, vanishes, suffers faults and restarts."""
+
+import asyncio
+import errno
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal
+
+from fedlap.client.tasks import run_until_first
+from fedlap.simulation.fleet.devices import Device, DiskDamage
+from fedlap.simulation.fleet.session import PhoneContext, Session
+from fedlap.simulation.fleet.spec import ClientFault, PhoneSpec, WorkerSpec
+from fedlap.simulation.fleet.windows import ChargingWindows
+from fedlap.simulation.history import PresenceChanged, Record
+
+_FULL_DISK_RESTART_SECONDS = 1.0
+_FOREVER_SECONDS = 1e7
+
+
+@dataclass(frozen=True)
+class _Outage:
+    cause: Literal["dropout", "fault"]
+    duration_seconds: float
+    damage: DiskDamage | None = None
+
+
+class Phone:
+    def __init__(
+        self, worker: WorkerSpec, phone: PhoneSpec, device: Device, write_record: Callable[[Record], None]
+    ) -> None:
+        self._behaviour = worker.behaviour
+        self._generator = random.Random(f"{worker.seed}/{phone.client_id}/behaviour")
+        self._windows = None
+        if self._behaviour.online_rounds and self._behaviour.offline_rounds:
+            generator = random.Random(f"{worker.seed}/{phone.client_id}/windows")
+            self._windows = ChargingWindows(self._behaviour, generator)
+        self._context = PhoneContext(worker, phone, device, self._generator, write_record, self._windows)
+        self._outages: asyncio.Queue[_Outage] = asyncio.Queue()
+        self._dropout_timer: asyncio.TimerHandle | None = None
+        self._is_running = True
+
+    async def run_phone(self) -> None:
+        """Run until cancelled. An error of the client ends the phone, and with it the worker."""
+        self._record_presence("start")
+        if self._windows is None:
+            await self._run_sessions()
+        else:
+            windows = self._windows.alternate_windows(lambda: self._record_presence("window"))
+            await run_until_first(self._run_sessions(), windows)
+
+    def apply_fault(self, fault: ClientFault) -> None:
+        duration_seconds = fault.duration_seconds or _FOREVER_SECONDS
+        if fault.action == "pause":
+            self._context.device.pause_training(duration_seconds)
+        elif fault.action == "fill_disk":
+            self._context.disk_full_until = time.monotonic() + duration_seconds
+        else:
+            damage = None if fault.action == "kill" else fault.action
+            self._outages.put_nowait(_Outage("fault", duration_seconds, damage))
+
+    async def _run_sessions(self) -> None:
+        while True:
+            outage = await self._run_session()
+            if self._dropout_timer is not None:
+                self._dropout_timer.cancel()
+            if outage.damage is not None:
+                self._context.device.damage_disk(outage.damage, self._generator)
+            self._is_running = False
+            self._record_presence(outage.cause, outage.damage in ("wipe_disk", "restore_old_disk"))
+            await asyncio.sleep(outage.duration_seconds)
+            self._is_running = True
+            self._record_presence(outage.cause)
+
+    async def _run_session(self) -> _Outage:
+        session = Session(self._context, self._draw_dropout)
+
+        async def wait_for_outage() -> _Outage:
+            outage = await self._outages.get()
+            if outage.cause == "dropout":
+                session.sockets.silence_connections()
+            return outage
+
+        outage = None
+        try:
+            outage = await run_until_first(wait_for_outage(), session.run_client())
+        except* OSError as errors:
+            if any(getattr(error, "errno", None) != errno.ENOSPC for error in errors.exceptions):
+                raise
+        return outage or _Outage("fault", _FULL_DISK_RESTART_SECONDS)
+
+    def _draw_dropout(self) -> None:
+        """Decide whether the phone vanishes during the round that it starts now."""
+        if self._generator.random() < self._behaviour.dropout_fraction:
+            round_seconds = self._context.phone.train_seconds or self._behaviour.train_seconds
+            outage = _Outage("dropout", self._generator.uniform(1, 5) * self._behaviour.train_seconds)
+            if self._dropout_timer is not None:
+                self._dropout_timer.cancel()
+            self._dropout_timer = asyncio.get_running_loop().call_later(
+                self._generator.random() * round_seconds, self._outages.put_nowait, outage
+            )
+
+    def _record_presence(
+        self, cause: Literal["start", "window", "dropout", "fault"], is_disk_replaced: bool = False
+    ) -> None:
+        is_online = self._is_running and (self._windows is None or self._windows.is_available)
+        client_id = self._context.phone.client_id
+        self._context.write_record(
+            PresenceChanged(time.time(), client_id, is_online, cause, is_disk_replaced)
+        )

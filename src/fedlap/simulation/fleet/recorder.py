@@ -1,0 +1,104 @@
+"""Translation of one client's events into history records."""
+
+import time
+from collections.abc import Callable
+from typing import Literal
+
+from fedlap.client import events
+from fedlap.client.interfaces import PendingUpdate
+from fedlap.simulation import history
+from fedlap.simulation.fleet.misbehaviour import CutPayload
+
+
+class Recorder:
+    """The observer of one run of a client."""
+
+    def __init__(self, client_id: str, write_record: Callable[[history.Record], None]) -> None:
+        self.late_deliveries: dict[int, Literal["held_back", "repeat"]] = {}
+        """Rounds whose update the phone is sending late."""
+        self._client_id = client_id
+        self._write_record = write_record
+        self._assigned_rounds: set[int] = set()
+        self._delivered_digests: set[str] = set()
+        self._training: tuple[float, events.TrainingStarted] | None = None
+        self._uploads: dict[int, tuple[float, bool]] = {}
+
+    def record_event(self, event: events.Event) -> None:
+        now, client_id, write_record = time.time(), self._client_id, self._write_record
+        match event:
+            case events.CheckInAnswered():
+                for round_number in {item.round for item in event.reply.assignments} - self._assigned_rounds:
+                    self._assigned_rounds.add(round_number)
+                    write_record(history.AssignmentReceived(now, client_id, round_number))
+            case events.ManifestVerified():
+                write_record(history.ManifestAccepted(now, client_id, event.manifest.version, event.digest))
+            case events.DownloadEnded(download=download):
+                full_block = (
+                    download.block if event.is_complete and download.kind in ("full", "raw") else None
+                )
+                start_time = now - event.duration_seconds
+                write_record(
+                    history.DownloadFinished(now, client_id, start_time, event.size_bytes, full_block)
+                )
+            case events.VersionInstalled():
+                model_digest = history.compute_model_digest(event.block_digests)
+                write_record(history.VersionInstalled(now, client_id, event.version, model_digest))
+            case events.BlockCorrected():
+                write_record(
+                    history.BlockCorrected(now, client_id, event.version, event.block, event.checksum)
+                )
+            case events.TrainingStarted():
+                self._training = (now, event)
+            case events.TrainingEnded():
+                self._record_training(now, event)
+            case events.UploadStarted():
+                is_duplicate = (
+                    event.offset is not None and event.update.payload.digest in self._delivered_digests
+                )
+                self._uploads[id(event.update)] = (now, is_duplicate)
+            case events.UploadEnded():
+                self._record_upload(now, event)
+            case events.ResyncFinished():
+                for block in event.blocks:
+                    write_record(history.BlockResynced(now, client_id, block))
+
+    def _record_training(self, now: float, event: events.TrainingEnded) -> None:
+        assert self._training is not None
+        start_time, start = self._training
+        provisional_blocks = tuple(b for b, checksum in enumerate(start.block_checksums) if checksum is None)
+        model_digest = history.compute_model_digest(filter(None, start.block_checksums))
+        self._write_record(
+            history.RoundTrained(
+                now,
+                self._client_id,
+                start_time,
+                event.round,
+                event.step_count,
+                provisional_blocks,
+                model_digest,
+            )
+        )
+
+    def _record_upload(self, now: float, event: events.UploadEnded) -> None:
+        update = event.update
+        start_time, is_duplicate = self._uploads.pop(id(update))
+        status = event.reply.status if event.reply else "failed"
+        if status == "received":
+            self._delivered_digests.add(update.payload.digest)
+        self._write_record(
+            history.UploadAnswered(
+                now,
+                self._client_id,
+                start_time,
+                update.round,
+                update.payload.digest,
+                event.aggregator_id,
+                status,
+                event.sent_bytes,
+                self._get_misbehaviour(update),
+                is_duplicate,
+            )
+        )
+
+    def _get_misbehaviour(self, update: PendingUpdate) -> Literal["cut", "held_back", "repeat"] | None:
+        return "cut" if isinstance(update.payload, CutPayload) else self.late_deliveries.get(update.round)

@@ -1,0 +1,163 @@
+"""One run of the shipped client on a phone, with the scenario's misbehaving uploads."""
+
+import asyncio
+import contextlib
+import dataclasses
+import errno
+import random
+import time
+from collections.abc import Callable
+from typing import Any, Literal, cast, get_args
+
+import msgspec
+
+from fedlap.client import events
+from fedlap.client.client import Client
+from fedlap.client.interfaces import ModelStore, PendingUpdate
+from fedlap.protocol.errors import FedlapError
+from fedlap.simulation.fleet.devices import Device
+from fedlap.simulation.fleet.link import PhoneSockets
+from fedlap.simulation.fleet.misbehaviour import CutPayload, create_defective_payload
+from fedlap.simulation.fleet.recorder import Recorder
+from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
+from fedlap.simulation.fleet.windows import ChargingWindows
+from fedlap.simulation.history import Defect, Record, UpdateCreated
+from fedlap.transport.http_client import HttpClient, create_client_context
+
+_MOVED_RETRY_SHARE = 0.3
+"""Share of the cut uploads whose retry reaches another aggregator."""
+_LATE_DELIVERY_TIMEOUT_ROUNDS = 10
+_WRITING_METHODS = ("save_job", "open_download")
+
+
+@dataclasses.dataclass
+class PhoneContext:
+    """What outlives a session."""
+
+    worker: WorkerSpec
+    phone: PhoneSpec
+    device: Device
+    generator: random.Random
+    write_record: Callable[[Record], None]
+    windows: ChargingWindows | None
+    disk_full_until: float = 0.0
+
+
+class Session:
+    def __init__(self, context: PhoneContext, on_training_start: Callable[[], None]) -> None:
+        worker, phone = context.worker, context.phone
+        self.sockets = PhoneSockets()
+        self._context = context
+        self._behaviour = worker.behaviour
+        self._generator = context.generator
+        self._on_training_start = on_training_start
+        self._recorder = Recorder(phone.client_id, context.write_record)
+        self._tasks = asyncio.TaskGroup()
+        self._base_digests: dict[int, str] = {}
+        self._http = HttpClient(
+            create_client_context(worker.ca_certificate),
+            phone.token,
+            local_address=phone.local_address,
+            socket_factory=self.sockets.create_socket,
+        )
+        store, learner = context.device.boot_device()
+        self._client = Client(
+            phone.client_id,
+            worker.coordinator_urls,
+            self._http,
+            cast(ModelStore, _InterceptedStore(store, context, self._cut_upload)),
+            learner,
+            availability=context.windows,
+            observer=self._observe_event,
+            upload_gate=self._intercept_update,
+        )
+
+    async def run_client(self) -> None:
+        async with self._http, self._tasks:
+            await self._client.run()
+
+    def _observe_event(self, event: events.Event) -> None:
+        self._recorder.record_event(event)
+        if isinstance(event, events.TrainingStarted):
+            self._base_digests[event.round] = event.base_digest
+            self._on_training_start()
+        elif isinstance(event, events.UpdateEncoded):
+            payload = event.update.payload
+            self._latest_update = UpdateCreated(
+                time.time(),
+                self._context.phone.client_id,
+                event.update.round,
+                payload.digest,
+                self._base_digests[event.update.round],
+                event.bits,
+                payload.size_bytes,
+                event.step_count,
+                event.weight,
+                self._context.device.preserve_payload(payload),
+            )
+
+    def _intercept_update(self, update: PendingUpdate) -> bool:
+        """Record the update that was just encoded. Return whether the client delivers it as usual."""
+        if self._generator.random() < self._behaviour.invalid_fraction:
+            self._tasks.create_task(self._deliver_defective_update(update, self._latest_update))
+            return False
+        self._context.write_record(self._latest_update)
+        if self._generator.random() >= self._behaviour.delayed_fraction:
+            return True
+        is_repeat = self._generator.random() < 0.5
+        self._tasks.create_task(self._deliver_late(update, "repeat" if is_repeat else "held_back"))
+        return is_repeat
+
+    def _cut_upload(self, update: PendingUpdate) -> PendingUpdate:
+        if self._generator.random() >= self._behaviour.reconnect_fraction:
+            return update
+        cut_offset = int(update.payload.size_bytes * self._generator.uniform(0.25, 0.75))
+        cut_count = 2 if self._generator.random() < _MOVED_RETRY_SHARE else 1
+        payload = CutPayload(update.payload, cut_offset, cut_count, self.sockets.wait_until_drained)
+        return dataclasses.replace(update, payload=payload)
+
+    async def _deliver_defective_update(self, update: PendingUpdate, record: UpdateCreated) -> None:
+        defect = self._generator.choice(get_args(Defect))
+        payload = await create_defective_payload(update.payload, defect)
+        self._context.write_record(
+            msgspec.structs.replace(
+                record, digest=payload.digest, size_bytes=payload.size_bytes, defect=defect
+            )
+        )
+        await self._deliver_update(dataclasses.replace(update, payload=payload))
+
+    async def _deliver_late(self, update: PendingUpdate, kind: Literal["held_back", "repeat"]) -> None:
+        await asyncio.sleep(self._generator.uniform(1, 2) * self._behaviour.train_seconds)
+        self._recorder.late_deliveries[update.round] = kind
+        await self._deliver_update(dataclasses.replace(update))
+
+    async def _deliver_update(self, update: PendingUpdate) -> None:
+        with contextlib.suppress(TimeoutError, FedlapError):
+            async with asyncio.timeout(_LATE_DELIVERY_TIMEOUT_ROUNDS * self._behaviour.train_seconds):
+                if self._context.windows is not None:
+                    await self._context.windows.wait_until(True)
+                await self._client.deliver_update(update)
+
+
+class _InterceptedStore:
+    """Forwards to a ModelStore, fails its writes while the disk is full, and transforms saved updates."""
+
+    def __init__(
+        self, store: ModelStore, context: PhoneContext, transform: Callable[[PendingUpdate], PendingUpdate]
+    ) -> None:
+        self._store = store
+        self._context = context
+        self._transform = transform
+
+    def __getattr__(self, name: str) -> Any:
+        if name in _WRITING_METHODS:
+            self._check_free_space()
+        return getattr(self._store, name)
+
+    async def save_update(self, update: PendingUpdate) -> PendingUpdate:
+        self._check_free_space()
+        return self._transform(await self._store.save_update(update))
+
+    def _check_free_space(self) -> None:
+        if time.monotonic() < self._context.disk_full_until:
+            raise OSError(errno.ENOSPC, "emulated full disk")

@@ -1,0 +1,140 @@
+"""The synthetic replacement of the trainer: timed steps and a generated update, with no thread per phone."""
+
+import asyncio
+import random
+import time
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedlap.client.interfaces import RoundPlan, UpdatePayload
+from fedlap.codec.floats import convert_to_float32, round_to_bits
+from fedlap.codec.kernels import Bits
+from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, UpdateHeader
+from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.job import JobDescriptor
+from fedlap.simulation.fleet.memory_store import MemoryStore
+from fedlap.simulation.fleet.spec import PhoneSpec
+from fedlap.simulation.fleet.updates import MAX_SMALL_BLOCK_PARAMETERS, SyntheticPayload, UpdateRecipe
+
+_TIMER_RESOLUTION_SECONDS = 0.001
+_GENERATION_WINDOW = 0.6
+"""Phones generate their updates at a random step in this leading share of a round, not all at its end."""
+
+
+@dataclass(frozen=True)
+class _GeneratedUpdate:
+    payload: SyntheticPayload
+    encode_seconds: float
+    """CPU time of the encoding: what it would take on a processor of the phone's own."""
+
+
+class SyntheticLearner:
+    """A Learner whose tensors are the shared, verified and read-only revisions."""
+
+    def __init__(self, phone: PhoneSpec, seed: int, store: MemoryStore) -> None:
+        self._phone = phone
+        self._seed = seed
+        self._store = store
+        self._block_digests: list[str] = []
+        self._provisional_blocks: dict[int, Bits] = {}
+        self._next_step_time = 0.0
+        self._resume_time = 0.0
+
+    async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
+        self._job = job
+        self._block_digests = list(block_digests)
+        for block, digest in enumerate(block_digests):
+            await self.write_block(block, digest)
+        return self._phone.example_count
+
+    async def write_block(self, block: int, digest: str) -> str:
+        if digest not in self._store.get_blob_digests():
+            raise NotFoundError(f"blob {digest} does not exist")
+        if not self._store.is_intact(digest):
+            raise IntegrityError(f"blob {digest} does not match its digest")
+        self._block_digests[block] = digest
+        self._provisional_blocks.pop(block, None)
+        return digest
+
+    async def train_round(self, plan: RoundPlan) -> "_SyntheticRound":
+        """Step k ends k step times after the start, so a late timer does not delay the following steps."""
+        spec = self._job.spec
+        self._next_step_time = max(time.monotonic(), self._resume_time)
+        generation_step = int(random.Random(plan.seed).random() * _GENERATION_WINDOW * spec.local_steps)
+        expected_bits = 4 if spec.upload_bits == "auto" else spec.upload_bits
+        generation = None
+        step_count = 0
+        while plan.should_continue(step_count):
+            if step_count == generation_step:
+                generation = self.start_generation(plan, spec.local_steps, expected_bits)
+            self._next_step_time += self._phone.train_seconds / spec.local_steps
+            while (remaining_seconds := self._next_step_time - time.monotonic()) > 0:
+                await asyncio.sleep(max(remaining_seconds, _TIMER_RESOLUTION_SECONDS))
+            step_count += 1
+        generations = {expected_bits: generation} if generation and step_count == spec.local_steps else {}
+        return _SyntheticRound(self, plan, step_count, self._compute_weight(step_count), generations)
+
+    async def evaluate_held_out(self) -> float | None:
+        return None
+
+    def pause_training(self, duration_seconds: float) -> None:
+        self._next_step_time += duration_seconds
+        self._resume_time = time.monotonic() + duration_seconds
+
+    def start_generation(
+        self, plan: RoundPlan, step_count: int, bits: int
+    ) -> asyncio.Future[_GeneratedUpdate]:
+        """Compute the update and the provisional block of `step_count` steps in the worker's thread pool."""
+        parameter_count = self._job.layout.blocks[plan.block].parameter_count
+        header = UpdateHeader(
+            bits, parameter_count, plan.base_digest, self._compute_weight(step_count), step_count
+        )
+        recipe = UpdateRecipe(
+            self._seed, self._phone.client_id, plan.round, self._job.spec.local_steps, header
+        )
+        return asyncio.get_running_loop().run_in_executor(None, self._generate_update, recipe, plan.block)
+
+    def _compute_weight(self, step_count: int) -> int:
+        return min(self._phone.example_count, step_count * self._job.spec.batch_size)
+
+    def _generate_update(self, recipe: UpdateRecipe, block: int) -> _GeneratedUpdate:
+        if self._job.spec.overlap and recipe.header.parameter_count <= MAX_SMALL_BLOCK_PARAMETERS:
+            self._provisional_blocks[block] = self._compute_provisional_block(recipe, block)
+        start_seconds = time.thread_time()
+        payload = SyntheticPayload(recipe)
+        return _GeneratedUpdate(payload, time.thread_time() - start_seconds)
+
+    def _compute_provisional_block(self, recipe: UpdateRecipe, block: int) -> Bits:
+        dtype, factor = self._job.layout.dtype, np.float32(self._job.spec.server_learning_rate)
+        revision = self._store.blobs.map_blob(self._block_digests[block]).view(np.uint16)
+        provisional_block = np.empty_like(revision)
+        for chunk in range(recipe.chunk_count):
+            part = slice(chunk * UPDATE_CHUNK_PARAMETERS, (chunk + 1) * UPDATE_CHUNK_PARAMETERS)
+            values = convert_to_float32(revision[part], dtype) + factor * recipe.generate_delta(chunk)
+            provisional_block[part] = round_to_bits(values, dtype)
+        return provisional_block
+
+
+@dataclass(frozen=True)
+class _SyntheticRound:
+    learner: SyntheticLearner
+    plan: RoundPlan
+    step_count: int
+    weight: int
+    generations: dict[int, asyncio.Future[_GeneratedUpdate]]
+    """Updates for step_count that were generated during the round, by their bits."""
+    train_loss: float | None = None
+    is_finite: bool = True
+
+    async def find_corrupt_blocks(self) -> Collection[int]:
+        return ()
+
+    async def encode_update(self, bits: int) -> UpdatePayload:
+        """Take as long as the encoding did, also if it ran ahead of time."""
+        start_time = time.monotonic()
+        generation = self.generations.pop(bits, None)
+        update = await (generation or self.learner.start_generation(self.plan, self.step_count, bits))
+        await asyncio.sleep(max(start_time + update.encode_seconds - time.monotonic(), 0))
+        return update.payload

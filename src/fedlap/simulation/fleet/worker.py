@@ -1,0 +1,66 @@
+"""A worker process, which runs many synthetic phones or one that really trains. See spec.py."""
+
+import asyncio
+import gc
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fedlap.client.tasks import run_until_first
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.protocol.encoding import decode_message
+from fedlap.simulation.fleet.devices import Device, SyntheticDevice
+from fedlap.simulation.fleet.phone import Phone
+from fedlap.simulation.fleet.shared_blobs import SharedBlobs
+from fedlap.simulation.fleet.spec import READY_LINE, ClientFault, WorkerSpec
+from fedlap.simulation.fleet.updates import create_noise_tables
+from fedlap.simulation.history import HistoryWriter
+from fedlap.transport.node import run_until_signalled
+
+# A full collection over thousands of phones stops all of them for a long time.
+_COLLECTION_THRESHOLDS = (20_000, 20, 100)
+
+
+def create_phones(spec: WorkerSpec, writer: HistoryWriter) -> dict[str, Phone]:
+    devices: list[Device]
+    if any(phone.chat_path for phone in spec.phones):
+        from fedlap.simulation.fleet.training_device import TrainingDevice
+
+        devices = [TrainingDevice(spec, phone) for phone in spec.phones]
+    else:
+        create_noise_tables(spec.seed)
+        directories = Path(spec.initial_blob_directory), Path(spec.scratch_directory) / "revisions"
+        blobs = SharedBlobs(*directories, writer.write_record)
+        devices = [SyntheticDevice(phone, spec.seed, blobs) for phone in spec.phones]
+    return {
+        phone.client_id: Phone(spec, phone, device, writer.write_record)
+        for phone, device in zip(spec.phones, devices, strict=True)
+    }
+
+
+async def run_worker(spec: WorkerSpec) -> None:
+    # One thread more than requested, so that a long generation does not hold up the decoding of a patch.
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(spec.thread_count + 1))
+    compile_kernels()
+    with HistoryWriter(Path(spec.history_directory), "worker") as writer:
+        phones = create_phones(spec, writer)
+        gc.freeze()
+        gc.set_threshold(*_COLLECTION_THRESHOLDS)
+        print(READY_LINE, flush=True)
+        await run_until_first(_apply_faults(phones), *(phone.run_phone() for phone in phones.values()))
+
+
+async def _apply_faults(phones: dict[str, Phone]) -> None:
+    """Apply each line of standard input, and return at its end."""
+    reader = asyncio.StreamReader(limit=2**24)
+    await asyncio.get_running_loop().connect_read_pipe(
+        lambda: asyncio.StreamReaderProtocol(reader), sys.stdin
+    )
+    async for line in reader:
+        fault = decode_message(line, ClientFault)
+        for client_id in phones.keys() & fault.client_ids:
+            phones[client_id].apply_fault(fault)
+
+
+if __name__ == "__main__":
+    run_until_signalled(run_worker(decode_message(Path(sys.argv[1]).read_bytes(), WorkerSpec)))
