@@ -78,11 +78,11 @@ def check_recomputed_versions(
             master = masters[block] = arithmetic.advance_master(
                 masters[block], sums, total_weight, layout.fraction_bits, job.spec.server_learning_rate
             )
-            digest = hashlib.sha256(arithmetic.round_master(master, job.layout.dtype)).hexdigest()
+            digest = hashlib.sha256(arithmetic.round_master(master, job.layout.dtype).data).hexdigest()
             if layout.is_sampled:
                 is_equal = digest == sample_digests.get(manifest.blocks[block])
             else:
-                master_digest = hashlib.sha256(master).hexdigest()
+                master_digest = hashlib.sha256(master.data).hexdigest()
                 is_equal = (digest, master_digest) == (manifest.blocks[block], manifest.change.master)
             # The later versions of a wrong block differ too, which says nothing new.
             if not is_equal and block not in wrong_blocks:

@@ -1,6 +1,7 @@
 """What differs between a synthetic phone and one that really trains: its disk and its learner."""
 
 import random
+from contextlib import AbstractContextManager, nullcontext
 from typing import Literal, Protocol
 
 from fedlap.client.interfaces import Learner, ModelStore, UpdatePayload
@@ -13,7 +14,7 @@ DiskDamage = Literal["wipe_disk", "restore_old_disk", "corrupt_disk"]
 
 
 class Device(Protocol):
-    def boot_device(self) -> tuple[ModelStore, Learner]:
+    def boot_device(self) -> AbstractContextManager[tuple[ModelStore, Learner]]:
         """Return the store on the device's disk, and a learner without a model."""
 
     def preserve_payload(self, payload: UpdatePayload) -> int | None:
@@ -31,9 +32,9 @@ class SyntheticDevice:
         self._seed = seed
         self._store = MemoryStore(blobs)
 
-    def boot_device(self) -> tuple[ModelStore, Learner]:
+    def boot_device(self) -> AbstractContextManager[tuple[ModelStore, Learner]]:
         self._learner = SyntheticLearner(self._phone, self._seed, self._store)
-        return self._store, self._learner
+        return nullcontext((self._store, self._learner))
 
     def preserve_payload(self, payload: UpdatePayload) -> int:
         return self._seed

@@ -60,21 +60,22 @@ class Session:
             local_address=phone.local_address,
             socket_factory=self.sockets.create_socket,
         )
-        store, learner = context.device.boot_device()
-        self._client = Client(
-            phone.client_id,
-            worker.coordinator_urls,
-            self._http,
-            cast(ModelStore, _InterceptedStore(store, context, self._cut_upload)),
-            learner,
-            availability=context.windows,
-            observer=self._observe_event,
-            upload_gate=self._intercept_update,
-        )
 
     async def run_client(self) -> None:
-        async with self._http, self._tasks:
-            await self._client.run()
+        context = self._context
+        with context.device.boot_device() as (store, learner):
+            self._client = Client(
+                context.phone.client_id,
+                context.worker.coordinator_urls,
+                self._http,
+                cast(ModelStore, _InterceptedStore(store, context, self._cut_upload)),
+                learner,
+                availability=context.windows,
+                observer=self._observe_event,
+                upload_gate=self._intercept_update,
+            )
+            async with self._http, self._tasks:
+                await self._client.run()
 
     def _observe_event(self, event: events.Event) -> None:
         self._recorder.record_event(event)

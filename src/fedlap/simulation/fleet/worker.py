@@ -24,6 +24,7 @@ _COLLECTION_THRESHOLDS = (20_000, 20, 100)
 def create_phones(spec: WorkerSpec, writer: HistoryWriter) -> dict[str, Phone]:
     devices: list[Device]
     if any(phone.chat_path for phone in spec.phones):
+        # Only these workers pay for the import of PyTorch.
         from fedlap.simulation.fleet.training_device import TrainingDevice
 
         devices = [TrainingDevice(spec, phone) for phone in spec.phones]
