@@ -56,7 +56,7 @@ class Experiment:
     def __init__(self, settings: Settings, spec: JobSpec, train_path: Path, directory: Path) -> None:
         self.settings, self.spec = settings, spec
         store = BlobStore(directory / "blobs", is_durable=False)
-        model = import_checkpoint(settings.model, lambda chunks: store.write_blob(b"".join(chunks)))
+        model = import_checkpoint(settings.model, store.write_chunks)
         for asset in model.layout.assets:
             (directory / asset.file_name).symlink_to(store.get_path(asset.digest))
         self.job = create_descriptor("quality", spec, model.layout)

@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from fedlap.cli.options import require_extra
+
 app = typer.Typer(rich_markup_mode=None)
 
 DEFAULT_DIRECTORY = Path("fedlap-client")
@@ -30,6 +32,7 @@ def run_client(
     from fedlap.transport.node import run_until_signalled
 
     access_profile = load_access_profile(profile)
+    require_extra("train", "transformers")
     from fedlap.training.trainer import TransformersTrainer
 
     trainer = TransformersTrainer(data, data_client_id)

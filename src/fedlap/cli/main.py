@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from fedlap.cli import client, cluster, node, token
+from fedlap.cli import client, cluster, job, model, node, token
 from fedlap.protocol.errors import FedlapError
 
 app = typer.Typer(
@@ -16,7 +16,10 @@ app = typer.Typer(
 )
 app.add_typer(client.app, name="client")
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(job.app, name="job")
 app.add_typer(token.app, name="token")
+app.command("eval")(model.evaluate_models)
+app.command("verify")(model.verify_model)
 app.command("node")(node.run_node)
 
 

@@ -1,10 +1,14 @@
 """Options and plumbing that several commands share."""
 
+import importlib.util
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
+
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import FedlapError
 
 if TYPE_CHECKING:
     from fedlap.transport.operator_client import OperatorClient
@@ -39,3 +43,12 @@ def run_operator_call(profile_path: Path, call: Callable[["OperatorClient"], Awa
             return await call(client)
 
     return asyncio.run(run_call())
+
+
+def print_result(result: ResultT, format_result: Callable[[ResultT], str], as_json: bool) -> None:
+    typer.echo(encode_message(result) if as_json else format_result(result))
+
+
+def require_extra(extra: str, module_name: str) -> None:
+    if importlib.util.find_spec(module_name) is None:
+        raise FedlapError(f"this command needs {module_name}: install fedlap with the extra [{extra}]")

@@ -35,7 +35,7 @@ _TOKENIZER_FILE_NAMES = (
     "tokenizer_config.json",
     "vocab.json",
 )
-_ASSET_FILE_NAMES = ("config.json", "generation_config.json", TEMPLATE_FILE_NAME, *_TOKENIZER_FILE_NAMES)
+ASSET_FILE_NAMES = ("config.json", "generation_config.json", TEMPLATE_FILE_NAME, *_TOKENIZER_FILE_NAMES)
 _HUB_NAME = re.compile(r"\w[\w.-]*(/\w[\w.-]*)?")
 
 
@@ -56,7 +56,7 @@ def locate_checkpoint(name_or_directory: str | Path) -> Path:
         raise NotFoundError(f"model {name!r} is neither a directory nor a hub name")
     import huggingface_hub  # Slow to import, and not needed for a directory.
 
-    patterns = ["model*.safetensors", INDEX_FILE_NAME, *_ASSET_FILE_NAMES]
+    patterns = ["model*.safetensors", INDEX_FILE_NAME, *ASSET_FILE_NAMES]
     try:
         return Path(huggingface_hub.snapshot_download(name, allow_patterns=patterns))
     except (OSError, ValueError) as error:
@@ -87,7 +87,7 @@ def list_checkpoint_tensors(directory: Path) -> list[StoredTensor]:
 
 def read_asset_files(directory: Path) -> dict[str, bytes]:
     """Return the configuration and tokenizer files, with the default chat template if there is none."""
-    files = {name: path.read_bytes() for name in _ASSET_FILE_NAMES if (path := directory / name).is_file()}
+    files = {name: path.read_bytes() for name in ASSET_FILE_NAMES if (path := directory / name).is_file()}
     tokenizer_config = decode_message(files.get("tokenizer_config.json", b"{}"), _TokenizerConfig)
     if files.keys() & set(_TOKENIZER_FILE_NAMES) and not tokenizer_config.chat_template:
         files.setdefault(TEMPLATE_FILE_NAME, DEFAULT_CHAT_TEMPLATE.encode())

@@ -1,12 +1,12 @@
 """Reconstruction of any revision of a block from version 0 and the patches."""
 
-import hashlib
 from collections.abc import Callable, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.codec.patch import apply_patch
+from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
 
@@ -19,10 +19,7 @@ def require_version(chain: ManifestChain, version: int) -> None:
 
 
 def verify_chunks(chunks: Iterable[bytes | memoryview], expected_digest: str, description: str) -> None:
-    hasher = hashlib.sha256()
-    for chunk in chunks:
-        hasher.update(chunk)
-    if (digest := hasher.hexdigest()) != expected_digest:
+    if (digest := compute_chunks_digest(chunks)) != expected_digest:
         raise IntegrityError(f"{description} has digest {digest}, expected {expected_digest}")
 
 

@@ -1,6 +1,7 @@
 """JSON encoding of messages, digests, and the constrained field types that messages share."""
 
 import hashlib
+from collections.abc import Iterable
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -22,6 +23,13 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def compute_digest(data: bytes | bytearray | memoryview) -> str:
     return hashlib.sha256(data).hexdigest()
+
+
+def compute_chunks_digest(chunks: Iterable[bytes | bytearray | memoryview]) -> str:
+    hasher = hashlib.sha256()
+    for chunk in chunks:
+        hasher.update(chunk)
+    return hasher.hexdigest()
 
 
 def encode_message(message: object) -> bytes:

@@ -6,6 +6,7 @@ import hashlib
 import os
 import re
 import secrets
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Self
 
@@ -98,8 +99,12 @@ class BlobStore:
         return BlobWriter(self.directory, self._is_durable)
 
     def write_blob(self, data: bytes | bytearray | memoryview) -> str:
+        return self.write_chunks([data])
+
+    def write_chunks(self, chunks: Iterable[bytes | bytearray | memoryview]) -> str:
         with self.open_writer() as writer:
-            writer.write(data)
+            for chunk in chunks:
+                writer.write(chunk)
             return writer.finish()
 
     def delete_blob(self, digest: str) -> None:

@@ -17,7 +17,15 @@ class _ContentPart(msgspec.Struct):
 
 class _Message(msgspec.Struct):
     role: str
-    content: str | list[_ContentPart] | None
+    content: str | list[_ContentPart] | msgspec.UnsetType | None = msgspec.UNSET
+    tool_calls: object = None
+
+    def __post_init__(self) -> None:
+        self.role = self.role.strip().lower()
+        if self.role not in _ROLES:
+            raise ValueError(f"`role` must be one of {', '.join(_ROLES)}")
+        if self.content is msgspec.UNSET and not self.tool_calls:
+            raise ValueError("`content` is missing")
 
     def get_text(self) -> str:
         if isinstance(self.content, list):
@@ -40,10 +48,7 @@ class Chat:
 
 def _parse_line(text: str, line_number: int) -> Chat:
     line = msgspec.json.decode(text, type=_Line)
-    messages = [{"role": item.role.strip().lower(), "content": item.get_text()} for item in line.messages]
-    for index, message in enumerate(messages):
-        if message["role"] not in _ROLES:
-            raise ValueError(f"`messages[{index}].role` must be one of {', '.join(_ROLES)}")
+    messages = [{"role": item.role, "content": item.get_text()} for item in line.messages]
     return Chat(line_number, None if line.client_id is None else str(line.client_id), messages)
 
 

@@ -1,11 +1,13 @@
 """Evaluation of model directories on a local chat file."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import torch
 
+from fedlap.model.provenance import PROVENANCE_FILE_NAME, read_provenance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.causal_model import (
     compute_mean_loss,
@@ -17,6 +19,7 @@ from fedlap.training.chats import Chat, read_chats
 from fedlap.training.examples import create_examples, list_reply_indexes, render_messages
 
 _MAX_REPLY_TOKENS = 48
+_DEFAULT_MAX_LENGTH = 512
 
 
 @dataclass(frozen=True)
@@ -77,3 +80,11 @@ def evaluate_model(
 def compute_held_out_loss(model_directory: Path, chat_path: Path, max_length: int) -> float:
     """Return the mean cross-entropy per assistant token of all chats in `chat_path`."""
     return evaluate_model(model_directory, chat_path, max_length).loss
+
+
+def choose_max_length(model_directories: Iterable[Path]) -> int:
+    """Return the `max_length` of the first export's job. Losses are comparable only at one length."""
+    for directory in model_directories:
+        if (directory / PROVENANCE_FILE_NAME).is_file():
+            return read_provenance(directory).descriptor.spec.max_length
+    return _DEFAULT_MAX_LENGTH

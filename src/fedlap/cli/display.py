@@ -1,0 +1,126 @@
+"""Terminal output of jobs and progress. Commands import this module lazily, because Rich is slow to load."""
+
+import contextlib
+from collections.abc import Iterable, Iterator, Sequence
+
+import rich.progress
+from rich.console import Console
+
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.operator_messages import JobStatus, RoundSummary
+
+ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB"
+_RECENT_ROUND_COUNT = 10
+
+
+def escape_text(text: str) -> str:
+    """Make a user's or a model's text safe for one line of a terminal."""
+    return "".join(character if character.isprintable() else repr(character)[1:-1] for character in text)
+
+
+def format_table(rows: Sequence[Sequence[str]]) -> str:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+
+
+def format_descriptor(job: JobDescriptor) -> str:
+    layout, spec = job.layout, job.spec
+    block_size_bytes = max(block.size_bytes for block in layout.blocks)
+    size_bytes = sum(item.size_bytes for item in layout.blocks) + sum(
+        item.size_bytes for item in layout.assets
+    )
+    return format_table(
+        [
+            ("model", f"{escape_text(layout.source)} ({size_bytes / 1e6:.1f} MB)"),
+            ("blocks", f"{len(layout.blocks)} of up to {block_size_bytes / 1e6:.1f} MB, {layout.dtype}"),
+            ("rounds", f"{spec.rounds} ({spec.rounds / len(layout.blocks):.1f} passes over the blocks)"),
+            ("learning_rate", f"{job.learning_rate:.3g}"),
+            ("min_updates", f"{job.min_updates} of {spec.clients_per_round}"),
+            ("max_update_rms", f"{job.max_update_rms:.3g}"),
+        ]
+    )
+
+
+def format_round(summary: RoundSummary) -> str:
+    train_loss, held_out_loss = (
+        "-" if loss is None else f"{loss:.3f}" for loss in (summary.train_loss, summary.held_out_loss)
+    )
+    return (
+        f"{summary.round:>5}  {summary.block:>5}  {summary.counted_count:>7}  "
+        f"{sum(summary.refusal_counts.values()):>7}  {train_loss:>10}  {held_out_loss:>13}  "
+        f"{summary.patch_size_bytes / 1e6:>8.2f}"
+    )
+
+
+def format_headline(status: JobStatus) -> str:
+    position = f"version {status.latest_version} of {status.spec.rounds}"
+    return f"{status.job_id}: {status.phase}, {position}. {escape_text(status.reason)}"
+
+
+def format_status(status: JobStatus) -> str:
+    lines = [format_headline(status)]
+    if status.manifest_digests:
+        lines.append(f"Manifest digest: {status.manifest_digests[-1]}")
+    for item in status.open_rounds:
+        deadline = (
+            "no deadline yet" if item.deadline_seconds is None else f"due in {item.deadline_seconds:.1f} s"
+        )
+        lines.append(
+            f"Round {item.round} (block {item.block}): "
+            f"{item.delivered_count} of {item.assigned_count} updates delivered, {deadline}"
+        )
+    if status.history:
+        lines += ["", ROUND_HEADER, *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
+    return "\n".join(lines)
+
+
+def format_jobs(jobs: Iterable[JobStatus]) -> str:
+    rows = [
+        (job.job_id, job.phase, f"{job.latest_version}/{job.spec.rounds}", escape_text(job.spec.name))
+        for job in jobs
+    ]
+    return format_table([("job", "phase", "version", "name"), *rows]) if rows else "No jobs."
+
+
+class ProgressDisplay:
+    """One progress bar on standard error, below one line per committed round on standard output."""
+
+    def __init__(self, progress: rich.progress.Progress) -> None:
+        self._progress = progress
+        self._printed_round = 0
+
+    def show_stage(self, stage: str, completed_count: int = 0, total_count: int | None = None) -> None:
+        for task in self._progress.tasks:
+            if task.total != total_count:
+                self._progress.remove_task(task.id)
+        task_id = next(iter(self._progress.task_ids), None)
+        if task_id is None:
+            task_id = self._progress.add_task(stage, total=total_count)
+        self._progress.update(task_id, description=escape_text(stage), completed=completed_count)
+
+    def show_job(self, status: JobStatus) -> None:
+        self.show_stage(status.reason, status.latest_version, status.spec.rounds)
+        # Losses arrive after their round has committed, so the latest round's line is held back.
+        last_round = status.latest_version - (status.phase == "running")
+        for summary in status.history:
+            if self._printed_round < summary.round <= last_round:
+                if not self._printed_round:
+                    print(ROUND_HEADER)
+                print(format_round(summary), flush=True)
+                self._printed_round = summary.round
+
+
+@contextlib.contextmanager
+def open_progress_display() -> Iterator[ProgressDisplay]:
+    console = Console(stderr=True)
+    with rich.progress.Progress(
+        rich.progress.BarColumn(bar_width=20),
+        rich.progress.TaskProgressColumn(),
+        rich.progress.TimeElapsedColumn(),
+        rich.progress.TextColumn("{task.description}", markup=False),
+        console=console,
+        transient=True,
+        disable=not console.is_terminal,
+        redirect_stdout=Console().is_terminal,
+    ) as progress:
+        yield ProgressDisplay(progress)

@@ -1,0 +1,140 @@
+"""`fedlap job`: validate, submit, observe, control and export jobs."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from fedlap.cli.options import (
+    DEFAULT_PROFILE_PATH,
+    JsonOption,
+    ProfileOption,
+    print_result,
+    run_operator_call,
+)
+
+if TYPE_CHECKING:
+    from fedlap.protocol.operator_messages import JobStatus
+    from fedlap.transport.operator_client import OperatorClient
+
+app = typer.Typer(help="Validate, submit, observe, control and export jobs.", no_args_is_help=True)
+
+JobFile = Annotated[Path, typer.Argument(help="A TOML job file.")]
+JobId = Annotated[str, typer.Argument(help="A job id, as `job list` shows it.")]
+
+
+@app.command("validate")
+def validate_job(job_file: JobFile, as_json: JsonOption = False) -> None:
+    """Check a job file and its model without a cluster, and show the resolved defaults."""
+    from fedlap.cli.display import format_descriptor
+    from fedlap.operations.job_file import validate_job_file
+
+    print_result(validate_job_file(job_file), format_descriptor, as_json)
+
+
+@app.command("submit")
+def submit_job(
+    job_file: JobFile,
+    origin: Annotated[
+        str | None,
+        typer.Option("--from", metavar="JOB[@VERSION]", help="Start from this version, not from `model`."),
+    ] = None,
+    profile: ProfileOption = DEFAULT_PROFILE_PATH,
+    as_json: JsonOption = False,
+) -> None:
+    """Import the model, queue the job and print its id."""
+    from fedlap.cli.display import open_progress_display
+    from fedlap.operations.jobs import submit_job_file
+
+    with open_progress_display() as display:
+        status = run_operator_call(
+            profile, lambda client: submit_job_file(client, job_file, origin, display.show_stage)
+        )
+    print_result(status, lambda status: status.job_id, as_json)
+
+
+@app.command("list")
+def list_jobs(profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOption = False) -> None:
+    """List the jobs that the cluster holds."""
+    from fedlap.cli.display import format_jobs
+
+    print_result(run_operator_call(profile, lambda client: client.list_jobs()).jobs, format_jobs, as_json)
+
+
+@app.command("status")
+def show_status(
+    job_id: JobId, profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOption = False
+) -> None:
+    """Show a job's phase, what it waits for, and its latest rounds."""
+    from fedlap.cli.display import format_status
+
+    print_result(run_operator_call(profile, lambda client: client.get_job(job_id)), format_status, as_json)
+
+
+@app.command("watch")
+def watch_job(
+    job_id: JobId, profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOption = False
+) -> None:
+    """Follow a job until it stops. Exits with status 1 if it was paused or cancelled."""
+    from fedlap.cli.display import format_headline, open_progress_display
+    from fedlap.operations import jobs
+    from fedlap.protocol.encoding import encode_message
+
+    async def follow_job(client: "OperatorClient") -> "JobStatus":
+        printed_position = None
+        with open_progress_display() as display:
+            async for status in jobs.watch_job(client, job_id):
+                position = (status.phase, status.latest_version)
+                if not as_json:
+                    display.show_job(status)
+                elif position != printed_position:
+                    typer.echo(encode_message(status))
+                printed_position = position
+        return status
+
+    status = run_operator_call(profile, follow_job)
+    if not as_json:
+        typer.echo(format_headline(status))
+    raise typer.Exit(0 if status.phase == "finished" else 1)
+
+
+def _add_control_command(action: Literal["pause", "resume", "cancel"], help_text: str) -> None:
+    @app.command(action, help=help_text)
+    def control_job(
+        job_id: JobId, profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOption = False
+    ) -> None:
+        from fedlap.cli.display import format_headline
+
+        status = run_operator_call(profile, lambda client: client.control_job(job_id, action))
+        print_result(status, format_headline, as_json)
+
+
+_add_control_command("pause", "Stop a job's rounds until `job resume`.")
+_add_control_command("resume", "Continue a paused job.")
+_add_control_command("cancel", "End a job. Its versions can still be exported.")
+
+
+@app.command("export")
+def export_job(
+    reference: Annotated[str, typer.Argument(metavar="JOB[@VERSION]", help="Default version: the latest.")],
+    output_directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
+    history: Annotated[
+        bool, typer.Option("--history", help="Include all patches, so that `verify` replays every version.")
+    ] = False,
+    profile: ProfileOption = DEFAULT_PROFILE_PATH,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a version as a directory that Transformers loads, with tokenizer, template and provenance."""
+    from fedlap.cli.display import open_progress_display
+    from fedlap.operations import jobs
+
+    with open_progress_display() as display:
+        export = run_operator_call(
+            profile,
+            lambda client: jobs.export_job(
+                client, reference, output_directory, display.show_stage, include_history=history
+            ),
+        )
+    print_result(
+        export, lambda _: f"Exported {export.job_id}@{export.version} to {export.directory}", as_json
+    )

@@ -1,0 +1,96 @@
+"""`fedlap verify` and `fedlap eval`: checks of exported models."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedlap.cli.options import (
+    DEFAULT_PROFILE_PATH,
+    JsonOption,
+    ProfileOption,
+    print_result,
+    require_extra,
+    run_operator_call,
+)
+
+if TYPE_CHECKING:
+    from fedlap.model.provenance import VerifiedExport
+    from fedlap.training.evaluation import Evaluation
+
+
+def _format_verification(export: "VerifiedExport") -> str:
+    from fedlap.cli.display import escape_text
+
+    if export.replayed_patch_count is None:
+        history = "Earlier versions' weights were not replayed; `job export --history` includes them."
+    else:
+        history = f"Replayed {export.replayed_patch_count} patches from version 0; every version matches."
+    return (
+        f"{export.job_id}@{export.version} (from {escape_text(export.source)}): "
+        f"{export.version + 1} manifests, all tensors and all assets match.\n"
+        f"{history}\nManifest digest: {export.manifest_digest}"
+    )
+
+
+def verify_model(
+    directory: Annotated[Path, typer.Argument(help="A directory from `job export`.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Check an export against its job's whole manifest chain, offline."""
+    from fedlap.model.provenance import verify_export
+
+    print_result(verify_export(directory), _format_verification, as_json)
+
+
+def _format_evaluations(evaluations: dict[str, "Evaluation"]) -> str:
+    from fedlap.cli.display import escape_text, format_table
+
+    first = next(iter(evaluations.values()))
+    loss_rows = [
+        (escape_text(name), f"{item.loss:.4f}", f"{item.loss - first.loss:+.4f}", str(item.token_count))
+        for name, item in evaluations.items()
+    ]
+    tables = [format_table([("model", "loss", "change", "tokens"), *loss_rows])]
+    for samples in zip(*(item.samples for item in evaluations.values()), strict=False):
+        rows = [("prompt", samples[0].prompt), ("reference", samples[0].reference)]
+        rows += [(name, sample.reply) for name, sample in zip(evaluations, samples, strict=True)]
+        tables.append(format_table([list(map(escape_text, row)) for row in rows]))
+    return "\n\n".join(tables)
+
+
+def evaluate_models(
+    models: Annotated[
+        list[str], typer.Argument(help="Model directories, or JOB[@VERSION] references to the cluster.")
+    ],
+    data: Annotated[Path, typer.Option(help="A chat file. It stays on this machine.", exists=True)],
+    max_length: Annotated[
+        int | None, typer.Option(min=8, help="Tokens per example. Default: that of the models' job.")
+    ] = None,
+    samples: Annotated[int, typer.Option(min=0, help="Number of sample replies.")] = 3,
+    profile: ProfileOption = DEFAULT_PROFILE_PATH,
+    as_json: JsonOption = False,
+) -> None:
+    """Compare models by their loss on local chats, and show sample replies."""
+    import tempfile
+
+    from fedlap.cli.display import open_progress_display
+    from fedlap.operations.jobs import fetch_models
+
+    require_extra("train", "transformers")
+    from fedlap.training.evaluation import choose_max_length, evaluate_model
+
+    with tempfile.TemporaryDirectory(prefix="fedlap-eval-") as scratch, open_progress_display() as display:
+        directories = {model: Path(model) for model in models}
+        if references := [model for model, directory in directories.items() if not directory.is_dir()]:
+            if not profile.exists():
+                raise typer.BadParameter(f"{references[0]} is not a directory, and {profile} does not exist")
+            directories |= run_operator_call(
+                profile, lambda client: fetch_models(client, references, Path(scratch), display.show_stage)
+            )
+        max_length = max_length or choose_max_length(directories.values())
+        evaluations: dict[str, Evaluation] = {}
+        for model, directory in directories.items():
+            display.show_stage(f"Evaluating {model}", len(evaluations), len(directories))
+            evaluations[model] = evaluate_model(directory, data, max_length, samples)
+    print_result(evaluations, _format_evaluations, as_json)

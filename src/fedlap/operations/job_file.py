@@ -1,0 +1,43 @@
+"""Job files, and the JOB@VERSION notation."""
+
+from pathlib import Path
+
+from fedlap.model.importer import import_checkpoint
+from fedlap.protocol.encoding import compute_chunks_digest
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
+from fedlap.transport.toml_files import load_toml_file
+
+
+class _JobFile(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    model: str | None = None
+
+
+def load_job_file(path: Path) -> tuple[JobSpec, str | None]:
+    """Return the specification and the model: a hub name, or a directory relative to the file."""
+    job_file = load_toml_file(path, _JobFile)
+    model = job_file.model
+    if model and (directory := path.parent / Path(model).expanduser()).exists():
+        model = str(directory)
+    return JobSpec(**{name: getattr(job_file, name) for name in JobSpec.__struct_fields__}), model
+
+
+def require_model(path: Path, model: str | None) -> str:
+    if not model:
+        raise InvalidInputError(f"{path}: the key `model` is required, except with `job submit --from`")
+    return model
+
+
+def validate_job_file(path: Path) -> JobDescriptor:
+    """Check the file and read its whole model, without a cluster. Return the job with its defaults."""
+    spec, model = load_job_file(path)
+    imported_model = import_checkpoint(require_model(path, model), compute_chunks_digest)
+    return create_descriptor("unsubmitted", spec, imported_model.layout)
+
+
+def parse_version_reference(reference: str) -> tuple[str, int | None]:
+    """Split JOB@VERSION. The version of a plain JOB is None, which means the latest."""
+    job_id, separator, version = reference.partition("@")
+    if not job_id or (separator and not version.isdecimal()):
+        raise InvalidInputError(f"expected JOB or JOB@VERSION with a version number, got {reference!r}")
+    return job_id, int(version) if separator else None

@@ -1,0 +1,127 @@
+"""Submission, observation and export of jobs through the operator API."""
+
+import asyncio
+import secrets
+import tempfile
+from collections.abc import AsyncIterator, Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedlap.model.exporter import export_version, require_empty_directory
+from fedlap.model.history import list_history_blobs
+from fedlap.model.importer import import_checkpoint
+from fedlap.model.tensor_file import Chunk
+from fedlap.operations.job_file import load_job_file, parse_version_reference, require_model
+from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.job import create_descriptor
+from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.operator_messages import JobStatus, JobSubmission, VersionReference
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport.operator_client import OperatorClient
+
+ReportProgress = Callable[[str, int, int | None], None]
+"""Receives a stage's name, its completed count, and its total count if that is known."""
+
+_POLL_INTERVAL_SECONDS = 0.5
+
+
+@dataclass(frozen=True)
+class ExportedVersion:
+    job_id: str
+    version: int
+    manifest_digest: str
+    directory: str
+
+
+async def _resolve_version(client: OperatorClient, reference: str) -> tuple[JobStatus, int]:
+    job_id, version = parse_version_reference(reference)
+    status = await client.get_job(job_id)
+    if version is not None and version > status.latest_version:
+        raise NotFoundError(f"job {job_id} has versions 0 to {status.latest_version}, not {version}")
+    return status, status.latest_version if version is None else version
+
+
+async def submit_job_file(
+    client: OperatorClient, path: Path, origin: str | None, report_progress: ReportProgress
+) -> JobStatus:
+    """Submit the job in `path`. It starts from the version `origin` if given, else from the file's model."""
+    spec, model = load_job_file(path)
+    job_id = f"job-{secrets.token_hex(4)}"
+    if origin is not None:
+        status, version = await _resolve_version(client, origin)
+        return await client.submit_job(
+            JobSubmission(job_id, spec, origin=VersionReference(status.job_id, version))
+        )
+    model = require_model(path, model)
+    await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
+    with tempfile.TemporaryDirectory(prefix="fedlap-import-") as directory:
+        store = BlobStore(Path(directory), is_durable=False)
+        digests: list[str] = []
+
+        def write_blob(chunks: Iterable[Chunk]) -> str:
+            report_progress("Importing blobs", len(digests), None)
+            digests.append(store.write_chunks(chunks))
+            return digests[-1]
+
+        def get_blob_path(digest: str) -> Path:
+            report_progress("Uploading blobs", digests.index(digest), len(digests))
+            return store.get_path(digest)
+
+        imported_model = await asyncio.to_thread(import_checkpoint, model, write_blob)
+        create_descriptor(job_id, spec, imported_model.layout)  # Refuses a bad combination before the upload.
+        return await client.submit_job(JobSubmission(job_id, spec, model=imported_model), get_blob_path)
+
+
+async def watch_job(client: OperatorClient, job_id: str) -> AsyncIterator[JobStatus]:
+    """Yield the job's status at intervals, until it is finished, cancelled or paused."""
+    while True:
+        status = await client.get_job(job_id)
+        yield status
+        if status.phase not in ("queued", "running"):
+            return
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+async def export_job(
+    client: OperatorClient,
+    reference: str,
+    output_directory: Path,
+    report_progress: ReportProgress,
+    *,
+    include_history: bool = False,
+) -> ExportedVersion:
+    """Download, verify and export the version `reference`, which is JOB or JOB@VERSION."""
+    require_empty_directory(output_directory)
+    status, version = await _resolve_version(client, reference)
+    parent_directory = output_directory.resolve().parent
+    parent_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".fedlap-download-", dir=parent_directory) as directory:
+        store = BlobStore(Path(directory), is_durable=False)
+
+        async def download_blobs(stage: str, digests: list[str]) -> None:
+            for index, digest in enumerate(digests):
+                report_progress(stage, index, len(digests))
+                await client.download_blob(digest, store)
+
+        manifest_digests = status.manifest_digests[: version + 1]
+        await download_blobs("Downloading manifests", [status.descriptor_digest, *manifest_digests])
+        chain = ManifestChain(store.read_blob(status.descriptor_digest))
+        for digest in manifest_digests:
+            chain.append_manifest(store.read_blob(digest))
+        asset_digests = [asset.digest for asset in chain.descriptor.layout.assets]
+        await download_blobs("Downloading blobs", asset_digests + list_history_blobs(chain, version))
+        report_progress("Rebuilding blocks", 0, None)
+        await asyncio.to_thread(
+            export_version, chain, version, store.get_path, output_directory, include_history=include_history
+        )
+    return ExportedVersion(status.job_id, version, chain.head_digest, str(output_directory))
+
+
+async def fetch_models(
+    client: OperatorClient, references: list[str], parent_directory: Path, report_progress: ReportProgress
+) -> dict[str, Path]:
+    """Export each of `references` below `parent_directory`, and return the directories."""
+    directories = {reference: parent_directory / str(index) for index, reference in enumerate(references)}
+    for reference, directory in directories.items():
+        await export_job(client, reference, directory, report_progress)
+    return directories

@@ -1,0 +1,145 @@
+import numpy as np
+import pytest
+import torch
+import transformers
+from safetensors.torch import load_file, save_file
+
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.training.evaluation import compute_held_out_loss, evaluate_model
+from fedlap.training.trainer import TransformersTrainer
+from tests.support.checkpoints import create_checkpoint, create_messages, write_chats
+from tests.support.imported_job import ImportedJob
+
+
+def train_round(trainer, block, step_count=4):
+    trainer.start_round(block, seed=block)
+    for _ in range(step_count):
+        trainer.train_step()
+    return trainer.finish_round()
+
+
+def assert_trainer_holds_blocks(trainer, job):
+    for block, bits in enumerate(job.blocks):
+        np.testing.assert_array_equal(np.concatenate(list(trainer.read_block(block))), bits)
+
+
+def rewrite_tensors(directory, change_tensors):
+    save_file(change_tensors(load_file(directory / "model.safetensors")), directory / "new")
+    (directory / "new").replace(directory / "model.safetensors")
+    return directory
+
+
+@pytest.mark.parametrize(
+    ("family", "dtype"),
+    [("llama", "bfloat16"), ("qwen2", "float16"), ("qwen3", "bfloat16"), ("gpt2", "float32")],
+)
+def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
+    job = ImportedJob(create_checkpoint(tmp_path / "source", family, dtype), tmp_path, learning_rate=0.01)
+    chat_path = write_chats(tmp_path / "chats.jsonl")
+    trainer = TransformersTrainer(chat_path)
+    assert job.load_trainer(trainer) == 9
+
+    for _ in range(6):
+        block = job.get_next_block()
+        result = train_round(trainer, block)
+        assert_trainer_holds_blocks(trainer, job)
+        assert result.example_count == 4
+        job.append_version(result.delta)
+        trainer.write_block(block, job.blocks[block])
+
+    initial_loss, final_loss = (
+        compute_held_out_loss(job.export_version(version, tmp_path / str(version)), chat_path, 64)
+        for version in (0, 6)
+    )
+    assert final_loss < initial_loss - 0.5
+    assert trainer.evaluate_held_out() == pytest.approx(final_loss, abs=0.1)
+
+
+def test_a_round_equals_adam_on_the_whole_model_with_masked_labels(tmp_path):
+    source = create_checkpoint(tmp_path / "source", dtype="float16")
+    job = ImportedJob(source, tmp_path, batch_size=3)
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", chats_per_client=3))
+    job.load_trainer(trainer)
+    model = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
+    token_ids = torch.stack([example.token_ids for example in trainer.dataset.examples])
+    labels = token_ids.clone()
+    labels[:, : trainer.dataset.examples[0].target_positions[0]] = -100
+    loss = model(token_ids, labels=labels).loss
+    loss.backward()
+    tensors = job.descriptor.layout.blocks[1].tensors
+    gradient = torch.cat([model.get_parameter(tensor.name).grad.flatten() for tensor in tensors]).numpy()
+
+    result = train_round(trainer, 1)
+
+    assert (result.example_count, result.train_loss) == (3, pytest.approx(loss.item(), rel=1e-5))
+    is_significant = abs(gradient) > 1e-5
+    expected = -job.descriptor.learning_rate * np.sign(gradient)
+    np.testing.assert_allclose(result.delta[is_significant], expected[is_significant], rtol=0.01)
+
+
+def test_gpt2_files_without_prefix_and_with_mask_buffers_train(tmp_path):
+    source = rewrite_tensors(
+        create_checkpoint(tmp_path / "source", "gpt2", "float32"),
+        lambda tensors: (
+            {name.removeprefix("transformer."): tensor for name, tensor in tensors.items()}
+            | {"h.0.attn.bias": torch.ones(1, 1, 96, 96)}
+        ),
+    )
+    job = ImportedJob(source, tmp_path, max_length=512)
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", reply="longer than the context " * 9))
+    job.load_trainer(trainer)
+
+    assert train_round(trainer, 0).delta.any()
+    assert_trainer_holds_blocks(trainer, job)
+
+
+def test_the_checksum_reads_the_tensors_that_the_model_uses(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+    job.load_trainer(trainer)
+
+    trainer.model.model.layers[1].mlp.up_proj.weight[0, 0] += 1
+
+    assert (np.concatenate(list(trainer.read_block(1))) != job.blocks[1]).sum() == 1
+
+
+@pytest.mark.parametrize("chat_count", [0, 2])
+def test_failure_case_15_the_weight_is_the_number_of_examples_really_trained(tmp_path, chat_count):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", 2, chat_count), "client-1")
+    assert job.load_trainer(trainer) == chat_count
+
+    result = train_round(trainer, 0, step_count=10)
+
+    assert result.example_count == chat_count
+    assert result.delta.any() == bool(chat_count)
+    assert (result.train_loss is None) == (chat_count == 0)
+    assert trainer.evaluate_held_out() is None
+
+
+def test_a_checkpoint_with_a_missing_tensor_is_refused(tmp_path):
+    source = rewrite_tensors(
+        create_checkpoint(tmp_path / "source"),
+        lambda tensors: {name: tensor for name, tensor in tensors.items() if name != "model.norm.weight"},
+    )
+
+    with pytest.raises(InvalidInputError, match=r"model\.norm\.weight"):
+        compute_held_out_loss(source, write_chats(tmp_path / "chats.jsonl"), 64)
+
+
+def test_evaluation_equals_the_loss_of_transformers(tmp_path):
+    source = create_checkpoint(tmp_path / "source")
+    tokenizer = transformers.AutoTokenizer.from_pretrained(source)
+    messages = create_messages("Where is order 00?", "It is on its way.")
+    token_ids = tokenizer.apply_chat_template(messages, return_tensors="pt")["input_ids"][:, :-1]
+    labels = token_ids.clone()
+    labels[:, :-18] = -100
+    model = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
+
+    evaluation = evaluate_model(source, write_chats(tmp_path / "chats.jsonl", chats_per_client=1), 64, 3)
+
+    assert evaluation.loss == pytest.approx(model(token_ids, labels=labels).loss.item(), rel=1e-5)
+    assert evaluation.token_count == 18
+    assert [(sample.prompt, sample.reference) for sample in evaluation.samples] == [
+        ("Where is order 00?", "It is on its way.")
+    ]
