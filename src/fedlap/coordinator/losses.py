@@ -49,7 +49,9 @@ class LossLedger:
         return replace(
             summary,
             train_loss=_compute_median([report.train_loss for report in reports], summary.train_loss),
-            held_out_loss=_compute_median([report.held_out_loss for report in reports], summary.held_out_loss),
+            held_out_loss=_compute_median(
+                [report.held_out_loss for report in reports], summary.held_out_loss
+            ),
             diverged_count=self.count_diverged(summary.round),
         )
 

@@ -22,6 +22,8 @@ _REFRESHES_PER_STALL_TIMEOUT = 10
 _MAX_REFRESH_SECONDS = 0.1
 # A round without a deadline gets more clients after this many stall timeouts with too few present.
 _DESERTION_STALL_TIMEOUTS = 3
+# For this long, a new leader honours the invitations of its predecessor.
+_TAKEOVER_STALL_TIMEOUTS = 3
 
 
 class Scheduler:
@@ -36,6 +38,7 @@ class Scheduler:
         self.latest_version = job.latest_version
         self._next_refresh_at = now
         self._last_viable_at = now
+        self._takeover_end = now + _TAKEOVER_STALL_TIMEOUTS * self.timing.stall_timeout_seconds
         for cohort in job.cohorts:
             self.roster.restore_cohort(cohort.client_ids, now)
         self.apply_record(job, now)
@@ -73,7 +76,8 @@ class Scheduler:
             if is_assigned:
                 # Released, but it still has a round to finish. Its entry is not in the roster.
                 return InvitedClient(client_id, 0, now, now)
-            if not self.selector.consider_invitation(check_in.contributed_rounds):
+            is_inherited = check_in.is_invited and now < self._takeover_end
+            if not is_inherited and not self.selector.consider_invitation(check_in.contributed_rounds):
                 return None
             client = self.roster.add_client(client_id, now)
         client.report, client.reported_at = check_in, now

@@ -1,0 +1,60 @@
+"""Real clients with the tiny trainer, and servers in this process."""
+
+import asyncio
+import contextlib
+
+from fedlap.aggregator.server import run_aggregator
+from fedlap.client.runner import serve_client
+from fedlap.coordinator.server import run_coordinator
+from fedlap.transport.operator_client import OperatorClient
+from fedlap.transport.provisioning import create_access_profile, get_node_directory
+from tests.support.cluster import provision_cluster, wait_until
+
+
+@contextlib.asynccontextmanager
+async def run_tasks(coroutines):
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        yield tasks
+    finally:
+        for task in tasks:
+            task.cancel()
+        for result in await asyncio.gather(*tasks, return_exceptions=True):
+            if isinstance(result, Exception):
+                raise result
+
+
+def run_clients(directory, trainers):
+    return run_tasks(
+        serve_client(
+            create_access_profile(directory, "device", f"client-{index}"),
+            directory / f"client-{index}",
+            trainer,
+        )
+        for index, trainer in enumerate(trainers)
+    )
+
+
+@contextlib.asynccontextmanager
+async def run_servers(directory):
+    """Run one coordinator and two aggregators on this event loop, and yield an operator."""
+    provision_cluster(directory, 1, 2)
+    servers = [
+        run_coordinator(get_node_directory(directory, "coordinator-1")),
+        *(run_aggregator(get_node_directory(directory, f"aggregator-{number}")) for number in (1, 2)),
+    ]
+    profile = create_access_profile(directory, "operator", "operator")
+    async with run_tasks(servers), OperatorClient(profile, retry_seconds=120) as operator:
+        yield operator
+
+
+async def wait_for_status(operator, job_id, is_expected):
+    async def get_expected_status():
+        status = await operator.get_job(job_id)
+        return status if is_expected(status) else None
+
+    return await wait_until(get_expected_status, 240)
+
+
+async def wait_for_phase(operator, job_id, phase):
+    return await wait_for_status(operator, job_id, lambda status: status.phase == phase)

@@ -1,0 +1,194 @@
+"""Whole jobs on real servers and real clients."""
+
+import asyncio
+import contextlib
+import dataclasses
+import json
+import re
+
+import psutil
+import pytest
+
+from fedlap import failpoints
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import InvalidInputError, UnavailableError
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport.http_client import HttpClient
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
+from tests.support.cluster import create_http_client, run_cluster, wait_until
+from tests.support.trainer import TinyTrainer, create_tiny_model, submit_tiny_job
+
+
+def create_spec(rounds, **settings):
+    return JobSpec(rounds=rounds, clients_per_round=3, local_steps=4, **settings)
+
+
+def create_trainers(trainer_type=TinyTrainer):
+    return [trainer_type(step_seconds=0.01) for _ in range(3)]
+
+
+async def read_manifest(operator, digest, directory):
+    blobs = BlobStore(directory / "downloads")
+    await operator.download_blob(digest, blobs)
+    return json.loads(blobs.read_blob(digest))
+
+
+async def test_pause_resume_queue_and_rollback(tmp_path):
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000), "first")
+        await wait_for_status(operator, "first", lambda status: status.latest_version >= 3)
+        paused = await operator.control_job("first", "pause")
+        second = await operator.submit_job(
+            JobSubmission("second", create_spec(2), origin=VersionReference("first", 2))
+        )
+        assert second.phase == "queued"
+        assert (await operator.get_job("first")).latest_version == paused.latest_version
+
+        await operator.control_job("first", "resume")
+        await wait_for_status(
+            operator, "first", lambda status: status.latest_version > paused.latest_version + 2
+        )
+        await operator.control_job("first", "cancel")
+        second = await wait_for_phase(operator, "second", "finished")
+        origin = await read_manifest(operator, paused.manifest_digests[2], tmp_path)
+        start = await read_manifest(operator, second.manifest_digests[0], tmp_path)
+        assert start["blocks"] == origin["blocks"]
+
+
+async def test_a_submission_without_its_blobs_is_refused(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        model = create_tiny_model(BlobStore(tmp_path / "model"))
+        with pytest.raises(InvalidInputError, match="is not staged"):
+            await operator.submit_job(JobSubmission("job", create_spec(2), model))
+
+
+class DivergingTrainer(TinyTrainer):
+    round_count = 0
+
+    def finish_round(self):
+        self.round_count += 1
+        return dataclasses.replace(super().finish_round(), train_loss=2.0 if self.round_count < 6 else 20.0)
+
+
+async def test_a_diverging_job_pauses_itself_with_the_reason(tmp_path):
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers(DivergingTrainer)):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000))
+        status = await wait_for_phase(operator, "tiny", "paused")
+    assert status.reason_code == "diverged"
+    assert "rose from 2.000 to 20.000" in status.reason
+
+
+class NanLossTrainer(TinyTrainer):
+    def finish_round(self):
+        return dataclasses.replace(super().finish_round(), train_loss=float("nan"))
+
+
+async def test_failure_case_14_a_nan_loss_leaves_the_status_valid_json(tmp_path):
+    trainers = [*create_trainers()[:2], NanLossTrainer(step_seconds=0.01)]
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(5))
+        status = await wait_for_phase(operator, "tiny", "finished")
+    history = json.loads(encode_message(status), parse_constant=pytest.fail)["history"]
+    assert any(summary["diverged_count"] == 1 and 0 < summary["train_loss"] < 2 for summary in history)
+
+
+async def test_failure_case_04_resources_level_off_over_300_rounds(tmp_path):
+    async def measure_servers(version):
+        await wait_for_status(cluster.operator, "tiny", lambda status: status.latest_version >= version)
+        processes = [psutil.Process(process.pid) for process in cluster.processes.values()]
+        return sum(process.num_fds() for process in processes), sum(
+            process.memory_info().rss for process in processes
+        )
+
+    async with (
+        run_cluster(tmp_path, 1, 1) as cluster,
+        run_clients(tmp_path, [TinyTrainer() for _ in range(3)]),
+    ):
+        await submit_tiny_job(cluster.operator, tmp_path / "model", create_spec(300))
+        early_file_count, early_rss_bytes = await measure_servers(100)
+        late_file_count, late_rss_bytes = await measure_servers(295)
+        await wait_for_phase(cluster.operator, "tiny", "finished")
+
+        async def is_spool_empty():
+            (status,) = (await cluster.operator.get_node_statuses()).values()
+            return [health.spool_bytes for health in status.aggregators] == [0]
+
+        await wait_until(is_spool_empty)
+    assert late_file_count < early_file_count + 30
+    assert late_rss_bytes < 1.1 * early_rss_bytes
+
+
+@pytest.mark.parametrize("step", [*failpoints.STEPS_BY_PHASE["seal"], *failpoints.STEPS_BY_PHASE["commit"]])
+async def test_failure_case_05_the_last_round_survives_an_interruption_at_each_step(tmp_path, step):
+    interruptions = []
+
+    async def fail_once(reached_step, round_number):
+        if (reached_step, round_number) == (step, 3) and not interruptions:
+            interruptions.append(reached_step)
+            raise OSError("injected failure, which ends the leader's epoch")
+
+    failpoints.install_handler(fail_once)
+    try:
+        async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
+            await submit_tiny_job(operator, tmp_path / "model", create_spec(3))
+            await wait_until(lambda: interruptions)
+            status = await wait_for_phase(operator, "tiny", "finished")
+            manifests = [
+                await read_manifest(operator, digest, tmp_path) for digest in status.manifest_digests
+            ]
+    finally:
+        failpoints.install_handler(None)
+    assert [summary.round for summary in status.history] == [1, 2, 3]
+    assert [manifest["parent"] for manifest in manifests[1:]] == list(status.manifest_digests[:-1])
+
+
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+async def test_failure_case_08_each_kind_of_message_is_dropped_once(tmp_path, monkeypatch, is_reply_lost):
+    dropped_kinds = set()
+    send_request = HttpClient.request
+
+    @contextlib.asynccontextmanager
+    async def drop_first_request(self, method, url, **options):
+        kind = re.sub(r"^https://[^/]+|/[0-9a-f]{64}", "", url)
+        if kind in dropped_kinds or kind.startswith("/operator"):
+            async with send_request(self, method, url, **options) as response:
+                yield response
+            return
+        dropped_kinds.add(kind)
+        if is_reply_lost:
+            async with send_request(self, method, url, **options):
+                pass
+        raise UnavailableError(f"{kind} was dropped")
+
+    monkeypatch.setattr(HttpClient, "request", drop_first_request)
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(4))
+        await wait_for_status(operator, "tiny", lambda status: status.reason_code == "waiting_for_clients")
+        async with run_clients(tmp_path, create_trainers()):
+            await wait_for_phase(operator, "tiny", "finished")
+    seal_kinds = {f"/node/v1/seal/{name}" for name in ("freeze", "select", "reduce", "unfreeze")}
+    node_kinds = {"/node/v1/view", "/node/v1/status", "/node/v1/aggregators"}
+    assert seal_kinds | node_kinds | {"/v1/check-in", "/v1/uploads"} <= dropped_kinds
+
+
+async def test_failure_case_09_a_recovering_coordinator_says_retry_later(tmp_path):
+    async with (
+        run_cluster(tmp_path, 3, 1) as cluster,
+        create_http_client(tmp_path, "device", "phone") as http,
+    ):
+        await submit_tiny_job(cluster.operator, tmp_path / "model", create_spec(2))
+        for number in (1, 2, 3):
+            cluster.kill_node(f"coordinator-{number}")
+        cluster.start_node("coordinator-1")
+        url = cluster.create_profile("device", "phone").coordinator_urls[0]
+
+        async def is_refused_as_recovering():
+            with pytest.raises(UnavailableError) as refusal:
+                await http.call("POST", url + "/v1/check-in", {}, timeout_seconds=10)
+            return "recovering" in str(refusal.value) and refusal.value.retry_after_seconds > 0
+
+        await wait_until(is_refused_as_recovering)
+        await asyncio.to_thread(lambda: [cluster.start_node(f"coordinator-{number}") for number in (2, 3)])
+        assert (await cluster.operator.get_job("tiny")).phase == "running"
