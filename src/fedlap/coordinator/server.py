@@ -8,6 +8,7 @@ from aiohttp import web
 
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.coordinator.aggregator_pool import AggregatorRegistry
+from fedlap.coordinator.dashboard import create_dashboard_routes
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.local_blobs import LocalBlobs
 from fedlap.coordinator.metrics import LeaderCollector
@@ -48,6 +49,7 @@ class Coordinator:
     async def run(self) -> None:
         routes = [
             *self._replication.routes,
+            *create_dashboard_routes(),
             *OperatorApi(self._require_leader, self._node.config.retained_job_count).routes,
             web.post(CHECK_IN_PATH, self._check_in),
             web.post(REGISTER_PATH, self._register_aggregator),
@@ -124,7 +126,11 @@ class Coordinator:
         return create_response()
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
+        config = self._node.config
+        peer_ids = tuple(peer.node_id for peer in config.coordinators if peer.node_id != config.node_id)
         aggregators = self._leader.pool.list_health() if self._leader else ()
         return create_response(
-            CoordinatorStatus(replica=self._replication.get_status(), aggregators=aggregators)
+            CoordinatorStatus(
+                replica=self._replication.get_status(), peer_ids=peer_ids, aggregators=aggregators
+            )
         )

@@ -120,5 +120,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 class CoordinatorStatus(msgspec.Struct, frozen=True, kw_only=True):
     replica: ReplicaStatus
+    peer_ids: tuple[str, ...] = ()
+    """The other coordinators."""
     aggregators: tuple[AggregatorHealth, ...] = ()
     """Reported by the leader only."""
