@@ -46,7 +46,11 @@ class ComputePath:
         """Run the most urgent action. Return False, without suspending, if there is none."""
         pipeline = self._pipeline
         version = pipeline.installed_version
-        if pipeline.example_count and (assignment := self._find_ready_assignment()):
+        assignment = self._find_ready_assignment()
+        if assignment and pipeline.example_count is None:
+            # Downloads stop at the base version, so the installed version may stay incomplete.
+            await self._load_model(assignment.base_version)
+        elif assignment and pipeline.example_count:
             await self._run_round(assignment)
         elif not self._is_usable(version):
             return False
