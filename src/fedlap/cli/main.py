@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from fedlap.cli import client, cluster, job, model, node, token
+from fedlap.cli import client, cluster, job, model, node, simulate, token
 from fedlap.protocol.errors import FedlapError
 
 app = typer.Typer(
@@ -21,6 +21,8 @@ app.add_typer(token.app, name="token")
 app.command("eval")(model.evaluate_models)
 app.command("verify")(model.verify_model)
 app.command("node")(node.run_node)
+app.command("simulate")(simulate.simulate_scenario)
+app.add_typer(simulate.hosts_app, name="simulate-hosts")
 
 
 def main() -> None:

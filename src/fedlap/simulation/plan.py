@@ -12,27 +12,28 @@ from typing import Literal
 import msgspec
 
 from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.simulation.scenario import Scenario
 
 JOB_ID = "simulation"
 
-_PHONE_NETWORK = ipaddress.IPv4Network("10.128.0.0/9")
+# Reserved addresses, which no real host has.
+_PHONE_NETWORK = ipaddress.IPv4Network("240.0.0.0/9")
 _WORKER_PREFIX_LENGTH = 19
 MAX_PHONES_PER_WORKER = 2 ** (32 - _WORKER_PREFIX_LENGTH) - 2
 MAX_WORKERS = 2 ** (_WORKER_PREFIX_LENGTH - _PHONE_NETWORK.prefixlen)
 
 
 class PhoneProfile(msgspec.Struct, frozen=True, kw_only=True):
-    index: int
     client_id: str
     source_address: str | None
     """The address that every socket of the phone binds. None if links are not shaped."""
     link_factor: float
     """Link rates relative to the median phone."""
     downlink_bytes_per_second: float
-    """For the shaper only. Infinite rates are written as 0."""
+    """For the shaper only. 0 if links are not shaped."""
     uplink_bytes_per_second: float
     speed: float
     """local_steps steps take T / speed."""
@@ -46,6 +47,7 @@ class ServerPlan(msgspec.Struct, frozen=True, kw_only=True):
     host_index: int
     address: str
     port: int
+    url: str
 
 
 class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,16 +58,14 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     model: ImportedModel
     block_train_seconds: tuple[float, ...]
     """T of each block: the median phone's time for local_steps steps."""
-    client_ids: tuple[str, ...]
     shaping: Literal["tc", "none"]
     is_isolated: bool
     """Every server has its own network namespace on the only host."""
     host_addresses: tuple[str, ...]
+    """Empty if the run has one host."""
     servers: tuple[ServerPlan, ...]
     worker_host_indices: tuple[int, ...]
     """The host of each fleet worker. Worker w runs the phones whose index modulo the worker count is w."""
-    trainer_thread_count: int = 1
-    """Real training: PyTorch threads of each phone, as in the measurement of T."""
 
     @property
     def train_seconds(self) -> float:
@@ -78,12 +78,24 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     def create_job_descriptor(self) -> JobDescriptor:
         return create_descriptor(JOB_ID, self.scenario.create_job_spec(), self.model.layout)
 
-    def list_worker_phones(self, worker_index: int) -> list[PhoneProfile]:
-        return self.create_phone_profiles()[worker_index :: self.worker_count]
+    def get_host_index(self, address: str) -> int:
+        if address not in self.host_addresses:
+            raise NotFoundError(f"the plan has no host {address!r}; it has {', '.join(self.host_addresses)}")
+        return self.host_addresses.index(address)
+
+    def list_servers(self, host_index: int) -> list[ServerPlan]:
+        return [server for server in self.servers if server.host_index == host_index]
+
+    def list_workers(self, host_index: int) -> list[int]:
+        return [index for index, host in enumerate(self.worker_host_indices) if host == host_index]
+
+    def needs_router(self, host_index: int) -> bool:
+        """Return whether the host's processes run in private network namespaces."""
+        return self.is_isolated or (self.shaping == "tc" and host_index in self.worker_host_indices)
 
     def create_phone_profiles(self) -> list[PhoneProfile]:
         fleet, spec = self.scenario.fleet, self.scenario.create_job_spec()
-        phone_count = len(self.client_ids)
+        phone_count = fleet.population
         generator = random.Random(f"{self.scenario.seed}/phones")
         link_factors = _draw_log_normal(generator, phone_count, fleet.link_sigma)
         speeds = _draw_log_normal(generator, phone_count, fleet.compute_sigma)
@@ -93,8 +105,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         median_rate = self._compute_median_downlink_rate()
         return [
             PhoneProfile(
-                index=index,
-                client_id=client_id,
+                client_id=get_client_id(index),
                 source_address=self._get_source_address(index),
                 link_factor=link_factors[index],
                 downlink_bytes_per_second=median_rate * link_factors[index],
@@ -102,7 +113,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
                 speed=speeds[index],
                 example_count=min(2**31, math.ceil(example_scale / ranks[index] ** fleet.examples_zipf)),
             )
-            for index, client_id in enumerate(self.client_ids)
+            for index in range(phone_count)
         ]
 
     def _compute_median_downlink_rate(self) -> float:
@@ -117,6 +128,10 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
             return None
         position, worker_index = divmod(phone_index, self.worker_count)
         return str(get_worker_network(worker_index)[position + 1])
+
+
+def get_client_id(phone_index: int) -> str:
+    return f"phone-{phone_index}"
 
 
 def get_worker_network(worker_index: int) -> ipaddress.IPv4Network:
@@ -148,29 +163,51 @@ class RunDirectory:
         return self.root / "cluster"
 
     @property
-    def model_directory(self) -> Path:
+    def initial_blob_directory(self) -> Path:
         """Version 0's blocks and assets, one file per digest."""
-        return self.root / "model"
+        return self.root / "initial-blobs"
 
     @property
     def scratch_directory(self) -> Path:
-        """Phones' stores and other bulk data. Deleted at the end of the run."""
+        """Servers' data, phones' stores and other bulk data. Deleted at the end of the run."""
         return self.root / "scratch"
 
     @property
     def results_directory(self) -> Path:
-        """Compact per-host results, with names that are unique across hosts. Input of audit and report."""
+        """Compact results, with names that are unique across hosts. The input of audit and report."""
         return self.root / "results"
 
     @property
     def log_directory(self) -> Path:
         return self.root / "logs"
 
-    def get_node_directory(self, node_id: str) -> Path:
-        return self.cluster_directory / "nodes" / node_id
+    @property
+    def model_directory(self) -> Path:
+        """Real training: the exported final version."""
+        return self.root / "model"
 
-    def get_data_directory(self, node_id: str) -> Path:
-        return self.get_node_directory(node_id) / "data"
+    @property
+    def report_path(self) -> Path:
+        return self.root / "report.json"
+
+    @property
+    def marker_path(self) -> Path:
+        """Exists in the directory of a run, whose files the next run may replace."""
+        return self.root / ".fedlap-run"
+
+    def list_directories(self) -> list[Path]:
+        return [
+            *self.list_temporary_directories(),
+            self.results_directory,
+            self.log_directory,
+            self.model_directory,
+        ]
+
+    def list_temporary_directories(self) -> list[Path]:
+        return [self.cluster_directory, self.initial_blob_directory, self.scratch_directory]
+
+    def get_chat_path(self, client_id: str) -> Path:
+        return self.scratch_directory / "chats" / f"{client_id}.jsonl"
 
     def load_plan(self) -> RunPlan:
         return decode_message(self.plan_path.read_bytes(), RunPlan)

@@ -1,0 +1,86 @@
+"""`fedlap simulate` and `fedlap simulate-hosts`: run a scenario on one machine or on several."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+hosts_app = typer.Typer(
+    help="Run a scenario on several hosts: prepare, run on each host, merge.", no_args_is_help=True
+)
+
+ScenarioArgument = Annotated[Path, typer.Argument(help="A scenario file.")]
+OutputOption = Annotated[Path, typer.Option("--output-dir", help="Directory for the report and the logs.")]
+SetOption = Annotated[
+    list[str] | None, typer.Option("--set", metavar="TABLE.KEY=VALUE", help="Override a key. Repeatable.")
+]
+RunArgument = Annotated[Path, typer.Argument(help="The directory from `simulate-hosts prepare`.")]
+HostsOption = Annotated[str, typer.Option(help="Comma-separated host names or IPv4 addresses.")]
+
+
+def simulate_scenario(
+    scenario: ScenarioArgument, output_directory: OutputOption, overrides: SetOption = None
+) -> None:
+    """Run a cluster and an emulated fleet on shaped links, inject faults, audit and write a report."""
+    from fedlap.simulation.console import ProgressPrinter, print_outcome
+    from fedlap.simulation.plan import RunDirectory
+    from fedlap.simulation.run import run_simulation
+    from fedlap.simulation.scenario import load_scenario
+
+    report = run_simulation(load_scenario(scenario, overrides or ()), output_directory, ProgressPrinter())
+    print_outcome(report, RunDirectory(output_directory))
+
+
+@hosts_app.command("prepare")
+def prepare_hosts(
+    scenario: ScenarioArgument,
+    output_directory: OutputOption,
+    coordinator_hosts: HostsOption,
+    aggregator_hosts: HostsOption,
+    fleet_hosts: HostsOption,
+    workers_per_host: Annotated[int, typer.Option(min=1, help="Phone processes on each fleet host.")] = 4,
+    overrides: SetOption = None,
+) -> None:
+    """Write the small directory that every host needs a copy of. It holds the cluster's keys."""
+    from fedlap.simulation.console import ProgressPrinter
+    from fedlap.simulation.plan import RunDirectory
+    from fedlap.simulation.prepare import Hosts, prepare_run
+    from fedlap.simulation.scenario import load_scenario
+
+    hosts = Hosts(
+        coordinator_hosts.split(","), aggregator_hosts.split(","), fleet_hosts.split(","), workers_per_host
+    )
+    run = RunDirectory(output_directory.absolute())
+    prepare_run(load_scenario(scenario, overrides or ()), run, ProgressPrinter(), hosts)
+
+
+@hosts_app.command("run")
+def run_one_host(
+    directory: RunArgument,
+    host: Annotated[str, typer.Option(help="This host, as it was given to `prepare`.")],
+    data_directory: Annotated[
+        Path | None, typer.Option("--data-dir", help="Servers' data. Default: inside DIRECTORY.")
+    ] = None,
+    submit_delay_seconds: Annotated[
+        float, typer.Option(min=0, help="Time that the first coordinator's host gives the phones to start.")
+    ] = 30.0,
+) -> None:
+    """Run this host's servers or phones until the job ends, and write DIRECTORY/results."""
+    from fedlap.simulation.console import ProgressPrinter
+    from fedlap.simulation.plan import RunDirectory
+    from fedlap.simulation.run import run_host
+
+    run = RunDirectory(directory.absolute())
+    host_index = run.load_plan().get_host_index(host)
+    run_host(run, host_index, ProgressPrinter(), data_directory, submit_delay_seconds)
+
+
+@hosts_app.command("merge")
+def merge_hosts(directory: RunArgument) -> None:
+    """Audit the results of all hosts, copied anywhere below DIRECTORY/results, and write the report."""
+    from fedlap.simulation.console import ProgressPrinter, print_outcome
+    from fedlap.simulation.plan import RunDirectory
+    from fedlap.simulation.run import merge_results
+
+    run = RunDirectory(directory.absolute())
+    print_outcome(merge_results(run, ProgressPrinter()), run)

@@ -1,0 +1,143 @@
+"""Private network namespaces: one per server and per fleet worker, joined by a router.
+
+The router is the namespace of the calling process, which must be a private one. The namespaces have no
+names and no mounts. Each lives as long as a process inside it, so runs cannot collide or leave any behind.
+"""
+
+import functools
+import ipaddress
+import os
+import subprocess
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from fedlap.protocol.errors import FedlapError
+
+DEVICE = "eth0"
+_LINK_NETWORK = ipaddress.IPv4Network("198.18.0.0/15")
+_ROUTER_ADDRESS = _LINK_NETWORK[1]
+# Debian leaves the directories of ip and tc out of an ordinary user's PATH.
+_TOOL_PATH = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
+# The host's default may be BBR, whose pacing timers would be charged to the servers.
+_ROUTE_OPTIONS = "onlink congctl reno"
+
+
+def get_link_address(link_index: int) -> str:
+    return str(_LINK_NETWORK[link_index + 2])
+
+
+def get_isolation_command() -> list[str]:
+    """Return the prefix that runs a command as root of new network and mount namespaces."""
+    return ["unshare", "--net", "--mount", *([] if os.geteuid() == 0 else ["--map-root-user"])]
+
+
+@functools.cache
+def is_isolation_permitted() -> bool:
+    """Return whether this user can create namespaces, and the kernel has what shaping needs."""
+    script = (
+        "ip link add name one type veth peer name two && ip link add name three type ifb"
+        " && tc qdisc add dev one root htb && tc qdisc add dev one ingress && nsenter --version"
+        " && tc filter add dev one ingress u32 match u32 0 0 action mirred egress redirect dev three"
+    )
+    try:
+        run_tool([*get_isolation_command(), "sh", "-c", script])
+    except (FedlapError, OSError):
+        return False
+    return True
+
+
+def run_tool(command: Sequence[str], input_lines: Iterable[str] = ()) -> None:
+    result = subprocess.run(
+        command,
+        input="".join(f"{line}\n" for line in input_lines),
+        text=True,
+        capture_output=True,
+        env={**os.environ, "PATH": _TOOL_PATH},
+    )
+    if result.returncode:
+        raise FedlapError(f"`{' '.join(command)}` failed: {result.stderr.strip()[-500:]}")
+
+
+class Namespace:
+    """A network namespace that a child process holds open until `close` or the end of this process."""
+
+    def __init__(self) -> None:
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        assert self._holder.stdout is not None
+        if not self._holder.stdout.readline():
+            raise FedlapError("`unshare --net` could not create a network namespace")
+        self.pid = self._holder.pid
+        self.command_prefix = ["nsenter", f"--net=/proc/{self.pid}/ns/net"]
+
+    def close(self) -> None:
+        self._holder.communicate()
+
+    def run_batch(self, tool: str, commands: Iterable[str]) -> None:
+        run_tool([*self.command_prefix, tool, "-batch", "-"], commands)
+
+    def set_tcp_option(self, name: str, value: str) -> None:
+        run_tool([*self.command_prefix, "tee", f"/proc/sys/net/ipv4/{name}"], [value])
+
+    def read_byte_counts(self, device: str) -> tuple[int, int]:
+        """Return the bytes that `device` has received and sent, with all headers."""
+        for line in Path(f"/proc/{self.pid}/net/dev").read_text().splitlines():
+            name, _, counters = line.partition(":")
+            if name.strip() == device:
+                return int(counters.split()[0]), int(counters.split()[8])
+        return 0, 0
+
+
+class Router:
+    """Forwards between the namespaces that it creates, and cuts addresses off."""
+
+    def __init__(self, exit_stack: ExitStack) -> None:
+        self._exit_stack = exit_stack
+        self._drop_counts: Counter[str] = Counter()
+        self._run_batch(["link set lo up", f"address add {_ROUTER_ADDRESS}/32 dev lo"])
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # With reverse-path filtering, a blackhole route also drops the packets from its address.
+        Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("1")
+
+    def create_namespace(self, link_index: int, subnet: ipaddress.IPv4Network | None = None) -> Namespace:
+        """Create a namespace that owns get_link_address(link_index) and every address of `subnet`."""
+        namespace = Namespace()
+        self._exit_stack.callback(namespace.close)
+        address, device = get_link_address(link_index), f"link{link_index}"
+        # Toward phones, one segment per packet: a shaper would pass a 64 kB GSO packet as one burst.
+        limit = "gso_max_segs 1" if subnet else ""
+        router_commands = [
+            f"link add name {device} {limit} type veth peer name {DEVICE} {limit} netns {namespace.pid}",
+            f"link set {device} up",
+            f"route add {address} dev {device} metric 1",
+        ]
+        namespace_commands = [
+            "link set lo up",
+            f"address add {address}/32 dev {DEVICE}",
+            f"link set {DEVICE} up",
+            f"route add default via {_ROUTER_ADDRESS} dev {DEVICE} {_ROUTE_OPTIONS}",
+        ]
+        if subnet:
+            router_commands.append(f"route add {subnet} via {address} dev {device} {_ROUTE_OPTIONS}")
+            namespace_commands.append(f"route add local {subnet} dev lo")
+        self._run_batch(router_commands)
+        namespace.run_batch("ip", namespace_commands)
+        return namespace
+
+    def add_local_addresses(self, addresses: Iterable[str]) -> None:
+        self._run_batch(f"address add {address}/32 dev lo" for address in addresses)
+
+    @contextmanager
+    def drop_packets(self, addresses: Collection[str]) -> Iterator[None]:
+        """Silently drop all packets from and to `addresses`. Several calls may overlap."""
+        self._run_batch(f"route add blackhole {item}" for item in addresses if not self._drop_counts[item])
+        self._drop_counts.update(addresses)
+        yield
+        self._drop_counts.subtract(addresses)
+        self._run_batch(f"route delete blackhole {item}" for item in addresses if not self._drop_counts[item])
+
+    def _run_batch(self, commands: Iterable[str]) -> None:
+        run_tool(["ip", "-batch", "-"], commands)

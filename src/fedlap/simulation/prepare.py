@@ -1,0 +1,177 @@
+"""Creation of a run directory: the placement of servers and workers, the cluster's keys and the plan."""
+
+import contextlib
+import itertools
+import math
+import os
+import shutil
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.simulation import real_training
+from fedlap.simulation.initial_model import create_initial_model
+from fedlap.simulation.network import get_link_address, is_isolation_permitted
+from fedlap.simulation.plan import MAX_PHONES_PER_WORKER, MAX_WORKERS, RunDirectory, RunPlan, ServerPlan
+from fedlap.simulation.progress import Progress, ProgressCallback
+from fedlap.simulation.scenario import Scenario
+from fedlap.transport.addresses import create_peers
+from fedlap.transport.config import NodeRole, PeerConfig
+from fedlap.transport.provisioning import initialise_cluster
+
+# Parameters per second whose updates and patches one worker handles at about a third of a core.
+_WORKER_PARAMETERS_PER_SECOND = 8_000_000
+_MAX_COHORT_PER_WORKER = 25
+
+
+@dataclass(frozen=True)
+class Hosts:
+    """Names or IPv4 addresses per role. Servers and workers are dealt to their hosts in turn."""
+
+    coordinators: Sequence[str]
+    aggregators: Sequence[str]
+    fleet: Sequence[str]
+    workers_per_host: int
+
+    def list_addresses(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys([*self.coordinators, *self.aggregators, *self.fleet]))
+
+
+def prepare_run(
+    scenario: Scenario, run: RunDirectory, on_progress: ProgressCallback, hosts: Hosts | None = None
+) -> RunPlan:
+    """Write the plan and the cluster directory of a run on `hosts`, or on this machine."""
+    is_isolated = hosts is None and is_isolation_permitted()
+    _check_requirements(scenario, hosts, is_isolated)
+    _clear_run_directory(run)
+    on_progress(Progress("preparing the model"))
+    model = create_initial_model(scenario, None if hosts else run.initial_blob_directory)
+    block_train_seconds = (scenario.fleet.train_seconds,) * len(model.layout.blocks)
+    if not scenario.is_synthetic:
+        real_training.split_chats(scenario, run)
+        on_progress(Progress("measuring the training time"))
+        block_train_seconds = real_training.measure_train_seconds(scenario, model, run)
+
+    peers = _create_peers(scenario, hosts, is_isolated)
+    initialise_cluster(run.cluster_directory, peers["coordinator"], peers["aggregator"])
+    host_addresses = hosts.list_addresses() if hosts else ()
+    servers = tuple(
+        ServerPlan(
+            node_id=peer.node_id,
+            role=role,
+            host_index=host_addresses.index(peer.host) if hosts else 0,
+            address=peer.host,
+            port=peer.port,
+            url=peer.url,
+        )
+        for role, role_peers in peers.items()
+        for peer in role_peers
+    )
+    plan = RunPlan(
+        scenario=scenario,
+        model=model,
+        block_train_seconds=block_train_seconds,
+        shaping="tc" if (hosts or is_isolated) and scenario.fleet.transfer_ratio else "none",
+        is_isolated=is_isolated,
+        host_addresses=host_addresses,
+        servers=servers,
+        worker_host_indices=_place_workers(scenario, hosts),
+    )
+    plan.create_job_descriptor()
+    run.plan_path.write_bytes(encode_message(plan))
+    return plan
+
+
+def _check_requirements(scenario: Scenario, hosts: Hosts | None, is_isolated: bool) -> None:
+    if scenario.cluster.coordinators > 1 and hosts is None and shutil.which("etcd") is None:
+        raise InvalidInputError("cluster.coordinators above 1 needs etcd; install it or set the key to 1")
+    if scenario.data.eval is not None:
+        os.stat(scenario.data.eval)
+    if hosts is not None and not scenario.is_synthetic:
+        raise InvalidInputError("a run on several hosts needs a synthetic model")
+    if hosts is not None and not {*hosts.coordinators, *hosts.aggregators}.isdisjoint(hosts.fleet):
+        raise InvalidInputError("a fleet host cannot also run servers")
+    for index, fault in enumerate(scenario.faults):
+        if fault.target == "clients":
+            has_router = is_isolated or (hosts is not None and scenario.fleet.transfer_ratio > 0)
+            is_possible = has_router or fault.action != "partition"
+        else:
+            is_possible = is_isolated or fault.action not in ("partition", "fill_disk")
+        if not is_possible:
+            reason = "servers on several hosts have none" if hosts else "this system refuses them"
+            raise InvalidInputError(f"faults[{index}]: {fault.action} needs Linux namespaces, and {reason}")
+
+
+def _clear_run_directory(run: RunDirectory) -> None:
+    """Create the directory. An earlier run's files are replaced; other files stay."""
+    directories = run.list_directories()
+    if not run.marker_path.exists() and any(directory.exists() for directory in directories):
+        names = ", ".join(directory.name for directory in directories if directory.exists())
+        raise ConflictError(
+            f"{run.root} is not the directory of an earlier run, and already contains {names}"
+        )
+    for directory in directories:
+        shutil.rmtree(directory, ignore_errors=True)
+    for path in (run.plan_path, run.report_path, run.report_path.with_suffix(".html")):
+        path.unlink(missing_ok=True)
+    run.root.mkdir(parents=True, exist_ok=True)
+    run.marker_path.touch()
+
+
+def _create_peers(
+    scenario: Scenario, hosts: Hosts | None, is_isolated: bool
+) -> dict[NodeRole, list[PeerConfig]]:
+    counts: dict[NodeRole, int] = {
+        "coordinator": scenario.cluster.coordinators,
+        "aggregator": scenario.cluster.aggregators,
+    }
+    if hosts is None and not is_isolated:
+        ports = iter(_find_free_ports(3 * counts["coordinator"] + counts["aggregator"]))
+        return {
+            role: [
+                PeerConfig(f"{role}-{index + 1}", "127.0.0.1", *itertools.islice(ports, port_count))
+                for index in range(counts[role])
+            ]
+            for role, port_count in zip(counts, (3, 1), strict=True)
+        }
+    if hosts is None:
+        addresses = [get_link_address(index) for index in range(sum(counts.values()))]
+        sources: list[Sequence[str]] = [addresses, addresses[counts["coordinator"] :]]
+    else:
+        sources = [hosts.coordinators, hosts.aggregators]
+    return {
+        role: create_peers(role, list(itertools.islice(itertools.cycle(source), counts[role])))
+        for role, source in zip(counts, sources, strict=True)
+    }
+
+
+def _find_free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [listener.getsockname()[1] for listener in listeners]
+
+
+def _place_workers(scenario: Scenario, hosts: Hosts | None) -> tuple[int, ...]:
+    fleet = scenario.fleet
+    host_indices = [hosts.list_addresses().index(address) for address in hosts.fleet] if hosts else [0]
+    if hosts is not None:
+        worker_count = len(host_indices) * hosts.workers_per_host
+    elif scenario.is_synthetic:
+        parameters_per_second = (
+            fleet.clients_per_round * scenario.model.block_parameters / fleet.train_seconds
+        )
+        load = max(
+            parameters_per_second / _WORKER_PARAMETERS_PER_SECOND,
+            fleet.clients_per_round / _MAX_COHORT_PER_WORKER,
+        )
+        worker_count = min(math.ceil(load), len(os.sched_getaffinity(0)) * 3 // 4)
+    else:
+        worker_count = fleet.population
+    worker_count = min(
+        max(worker_count, math.ceil(fleet.population / MAX_PHONES_PER_WORKER)), fleet.population
+    )
+    if worker_count > MAX_WORKERS:
+        raise InvalidInputError(f"the fleet needs {worker_count} processes; the limit is {MAX_WORKERS}")
+    return tuple(itertools.islice(itertools.cycle(host_indices), worker_count))

@@ -1,0 +1,105 @@
+"""What a run with a real model adds: chats per phone, the measurement of T, export and evaluation."""
+
+import asyncio
+import statistics
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fedlap.model.exporter import export_version
+from fedlap.model.history import list_history_blobs
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.job import create_descriptor
+from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.operator_messages import ImportedModel, JobStatus
+from fedlap.simulation.plan import JOB_ID, RunDirectory, get_client_id
+from fedlap.simulation.scenario import Scenario
+from fedlap.storage.blobs import BlobStore
+from fedlap.training.chats import read_chats
+from fedlap.transport.operator_client import OperatorClient
+
+_WHOLE_FLEET = "all-phones"
+
+
+def split_chats(scenario: Scenario, run: RunDirectory) -> None:
+    """Give each phone a file with the chats of one of the first `population` client ids."""
+    train_path, population = Path(str(scenario.data.train)), scenario.fleet.population
+    messages_by_client: defaultdict[str, list[object]] = defaultdict(list)
+    for chat in read_chats(train_path):
+        if chat.client_id is not None:
+            messages_by_client[chat.client_id].append({"messages": chat.messages})
+    if len(messages_by_client) < population:
+        raise InvalidInputError(
+            f"fleet.population ({population}) exceeds the {len(messages_by_client)} ids in {train_path}"
+        )
+    files = [msgspec.json.Encoder().encode_lines(lines) for lines in messages_by_client.values()][:population]
+    run.get_chat_path(_WHOLE_FLEET).parent.mkdir(parents=True)
+    run.get_chat_path(_WHOLE_FLEET).write_bytes(b"".join(files))
+    for index, content in enumerate(files):
+        run.get_chat_path(get_client_id(index)).write_bytes(content)
+
+
+def measure_train_seconds(scenario: Scenario, model: ImportedModel, run: RunDirectory) -> tuple[float, ...]:
+    """Time one round per scheduled block on one thread, like a phone's. Other blocks get the mean."""
+    import torch
+
+    from fedlap.training.trainer import TransformersTrainer
+
+    job = create_descriptor(JOB_ID, scenario.create_job_spec(), model.layout)
+    asset_directory = run.scratch_directory / "assets"
+    asset_directory.mkdir()
+    for asset in model.layout.assets:
+        (asset_directory / asset.file_name).symlink_to(run.initial_blob_directory / asset.digest)
+    trainer = TransformersTrainer(run.get_chat_path(_WHOLE_FLEET))
+    block_paths = [run.initial_blob_directory / digest for digest in model.block_digests]
+    if not trainer.load_model(job, asset_directory, lambda block: np.fromfile(block_paths[block], np.uint16)):
+        raise InvalidInputError(f"{scenario.data.train} has no assistant reply to train on")
+
+    def time_round(block: int, step_limit: int) -> float:
+        start_time = time.perf_counter()
+        trainer.start_round(block, seed=block)
+        step_count = sum(trainer.train_step() for _ in range(step_limit))
+        trainer.finish_round()
+        return (time.perf_counter() - start_time) * step_limit / step_count
+
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)
+    time_round(0, 2)  # warm-up
+    seconds = {block: time_round(block, job.spec.local_steps) for block in sorted(set(job.schedule))}
+    torch.set_num_threads(thread_count)
+    return tuple(seconds.get(block, statistics.mean(seconds.values())) for block in range(len(block_paths)))
+
+
+async def export_models(operator: OperatorClient, status: JobStatus, run: RunDirectory) -> None:
+    """Export the first and the latest version through the operator API."""
+    store = BlobStore(run.initial_blob_directory, is_durable=False)
+    for digest in (status.descriptor_digest, *status.manifest_digests):
+        await operator.download_blob(digest, store)
+    chain = ManifestChain(store.read_blob(status.descriptor_digest))
+    for digest in status.manifest_digests:
+        chain.append_manifest(store.read_blob(digest))
+    for digest in list_history_blobs(chain, chain.latest_version):
+        if not store.has_blob(digest):
+            await operator.download_blob(digest, store)
+    for version, directory in ((0, _get_initial_directory(run)), (chain.latest_version, run.model_directory)):
+        await asyncio.to_thread(export_version, chain, version, store.get_path, directory)
+
+
+def evaluate_models(scenario: Scenario, run: RunDirectory) -> tuple[float | None, float | None]:
+    """Return the held-out loss of the two exported versions."""
+    if scenario.data.eval is None or not run.model_directory.exists():
+        return None, None
+    from fedlap.training.evaluation import compute_held_out_loss
+
+    initial_loss, final_loss = (
+        compute_held_out_loss(directory, Path(scenario.data.eval), scenario.create_job_spec().max_length)
+        for directory in (_get_initial_directory(run), run.model_directory)
+    )
+    return initial_loss, final_loss
+
+
+def _get_initial_directory(run: RunDirectory) -> Path:
+    return run.scratch_directory / "initial-model"

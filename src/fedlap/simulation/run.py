@@ -1,0 +1,104 @@
+"""Entry points of a simulation: a whole run on this machine, one host's part, and the merge of the parts."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.simulation import host, real_training
+from fedlap.simulation.audit.checks import audit_history
+from fedlap.simulation.history import History, get_payload_directory
+from fedlap.simulation.initial_model import require_initial_blobs
+from fedlap.simulation.network import get_isolation_command
+from fedlap.simulation.plan import RunDirectory
+from fedlap.simulation.prepare import prepare_run
+from fedlap.simulation.progress import Progress, ProgressCallback
+from fedlap.simulation.report import Report, create_report
+from fedlap.simulation.results import load_host_results
+from fedlap.simulation.scenario import Scenario
+
+# Hosts' clocks may differ by this much without the audit reporting a wrong order of events.
+_CLOCK_TOLERANCE_SECONDS = 0.1
+
+
+def run_simulation(
+    scenario: Scenario, output_directory: Path, on_progress: ProgressCallback = lambda progress: None
+) -> Report:
+    """Run `scenario` on this machine and write its report. `Report.errors` says whether it failed."""
+    run = RunDirectory(output_directory.absolute())
+    try:
+        prepare_run(scenario, run, on_progress)
+        run_host(run, 0, on_progress)
+        return merge_results(run, on_progress)
+    finally:
+        if run.marker_path.exists():
+            for directory in (
+                *run.list_temporary_directories(),
+                get_payload_directory(run.results_directory),
+            ):
+                shutil.rmtree(directory, ignore_errors=True)
+
+
+def run_host(
+    run: RunDirectory,
+    host_index: int,
+    on_progress: ProgressCallback,
+    data_directory: Path | None = None,
+    submit_delay_seconds: float = 0.0,
+) -> None:
+    """Run one host's servers and phones until the job ends, and write the host's results."""
+    plan = run.load_plan()
+    if host_index == 0 or plan.list_workers(host_index):
+        require_initial_blobs(plan, run.initial_blob_directory)
+    if plan.host_addresses and plan.needs_router(host_index) and os.geteuid() != 0:
+        raise InvalidInputError("a fleet host needs root to connect its shaped links to other hosts")
+    for directory in (run.results_directory, run.log_directory, run.scratch_directory):
+        directory.mkdir(exist_ok=True)
+    # Fill the kernels' cache once, and not in every process.
+    compile_kernels()
+    options = host.HostOptions(
+        run_directory=str(run.root),
+        host_index=host_index,
+        data_directory=str((data_directory or run.scratch_directory).absolute()),
+        submit_delay_seconds=submit_delay_seconds,
+        host_namespace_path=f"/proc/{os.getpid()}/ns/net",
+    )
+    prefix = get_isolation_command() if plan.needs_router(host_index) else []
+    command = [*prefix, sys.executable, "-m", host.__name__, encode_message(options).decode()]
+    # In its own process group, the runner sees Ctrl-C as the end of its input and stops its children.
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0) as runner:
+        assert runner.stdout is not None
+        try:
+            for line in runner.stdout:
+                on_progress(decode_message(line, Progress))
+        finally:
+            runner.communicate()
+    if runner.returncode:
+        raise FedlapError(f"the runner of host {host_index} exited with status {runner.returncode}")
+
+
+def merge_results(run: RunDirectory, on_progress: ProgressCallback) -> Report:
+    """Audit the results of all hosts, and write the report."""
+    plan = run.load_plan()
+    on_progress(Progress("auditing"))
+    require_initial_blobs(plan, run.initial_blob_directory)
+    history = History(run.results_directory)
+    violations = audit_history(
+        history,
+        run.initial_blob_directory,
+        plan.scenario.cluster.coordinators,
+        _CLOCK_TOLERANCE_SECONDS if plan.host_addresses else 0.0,
+    )
+    if not plan.scenario.is_synthetic:
+        on_progress(Progress("evaluating the model"))
+    eval_losses = real_training.evaluate_models(plan.scenario, run)
+    results = load_host_results(run.results_directory)
+    report = create_report(plan, history, results, violations, eval_losses)
+    run.report_path.write_bytes(msgspec.json.format(encode_message(report)) + b"\n")
+    return report
