@@ -7,9 +7,7 @@ import time
 import jwt
 import pytest
 from aiohttp import web
-from typer.testing import CliRunner
 
-from fedlap.cli.main import app
 from fedlap.operations import changes
 from fedlap.protocol.device_messages import Ticket
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
@@ -21,15 +19,6 @@ from fedlap.transport.server import create_response, serve_routes
 from tests.support.cluster import provision_cluster
 
 TICKET = Ticket("job", 1, "phone", "a" * 64)
-
-
-@pytest.fixture
-def run_command(tmp_path):
-    def invoke_command(*arguments):
-        environment = {"FEDLAP_CLUSTER": str(tmp_path)}
-        return CliRunner().invoke(app, list(map(str, arguments)), env=environment, catch_exceptions=False)
-
-    return invoke_command
 
 
 def load_config(directory, node_id):

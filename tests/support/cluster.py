@@ -80,13 +80,21 @@ class LocalCluster(NodeProcesses):
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
-        self.operator = OperatorClient(self.create_profile("operator", "test-operator"), retry_seconds=120)
+        self.operator = self._create_operator()
 
     def create_profile(self, role: str, subject: str) -> AccessProfile:
         return create_access_profile(self.directory, role, subject)
 
     def get_node_directory(self, node_id: str) -> Path:
         return get_node_directory(self.directory, node_id)
+
+    async def reconnect_operator(self) -> None:
+        """Make `operator` use the current addresses and keys of the cluster directory."""
+        await self.operator.http.close_connections()
+        self.operator = self._create_operator()
+
+    def _create_operator(self) -> OperatorClient:
+        return OperatorClient(self.create_profile("operator", "test-operator"), retry_seconds=120)
 
     async def restart_node(self, node_id: str) -> None:
         await asyncio.to_thread(self.stop_nodes, [node_id])

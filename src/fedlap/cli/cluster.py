@@ -128,3 +128,26 @@ def renew_credentials(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> Non
 
     changes.renew_credentials(cluster)
     typer.echo(REDEPLOY_INSTRUCTION)
+
+
+@app.command("backup")
+def create_backup(
+    node_directory: CoordinatorDirectory,
+    backup_directory: Annotated[Path, typer.Argument(help="A new directory, or a backup to update.")],
+) -> None:
+    """Copy all jobs and versions from a coordinator, which may be running."""
+    from fedlap.operations import backup
+
+    typer.echo(f"Saved:\n{backup.format_jobs(backup.create_backup(node_directory, backup_directory))}")
+
+
+@app.command("restore")
+def restore_backup(
+    backup_directory: Annotated[Path, typer.Argument(help="A directory from `cluster backup`.")],
+    node_directory: CoordinatorDirectory,
+) -> None:
+    """Restore a backup to one stopped, empty coordinator, after all coordinators have lost their data."""
+    from fedlap.operations import backup
+
+    typer.echo(f"Restored:\n{backup.format_jobs(backup.restore_backup(backup_directory, node_directory))}")
+    typer.echo("Start all nodes. Continue an interrupted job with `fedlap job submit --from JOB@VERSION`.")

@@ -115,7 +115,7 @@ async def run_local_cluster(directory: Path, report: Callable[[str], None]) -> N
         while True:
             await asyncio.sleep(1.0)
             for node_id, description in nodes.reap_exited_nodes().items():
-                report(f"Restarting: {description}")
                 nodes.start_node(node_id)
+                report(f"Restarted after {description}")
     finally:
         nodes.stop_nodes()

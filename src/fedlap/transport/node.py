@@ -67,7 +67,7 @@ def lock_data_directory(config: NodeConfig) -> Iterator[None]:
 
 
 def run_until_signalled(coroutine: Coroutine[Any, Any, object]) -> None:
-    """Run `coroutine` as the main task of the process. SIGTERM and SIGINT cancel it."""
+    """Run `coroutine` as the main task of the process. SIGTERM, SIGINT and SIGHUP cancel it."""
 
     async def run_main_task() -> None:
         task = asyncio.ensure_future(coroutine)
@@ -77,7 +77,9 @@ def run_until_signalled(coroutine: Coroutine[Any, Any, object]) -> None:
             if not task.cancelling():
                 task.cancel()
 
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
+        # nohup sets SIGHUP to be ignored, and that must stay so.
+        hangup_signals = [] if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else [signal.SIGHUP]
+        for signal_number in (signal.SIGTERM, signal.SIGINT, *hangup_signals):
             asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
         with contextlib.suppress(asyncio.CancelledError):
             await task

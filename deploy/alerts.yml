@@ -1,0 +1,121 @@
+# Example rules for the labels of prometheus.yml. The thresholds suit rounds of a few minutes.
+groups:
+  - name: fedlap
+    rules:
+      - alert: FedlapNoLeader
+        expr: absent(fedlap_leader == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No coordinator leads, so no round can commit."
+          runbook: docs/runbook.md#no-leader
+      - alert: FedlapNoAggregator
+        expr: fedlap_live_aggregators == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The leader reaches no aggregator."
+          runbook: docs/runbook.md#an-aggregator-is-unreachable
+      - alert: FedlapCoordinatorDown
+        expr: up{job="fedlap", role="coordinator"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is down; a restart of another coordinator can halt jobs."
+          runbook: docs/runbook.md#a-coordinator-is-unreachable
+      - alert: FedlapAggregatorDown
+        expr: up{job="fedlap", role="aggregator"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down."
+          runbook: docs/runbook.md#an-aggregator-is-unreachable
+      - alert: FedlapNotReady
+        expr: fedlap_ready == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs but is not ready."
+          runbook: docs/runbook.md#a-node-is-not-ready
+      - alert: FedlapRoundStalled
+        expr: >-
+          time() - fedlap_round_commit_timestamp_seconds > 3 * fedlap_round_train_seconds + 60
+          and on (instance) fedlap_jobs{phase="running"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The running job has committed no version for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#a-round-stays-open
+      - alert: FedlapRoundsSlow
+        expr: >-
+          avg_over_time(fedlap_round_period_seconds[30m]) > 1.5 * avg_over_time(fedlap_round_train_seconds[30m])
+          and on (instance) fedlap_jobs{phase="running"} > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Rounds take over 1.5 times the training time."
+          runbook: docs/runbook.md#rounds-are-slow
+      - alert: FedlapJobPaused
+        expr: fedlap_jobs{phase="paused"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A job is paused: {{ $labels.reason_code }}."
+          runbook: docs/runbook.md#a-job-is-paused
+      - alert: FedlapUpdatesRefused
+        expr: >-
+          sum(rate(fedlap_aggregator_upload_replies_total{status=~"invalid|stale"}[15m]))
+          > 0.1 * sum(rate(fedlap_aggregator_upload_replies_total{status="received"}[15m]))
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Invalid and stale uploads exceed 10% of the received ones."
+          runbook: docs/runbook.md#uploads-are-refused
+      - alert: FedlapSpoolNearlyFull
+        expr: fedlap_aggregator_spool_bytes > 0.9 * fedlap_aggregator_spool_limit_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is about to shed uploads."
+          runbook: docs/runbook.md#uploads-are-refused
+      - alert: FedlapDiskLow
+        expr: fedlap_disk_free_bytes < 10e9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize }}B of free disk space."
+          runbook: docs/runbook.md#a-disk-fills-up
+      - alert: FedlapOpenFilesHigh
+        expr: process_open_fds{job="fedlap"} > 0.8 * process_max_fds
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its open file limit."
+          runbook: docs/runbook.md#connections-fail
+      - alert: FedlapCredentialExpires
+        expr: fedlap_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.credential }} of {{ $labels.instance }} expires within 30 days."
+          runbook: docs/runbook.md#connections-fail
+      - alert: FedlapCorruptFiles
+        expr: increase(fedlap_replication_corrupt_files_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt files on its disk."
+          runbook: docs/runbook.md#a-disk-is-corrupt
+      - alert: FedlapMissingBlobs
+        expr: fedlap_replication_missing_blobs > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot obtain {{ $value }} blobs from its peers."
+          runbook: docs/runbook.md#a-disk-is-corrupt
+      - alert: FedlapEtcdUnhealthy
+        expr: fedlap_replication_etcd_is_healthy == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The etcd member of {{ $labels.instance }} has no quorum."
+          runbook: docs/runbook.md#no-leader

@@ -1,0 +1,60 @@
+# Three coordinators and two aggregators on one Compose network. From this directory:
+#   export FEDLAP_USER=$(id -u):$(id -g)
+#   docker compose run --build --rm cli cluster init \
+#     --coordinators coordinator-1,coordinator-2,coordinator-3 --aggregators aggregator-1,aggregator-2
+#   docker compose up --wait
+#   docker compose run --rm cli cluster status
+# The nodes advertise their service names, so clients must join the network `fedlap_default`.
+name: fedlap
+
+x-image: &image
+  image: fedlap
+  pull_policy: never
+  user: ${FEDLAP_USER:?set FEDLAP_USER to the UID:GID that owns the cluster directory}
+  init: true
+
+x-node: &node
+  <<: *image
+  restart: unless-stopped
+  stop_grace_period: 20s
+  ulimits:
+    nofile: 65536
+
+x-coordinator: &coordinator
+  <<: *node
+  healthcheck:
+    test: curl --fail --silent --cacert /node/ca.pem https://localhost:7400/readyz
+    interval: 5s
+    start_period: 60s
+
+x-aggregator: &aggregator
+  <<: *node
+  healthcheck:
+    test: curl --fail --silent --cacert /node/ca.pem https://localhost:7430/readyz
+    interval: 5s
+    start_period: 60s
+
+services:
+  cli:
+    <<: *image
+    build:
+      context: ..
+      dockerfile: deploy/Dockerfile
+    profiles: [cli]
+    working_dir: /deploy
+    volumes: [.:/deploy]
+  coordinator-1:
+    <<: *coordinator
+    volumes: [./cluster/nodes/coordinator-1:/node]
+  coordinator-2:
+    <<: *coordinator
+    volumes: [./cluster/nodes/coordinator-2:/node]
+  coordinator-3:
+    <<: *coordinator
+    volumes: [./cluster/nodes/coordinator-3:/node]
+  aggregator-1:
+    <<: *aggregator
+    volumes: [./cluster/nodes/aggregator-1:/node]
+  aggregator-2:
+    <<: *aggregator
+    volumes: [./cluster/nodes/aggregator-2:/node]

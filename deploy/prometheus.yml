@@ -1,0 +1,20 @@
+# Beside this file: alerts.yml, a node's ca.pem, and a token from
+#   fedlap token issue prometheus --role operator > token
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: fedlap
+    scheme: https
+    tls_config:
+      ca_file: ca.pem
+    authorization:
+      credentials_file: token
+    static_configs:
+      - targets: [127.0.0.1:7400, 127.0.0.1:7403, 127.0.0.1:7406]
+        labels: { role: coordinator }
+      - targets: [127.0.0.1:7430, 127.0.0.1:7431]
+        labels: { role: aggregator }
