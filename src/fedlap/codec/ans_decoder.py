@@ -23,6 +23,7 @@ from fedlap.codec.kernels import (
     Integers,
     compile_inline,
     compile_kernel,
+    get_address,
     load_uint32,
     view_bytes,
 )
@@ -38,7 +39,7 @@ def _peek_bits(address: int, position: Any) -> Any:
 
 
 @compile_inline
-def _read_bits(address: int, position: Any, bit_count: Any) -> tuple[Any, Any]:
+def _read_bits(address: int, position: int, bit_count: int) -> tuple[int, int]:
     return _peek_bits(address, position) & ((1 << bit_count) - 1), position + bit_count
 
 
@@ -109,7 +110,7 @@ def _decode_residuals(address: int, position: int, end_position: int, tables: An
 
 @compile_kernel
 def _decode_padded(padded: Bytes, old: Bits, mantissa_bits: int, output: Bits) -> bool:
-    address = np.int64(padded.ctypes.data)
+    address = get_address(padded)
     end_position = 8 * (padded.size - _PADDING_SIZE_BYTES)
     reference = 0
     if old.size:

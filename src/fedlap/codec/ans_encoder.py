@@ -1,4 +1,4 @@
-"""Kernel that entropy-codes one chunk of a patch. Integer arithmetic makes it deterministic."""
+"""Kernel that entropy-codes one chunk of a patch. Every machine produces the same bytes."""
 
 from typing import Any
 
@@ -119,7 +119,7 @@ def _encode_residuals(residuals: Bits, entries: Bits, rules: Integers, successor
             residuals[np.uint64(index)] & ((1 << extra_bits) - 1)
         ) << state_bits
         fields[np.uint64(LANE_COUNT + index)] = _pack_field(value, state_bits + extra_bits)
-        successor = np.int64(successors[np.uint64((rule >> 32) + (state_3 >> state_bits))])
+        successor: Any = np.int64(successors[np.uint64((rule >> 32) + (state_3 >> state_bits))])
         state_0, state_1, state_2, state_3 = successor, state_0, state_1, state_2
     for lane, state in enumerate((state_0, state_1, state_2, state_3)):
         fields[lane] = _pack_field(state - STATE_COUNT, STATE_BITS)
@@ -130,7 +130,7 @@ def _join_fields(fields: Any) -> Bytes:
     words = np.empty(fields.size + 1, np.uint32)
     word_count = pending = pending_bits = 0
     for field in fields:
-        pending |= np.int64(field >> _LENGTH_BITS) << pending_bits
+        pending |= field >> _LENGTH_BITS << pending_bits
         pending_bits += field & ((1 << _LENGTH_BITS) - 1)
         words[np.uint64(word_count)] = pending
         word_count += pending_bits >> 5

@@ -13,6 +13,7 @@ from fedlap.codec.kernels import (
     Integers,
     compile_inline,
     compile_kernel,
+    get_address,
     load_uint16,
     view_read_only,
 )
@@ -27,6 +28,7 @@ RANGE_ALIGNMENT = UPDATE_CHUNK_PARAMETERS
 _TERM_BITS = 46
 _MAX_FRACTION_BITS = 100
 _PASS_UPDATES = 4
+_PassValues = tuple[int, int, int, int]
 
 
 def get_fraction_bits(job: JobDescriptor) -> int:
@@ -43,9 +45,9 @@ def _read_term(address: int, offset: int, unit: float, weight: int) -> Any:
 
 @compile_inline
 def _fold_groups(
-    sums: Integers, chunks: Any, weights: Any, chunk_parameters: int, bits: int, unit: float
+    sums: Integers, chunks: _PassValues, weights: _PassValues, chunk_parameters: int, bits: int, unit: float
 ) -> None:
-    """Add _PASS_UPDATES quantised chunks to `sums`, with one read and one write of each sum."""
+    """Add the quantised chunks at the addresses `chunks` to `sums`, reading and writing each sum once."""
     group_size_bytes = GROUP_PARAMETERS * bits // 8
     codes_offset = SCALE_SIZE_BYTES * count_groups(chunk_parameters)
     for group in range(count_groups(sums.size)):
@@ -64,7 +66,7 @@ def _fold_groups(
                     sums[first + index] += read_level(chunks[update] + offset, bits, index) * terms[update]
             return
         addresses = (chunks[0] + offset, chunks[1] + offset, chunks[2] + offset, chunks[3] + offset)
-        add_levels(np.int64(sums.ctypes.data) + 8 * first, addresses, terms, bits)
+        add_levels(get_address(sums) + 8 * first, addresses, terms, bits)
 
 
 @compile_kernel

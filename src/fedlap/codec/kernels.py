@@ -45,6 +45,11 @@ def define_intrinsic(type_call: Callable[..., Any]) -> Callable[..., Any]:
     return cast(Callable[..., Any], intrinsic(prefer_literal=True)(type_call))
 
 
+@compile_inline
+def get_address(array: NDArray[Any]) -> Any:
+    return np.int64(array.ctypes.data)
+
+
 def view_read_only(array: NDArray[Any], dtype: type[_ScalarT]) -> NDArray[_ScalarT]:
     """Return `array` flat, contiguous and read-only, so that a kernel has one compiled signature."""
     view = np.ascontiguousarray(array, dtype).reshape(-1)

@@ -5,7 +5,15 @@ from typing import Any
 import numpy as np
 
 from fedlap.codec.floats import widen_bfloat16
-from fedlap.codec.kernels import Bytes, Floats, compile_inline, compile_kernel, load_uint8, load_uint16
+from fedlap.codec.kernels import (
+    Bytes,
+    Floats,
+    compile_inline,
+    compile_kernel,
+    get_address,
+    load_uint8,
+    load_uint16,
+)
 from fedlap.codec.simd import GROUP_PARAMETERS, sum_level_squares
 
 SCALE_SIZE_BYTES = 2
@@ -60,7 +68,7 @@ def _quantise_groups(values: Floats, bits: int, key: int, output: Bytes) -> None
             continue
         factor = np.float32(0.5) / widen_bfloat16(scale)
         for lane in range(group_size_bytes):
-            packed = 0
+            packed: Any = 0
             for plane in range(8 // bits):
                 index = first + plane * group_size_bytes + lane
                 level = values[np.uint64(index)] * factor + np.float32(max_code / 2)
@@ -129,7 +137,7 @@ def _measure_plain(address: int, parameter_count: int) -> tuple[float, float]:
 @compile_kernel
 def measure_chunk(chunk: Bytes, bits: int, parameter_count: int) -> tuple[float, float]:
     """Return a bound on the absolute values of `chunk`, NaN if it is malformed, and their sum of squares."""
-    address = np.int64(chunk.ctypes.data)
+    address = get_address(chunk)
     if bits == 2:
         return _measure_groups(address, 2, parameter_count)
     if bits == 4:

@@ -23,7 +23,7 @@ _FORMAT_VERSION = 1
 _HEADER = struct.Struct("<4sBB2sIIq32s8s")
 HEADER_SIZE_BYTES = _HEADER.size
 
-InvalidUpdateReason = Literal["base", "size", "weight", "values", "format"]
+InvalidUpdateReason = Literal["base", "size", "digest", "weight", "values", "format"]
 
 
 class InvalidUpdateError(InvalidInputError):
