@@ -1,0 +1,62 @@
+"""The audit's arithmetic and the codec are two implementations of docs/formats.md. They must agree."""
+
+import ast
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fedlap.codec.floats import round_to_bits
+from fedlap.codec.fold import compute_mean, fold_updates
+from fedlap.codec.update import UpdateHeader, encode_update
+from fedlap.simulation.audit import arithmetic, durability
+from fedlap.simulation.history import History, HistoryWriter, ManifestAccepted, ReplicaObserved
+
+
+@pytest.mark.parametrize("bits", [2, 4, 8, 16])
+@pytest.mark.parametrize("parameter_count", [1, 129, 65_536, 70_001])
+def test_sums_and_means_equal_the_codecs(bits, parameter_count):
+    delta = np.random.default_rng(0).normal(0, 1e-3, parameter_count).astype(np.float32)
+    payload = bytes(encode_update(delta, UpdateHeader(bits, parameter_count, "ab" * 32, 7, 3), seed=1))
+    expected_sums, sums = np.zeros((2, parameter_count), np.int64)
+    fold_updates(expected_sums, 0, [payload], fraction_bits=40)
+    for chunk, start in enumerate(range(0, parameter_count, arithmetic.CHUNK_PARAMETERS)):
+        data = arithmetic.slice_chunk(payload, bits, chunk)
+        arithmetic.add_chunk(sums[start : start + arithmetic.CHUNK_PARAMETERS], data, bits, 7, 40)
+
+    assert arithmetic.read_header(payload) == arithmetic.Header(bits, parameter_count, 3, 7, "ab" * 32)
+    np.testing.assert_array_equal(sums, expected_sums)
+    expected_master = delta + np.float32(0.7) * compute_mean(sums, 11, 40)
+    np.testing.assert_array_equal(arithmetic.advance_master(delta, sums, 11, 40, 0.7), expected_master)
+
+
+@pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
+def test_rounding_equals_the_codecs_at_every_tie(dtype):
+    words = np.arange(2**16, dtype=np.uint32)[:, None] << 16 | np.uint32([0, 0x1000, 0x7FFF, 0x8000, 0x8001])
+    values = words.reshape(-1).view(np.float32)
+    values = values[np.isfinite(values)]
+    np.testing.assert_array_equal(arithmetic.round_master(values, dtype), round_to_bits(values, dtype))
+
+
+@pytest.mark.parametrize(("announcement_time", "violation_count"), [(1.9, 1), (2.1, 0)])
+def test_announcement_must_follow_the_second_of_three_replicas(tmp_path, announcement_time, violation_count):
+    with HistoryWriter(tmp_path, "test") as writer:
+        for number in (1, 2, 3):
+            writer.write_record(
+                ReplicaObserved(number + 0.002, f"coordinator-{number}", number, {1: "digest"})
+            )
+        writer.write_record(ManifestAccepted(announcement_time, "phone-0", 1, "digest"))
+    history = History(tmp_path)
+    violations = durability.check_announcements(history, durability.find_majority_times(history, 3), 0.0)
+    assert len(list(violations)) == violation_count
+
+
+def test_audit_imports_nothing_from_the_servers_the_client_or_the_codec():
+    modules = {
+        node.module
+        for path in Path(arithmetic.__file__).parent.glob("*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.ImportFrom) and node.module.startswith("fedlap")
+    }
+    foreign_modules = {name for name in modules if not name.startswith("fedlap.simulation.audit")}
+    assert foreign_modules == {"fedlap.simulation.history", "fedlap.simulation.fleet.updates"}

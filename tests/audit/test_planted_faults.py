@@ -1,0 +1,137 @@
+"""The audit can fail: each test plants one bug in the real servers or client, and runs a job."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregator import accumulator
+from fedlap.client.context import JobContext
+from fedlap.codec.update import UpdateValidator
+from fedlap.coordinator.check_in import CheckInHandler
+from fedlap.protocol.encoding import compute_digest, decode_message
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.manifest import Manifest, ManifestChain
+from fedlap.replication.leadership import Leadership
+from fedlap.simulation.fleet import session
+from fedlap.simulation.fleet.spec import Behaviour
+from tests.support.fleet import audit_run, open_model_store, run_fleet
+from tests.support.trainer import create_tiny_model
+
+SPEC = JobSpec(rounds=3, clients_per_round=3, min_updates=3, local_steps=4)
+BEHAVIOUR = Behaviour(train_seconds=0.1)
+
+
+def start_job(directory, spec=SPEC, behaviour=BEHAVIOUR, parameter_count=5000, **options):
+    model = create_tiny_model(open_model_store(directory), 2, parameter_count)
+    return run_fleet(directory, model, spec, behaviour, **options)
+
+
+def assert_only_violation(directory, promise, text, replica_count=1):
+    violations = audit_run(directory, replica_count)
+    assert any(text in violation.detail for violation in violations), violations
+    assert {violation.promise for violation in violations} == {promise}, violations
+
+
+@pytest.mark.parametrize("parameter_count", [5000, 10_000_001])
+async def test_double_count_behind_a_correct_contributor_list(tmp_path, monkeypatch, parameter_count):
+    fold_updates = accumulator.fold_updates
+
+    def fold_first_twice(sums, start, payloads, *arguments, **options):
+        fold_updates(sums, start, [payloads[0], *payloads], *arguments, **options)
+
+    monkeypatch.setattr(accumulator, "fold_updates", fold_first_twice)
+    async with start_job(tmp_path, replace(SPEC, rounds=1), parameter_count=parameter_count):
+        pass
+    assert_only_violation(tmp_path, "P2", "version 1 is not the sum of its contributors")
+
+
+async def test_update_with_a_wrong_base(tmp_path, monkeypatch):
+    monkeypatch.setattr(UpdateValidator, "_check_header", lambda validator, header: header)
+    monkeypatch.setattr(session, "get_args", lambda defects: ["base"])
+    async with start_job(tmp_path, behaviour=replace(BEHAVIOUR, invalid_fraction=1.0)):
+        pass
+    assert any(item.promise == "P4" and "with a wrong base" in item.detail for item in audit_run(tmp_path))
+
+
+async def test_skipped_version(tmp_path, monkeypatch):
+    create_announcement, append_manifest = CheckInHandler._create_announcement, ManifestChain.append_manifest
+
+    def omit_version_1(handler, check_in):
+        announcement = create_announcement(handler, check_in)
+        manifests = announcement.manifests
+        is_new_phone = check_in.manifest_version == -1 and len(manifests) > 4
+        return (
+            replace(announcement, manifests=manifests[:1] + manifests[2:]) if is_new_phone else announcement
+        )
+
+    def accept_gap(chain, manifest_bytes):
+        manifest = decode_message(manifest_bytes, Manifest)
+        if manifest.version == chain.latest_version + 2:
+            chain.manifests.append(replace(manifest, version=manifest.version - 1))
+            chain.digests.append(manifest.parent)
+        return append_manifest(chain, manifest_bytes)
+
+    monkeypatch.setattr(CheckInHandler, "_create_announcement", omit_version_1)
+    monkeypatch.setattr(ManifestChain, "append_manifest", accept_gap)
+    async with start_job(tmp_path, replace(SPEC, rounds=10)) as run:
+        await run.wait_for_install(4)
+        run.apply_fault("phone-0", "wipe_disk")
+    assert_only_violation(tmp_path, "P3", "phone-0 accepted version 2 after version 0")
+
+
+async def test_version_altered_between_two_announcements(tmp_path, monkeypatch):
+    create_announcement = CheckInHandler._create_announcement
+    final_announcements = []
+
+    def alter_last_version(handler, check_in):
+        announcement = create_announcement(handler, check_in)
+        if announcement.is_finished and announcement.manifests:
+            final_announcements.append(announcement)
+            if len(final_announcements) > 1:
+                manifests = (*announcement.manifests[:-1], announcement.manifests[-1] + " ")
+                return replace(
+                    announcement, manifests=manifests, latest_digest=compute_digest(manifests[-1].encode())
+                )
+        return announcement
+
+    monkeypatch.setattr(CheckInHandler, "_create_announcement", alter_last_version)
+    async with start_job(tmp_path) as run:
+        await run.wait_for_install(SPEC.rounds, 3)
+    assert_only_violation(tmp_path, "P1", "version 3 was altered")
+
+
+async def test_version_altered_on_the_disk(tmp_path):
+    async with start_job(tmp_path) as run:
+        await run.wait_for_install(SPEC.rounds)
+        for path in (tmp_path / "cluster/nodes/coordinator-1/data/blobs").iterdir():
+            if b'"version":2,"parent"' in (data := path.read_bytes()):
+                path.write_bytes(data + b" ")
+    assert_only_violation(tmp_path, "P1", "version 2 is lost")
+
+
+@pytest.mark.skipif(shutil.which("etcd") is None, reason="three coordinators need etcd")
+async def test_announcement_before_the_majority(tmp_path, monkeypatch):
+    store_on_majority = Leadership._store_on_majority
+
+    async def skip_followers(leadership, record):
+        if leadership.is_active:
+            leadership.payload = record.payload
+        else:
+            await store_on_majority(leadership, record)
+
+    monkeypatch.setattr(Leadership, "_store_on_majority", skip_followers)
+    async with start_job(tmp_path, coordinator_count=3):
+        pass
+    assert_only_violation(tmp_path, "P1", "announced before a majority held it", replica_count=3)
+
+
+async def test_stale_update_without_a_resync(tmp_path, monkeypatch):
+    async def skip_resync(context, reason, blocks=()):
+        pass
+
+    monkeypatch.setattr(JobContext, "start_resync", skip_resync)
+    spec = JobSpec(rounds=12, clients_per_round=12, min_updates=2, local_steps=4)
+    async with start_job(tmp_path, spec, Behaviour(train_seconds=0.2, delayed_fraction=0.6)):
+        pass
+    assert_only_violation(tmp_path, "P4", "after a stale update, without a resync")

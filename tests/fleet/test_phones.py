@@ -1,0 +1,97 @@
+"""Emulated phones against real servers."""
+
+import asyncio
+import sys
+
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.job import JobSpec
+from fedlap.simulation.fleet.spec import READY_LINE, Behaviour, ClientFault
+from fedlap.simulation.history import (
+    BlockResynced,
+    History,
+    PresenceChanged,
+    RevisionSampled,
+    UpdateCreated,
+    UploadAnswered,
+)
+from tests.support.cluster import provision_cluster, wait_until
+from tests.support.fleet import audit_run, create_worker_spec, open_model_store, run_fleet
+from tests.support.trainer import create_tiny_model
+
+
+async def test_misbehaving_phones_finish_a_job_that_passes_the_audit(tmp_path):
+    model = create_tiny_model(open_model_store(tmp_path), parameter_count=70_001)
+    spec = JobSpec(rounds=14, clients_per_round=16, min_updates=2, local_steps=4)
+    behaviour = Behaviour(
+        train_seconds=0.3,
+        reconnect_fraction=0.4,
+        delayed_fraction=0.2,
+        dropout_fraction=0.1,
+        invalid_fraction=0.1,
+        online_rounds=20,
+        offline_rounds=2,
+    )
+    async with run_fleet(tmp_path, model, spec, behaviour) as run:
+        pass
+
+    answers = run.list_records(UploadAnswered)
+    defective_digests = {update.digest for update in run.list_records(UpdateCreated) if update.defect}
+    assert {answer.digest for answer in answers if answer.status == "invalid"} <= defective_digests
+    outcomes = {(answer.misbehaviour, answer.status) for answer in answers}
+    assert outcomes >= {("cut", "failed"), ("cut", "partial"), ("cut", "received"), (None, "invalid")}
+    assert {"held_back", "repeat"} <= {answer.misbehaviour for answer in answers}
+    assert {"start", "window", "dropout"} <= {item.cause for item in run.list_records(PresenceChanged)}
+    assert audit_run(tmp_path) == []
+
+
+async def test_phones_recover_from_every_client_fault(tmp_path):
+    model = create_tiny_model(open_model_store(tmp_path))
+    actions = ("kill", "pause", "wipe_disk", "restore_old_disk", "corrupt_disk", "fill_disk")
+    spec = JobSpec(rounds=10, clients_per_round=6, min_updates=6, local_steps=4)
+    async with run_fleet(tmp_path, model, spec, Behaviour(train_seconds=0.1)) as run:
+        await run.wait_for_install(3)
+        for index, action in enumerate(actions):
+            run.apply_fault(f"phone-{index}", action)
+        await run.wait_for_install(spec.rounds, len(actions))
+
+    restarted_ids = {item.client_id for item in run.list_records(PresenceChanged) if item.cause == "fault"}
+    assert restarted_ids >= {"phone-0", "phone-2", "phone-3", "phone-4"}
+    assert "phone-4" in {item.client_id for item in run.list_records(BlockResynced)}
+    assert audit_run(tmp_path) == []
+
+
+async def test_large_blocks_share_the_decoding_and_pass_the_sampled_audit(tmp_path):
+    model = create_tiny_model(open_model_store(tmp_path), block_count=2, parameter_count=10_000_001)
+    spec = JobSpec(rounds=3, clients_per_round=3, min_updates=3, local_steps=4)
+    async with run_fleet(tmp_path, model, spec, Behaviour(train_seconds=0.2, reconnect_fraction=0.5)) as run:
+        await run.wait_for_install(spec.rounds, 3)
+
+    assert len(run.list_records(RevisionSampled)) == spec.rounds
+    assert audit_run(tmp_path) == []
+
+
+async def test_worker_reports_readiness_takes_faults_and_stops_at_the_end_of_its_input(tmp_path):
+    provision_cluster(tmp_path / "cluster")
+    create_tiny_model(open_model_store(tmp_path))
+    spec_path = tmp_path / "worker.json"
+    spec_path.write_bytes(encode_message(create_worker_spec(tmp_path, Behaviour(train_seconds=1), 2)))
+    worker = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "fedlap.simulation.fleet.worker", spec_path),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+    )
+    try:
+        assert (await worker.stdout.readline()).decode().strip() == READY_LINE
+        fault = ClientFault(action="kill", client_ids=("phone-1", "other-worker"), duration_seconds=0)
+        worker.stdin.write(encode_message(fault) + b"\n")
+        offline_ids = await wait_until(
+            lambda: [
+                record.client_id
+                for record in History(tmp_path / "history").get_records(PresenceChanged)
+                if not record.is_online
+            ]
+        )
+    finally:
+        worker.stdin.close()
+        await worker.wait()
+    assert (offline_ids, worker.returncode) == (["phone-1"], 0)

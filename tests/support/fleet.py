@@ -1,0 +1,121 @@
+"""One job with servers and emulated phones on this event loop, recorded as a simulation records it."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedlap.aggregator.server import run_aggregator
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.coordinator.server import run_coordinator
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import ImportedModel, JobSubmission
+from fedlap.simulation.audit.checks import audit_history
+from fedlap.simulation.audit.ledger import Violation
+from fedlap.simulation.audit.replicas import watch_replicas
+from fedlap.simulation.fleet.phone import Phone
+from fedlap.simulation.fleet.spec import Behaviour, ClientFault, PhoneSpec, WorkerSpec
+from fedlap.simulation.fleet.worker import create_phones
+from fedlap.simulation.history import History, HistoryWriter, VersionInstalled
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport.operator_client import OperatorClient
+from fedlap.transport.provisioning import create_access_profile, get_node_directory
+from tests.coordinator.fleet import run_tasks
+from tests.support.cluster import provision_cluster, wait_until
+
+
+@dataclass
+class FleetRun:
+    phones: dict[str, Phone]
+    history: History
+
+    def apply_fault(self, client_id: str, action: str) -> None:
+        fault = ClientFault(action=action, client_ids=(client_id,), duration_seconds=0.2)
+        self.phones[client_id].apply_fault(fault)
+
+    def list_records(self, record_type: type) -> list:
+        self.history.read_new_records()
+        return self.history.get_records(record_type)
+
+    async def wait_for_install(self, version: int, phone_count: int = 1) -> None:
+        def count_phones() -> int:
+            return len(
+                {item.client_id for item in self.list_records(VersionInstalled) if item.version >= version}
+            )
+
+        await wait_until(lambda: count_phones() >= phone_count)
+
+
+def open_model_store(directory: Path) -> BlobStore:
+    return BlobStore(directory / "model", is_durable=False)
+
+
+def audit_run(directory: Path, replica_count: int = 1) -> list[Violation]:
+    return audit_history(History(directory / "history"), directory / "model", replica_count)
+
+
+def create_worker_spec(
+    directory: Path, behaviour: Behaviour, phone_count: int, chat_path: Path | None = None
+) -> WorkerSpec:
+    profiles = [
+        create_access_profile(directory / "cluster", "device", f"phone-{index}")
+        for index in range(phone_count)
+    ]
+    return WorkerSpec(
+        seed=1,
+        coordinator_urls=tuple(profiles[0].coordinator_urls),
+        ca_certificate=profiles[0].ca_certificate,
+        phones=tuple(
+            PhoneSpec(
+                client_id=f"phone-{index}",
+                token=profile.token,
+                train_seconds=behaviour.train_seconds,
+                example_count=index + 1,
+                chat_path=chat_path and str(chat_path),
+            )
+            for index, profile in enumerate(profiles)
+        ),
+        behaviour=behaviour,
+        history_directory=str(directory / "history"),
+        initial_blob_directory=str(directory / "model"),
+        scratch_directory=str(directory / "scratch"),
+    )
+
+
+@contextlib.asynccontextmanager
+async def run_fleet(
+    directory: Path,
+    model: ImportedModel,
+    spec: JobSpec,
+    behaviour: Behaviour,
+    *,
+    coordinator_count: int = 1,
+    chat_path: Path | None = None,
+) -> AsyncIterator[FleetRun]:
+    """Run the job with clients_per_round phones. `model` is in open_model_store(directory).
+
+    On exit, wait until a phone has installed the last version.
+    """
+    compile_kernels()
+    cluster_directory = directory / "cluster"
+    provision_cluster(cluster_directory, coordinator_count, 2)
+    coordinator_ids = [f"coordinator-{index + 1}" for index in range(coordinator_count)]
+    directories = {node_id: get_node_directory(cluster_directory, node_id) for node_id in coordinator_ids}
+    servers = [
+        *map(run_coordinator, directories.values()),
+        *(run_aggregator(get_node_directory(cluster_directory, f"aggregator-{number}")) for number in (1, 2)),
+    ]
+    worker_spec = create_worker_spec(directory, behaviour, spec.clients_per_round, chat_path)
+    profile = create_access_profile(cluster_directory, "operator", "operator")
+    with (
+        watch_replicas(directory / "history", {name: path / "data" for name, path in directories.items()}),
+        HistoryWriter(directory / "history", "worker") as writer,
+    ):
+        async with run_tasks(servers), OperatorClient(profile, retry_seconds=120) as operator:
+            await operator.submit_job(
+                JobSubmission("fleet", spec, model), open_model_store(directory).get_path
+            )
+            run = FleetRun(create_phones(worker_spec, writer), History(directory / "history"))
+            async with run_tasks(phone.run_phone() for phone in run.phones.values()):
+                yield run
+                await run.wait_for_install(spec.rounds)
