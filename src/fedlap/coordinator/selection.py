@@ -39,6 +39,7 @@ class Selector:
         self._recent_contributions: deque[int] = deque(maxlen=_CANDIDATE_WINDOW)
         self._rotation_credit = 0.0
         self._ready_count = 0
+        self._peak_ready_count = 0
         self._last_ready_at = 0.0
         self.prefetching_count = 0
         self.cohort_size = self._limit_cohort_size(_MIN_SELECTION_FACTOR)
@@ -62,8 +63,8 @@ class Selector:
             for client in present_clients
             if self._roster.is_ready(client, latest_version, patch_size_bytes, now)
         ]
-        if len(ready_clients) > self._ready_count:
-            self._last_ready_at = now
+        if len(ready_clients) > self._peak_ready_count:
+            self._peak_ready_count, self._last_ready_at = len(ready_clients), now
         self._ready_count = len(ready_clients)
         self.prefetching_count = len(present_clients) - len(ready_clients)
         return sorted(ready_clients, key=lambda client: -client.invitation_number)
