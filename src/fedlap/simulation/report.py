@@ -19,7 +19,7 @@ from fedlap.simulation.history import (
     VersionInstalled,
 )
 from fedlap.simulation.plan import RunPlan
-from fedlap.simulation.results import FiredFault, HostResult, NodeUsage
+from fedlap.simulation.results import FiredFault, HostResult, NodeUsage, list_round_summaries
 from fedlap.simulation.work import WorkFigures, divide, measure_work
 
 _SLOWEST_ROUND_COUNT = 5
@@ -89,8 +89,7 @@ def create_report(
     eval_losses: tuple[float | None, float | None],
 ) -> Report:
     job = plan.create_job_descriptor()
-    statuses = [result.status for result in results if result.status]
-    summaries = max((status.history for status in statuses), key=len, default=())
+    summaries = list_round_summaries(results)
     rounds_committed = max(find_announcements(history), default=0)
     work = measure_work(plan, history, summaries)
     start_time, end_time = _find_wall_interval(history, rounds_committed)

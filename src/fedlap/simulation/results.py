@@ -1,13 +1,14 @@
 """What a host's runner records beside the history: faults, resource use and the job's last status."""
 
 import gzip
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.operator_messages import JobStatus
+from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 
 
 class FiredFault(msgspec.Struct, frozen=True):
@@ -48,3 +49,8 @@ def write_host_result(directory: Path, result: HostResult) -> None:
 def load_host_results(directory: Path) -> list[HostResult]:
     paths = sorted(directory.rglob("host-*.json.gz"))
     return [decode_message(gzip.decompress(path.read_bytes()), HostResult) for path in paths]
+
+
+def list_round_summaries(results: Sequence[HostResult]) -> Sequence[RoundSummary]:
+    """Return the longest job history that a host saw."""
+    return max((result.status.history for result in results if result.status), key=len, default=())

@@ -14,13 +14,14 @@ from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.simulation import host, real_training
 from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.history import History, get_payload_directory
+from fedlap.simulation.html_report import render_report
 from fedlap.simulation.initial_model import require_initial_blobs
 from fedlap.simulation.network import get_isolation_command
 from fedlap.simulation.plan import RunDirectory
 from fedlap.simulation.prepare import prepare_run
 from fedlap.simulation.progress import Progress, ProgressCallback
 from fedlap.simulation.report import Report, create_report
-from fedlap.simulation.results import load_host_results
+from fedlap.simulation.results import list_round_summaries, load_host_results
 from fedlap.simulation.scenario import Scenario
 
 # Hosts' clocks may differ by this much without the audit reporting a wrong order of events.
@@ -101,4 +102,6 @@ def merge_results(run: RunDirectory, on_progress: ProgressCallback) -> Report:
     results = load_host_results(run.results_directory)
     report = create_report(plan, history, results, violations, eval_losses)
     run.report_path.write_bytes(msgspec.json.format(encode_message(report)) + b"\n")
+    page = render_report(report, plan, history, list_round_summaries(results))
+    run.report_path.with_suffix(".html").write_text(page, encoding="utf-8")
     return report
