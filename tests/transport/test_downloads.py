@@ -6,10 +6,10 @@ from aiohttp import web
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.storage.blobs import BlobStore
-from fedlap.transport import file_response
 from fedlap.transport.operator_client import OperatorClient
 from fedlap.transport.provisioning import create_access_profile
 from fedlap.transport.server import create_response, send_file
+from fedlap.transport.tls import transfers
 from tests.support.cluster import wait_until
 
 CONTENT = random.Random(1).randbytes(3_000_000)
@@ -74,7 +74,7 @@ async def test_download_is_verified(servers, source, target):
 
 
 async def test_stalled_reader_is_disconnected(servers, source, monkeypatch):
-    monkeypatch.setattr(file_response, "WRITE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(transfers, "STALL_TIMEOUT_SECONDS", 0.1)
     with source.get_path("0" * 64).open("wb") as file:
         file.truncate(2**30)
     node = await servers.start_node(create_blob_routes(source))

@@ -15,6 +15,7 @@ from fedlap.transport.logs import JsonFormatter
 from fedlap.transport.node import open_node
 from fedlap.transport.provisioning import load_token_issuer
 from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.tls import connection
 from tests.support.cluster import wait_until
 
 PATHS_BY_ROLE = {"device": "/v1/identity", "node": "/node/v1/identity", "operator": "/operator/v1/identity"}
@@ -172,7 +173,7 @@ async def test_malformed_header_is_refused_and_not_logged(servers, caplog):
 
 
 async def test_stalled_handshake_is_disconnected(servers, monkeypatch):
-    monkeypatch.setattr(server, "HANDSHAKE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(connection, "HANDSHAKE_TIMEOUT_SECONDS", 0.1)
     node = await servers.start_node(ROUTES)
     reader, writer = await asyncio.open_connection("127.0.0.1", node.config.port)
     with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):

@@ -15,7 +15,9 @@ from numpy.typing import NDArray
 from fedlap.aggregator.spool import SpooledUpload
 from fedlap.codec.fold import fold_updates
 
-SEGMENT_PARAMETERS = 2**21
+# Small segments let a small block fold in parallel and before its uploads end; large ones cost fewer mmaps.
+_SEGMENT_SIZES = (2**18, 2**19, 2**20, 2**21)
+_MAX_SEGMENT_COUNT = 32
 FOLD_BATCH_SIZE = 16
 """Uploads per pass over a segment. It also bounds the mapped spool pages per thread."""
 
@@ -69,9 +71,12 @@ class Segment:
 
 
 def create_segments(parameter_count: int, fraction_bits: int) -> list[Segment]:
+    size = next(
+        (size for size in _SEGMENT_SIZES if size * _MAX_SEGMENT_COUNT >= parameter_count), _SEGMENT_SIZES[-1]
+    )
     return [
-        Segment(start, min(start + SEGMENT_PARAMETERS, parameter_count), fraction_bits)
-        for start in range(0, parameter_count, SEGMENT_PARAMETERS)
+        Segment(start, min(start + size, parameter_count), fraction_bits)
+        for start in range(0, parameter_count, size)
     ]
 
 

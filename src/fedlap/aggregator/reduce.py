@@ -10,6 +10,7 @@ from aiohttp import web
 from numpy.typing import NDArray
 
 from fedlap.aggregator.metrics import AggregatorMetrics
+from fedlap.aggregator.partial_sums import add_tile, encode_tile
 from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.codec.fold import compute_mean
@@ -31,9 +32,8 @@ from fedlap.transport.http_client import HttpClient
 from fedlap.transport.server import create_response, read_message
 
 TILE_PARAMETERS = 2**17
-"""Sums stream in tiles, so memory does not depend on the range. It divides SEGMENT_PARAMETERS."""
+"""Sums stream in tiles, so memory does not depend on the range. It divides every segment size."""
 
-_SUM_DTYPE = np.dtype("<i8")
 _MEAN_DTYPE = np.dtype("<f4")
 _MAX_SELECT_SIZE_BYTES = 8 * 2**20
 
@@ -84,10 +84,10 @@ class SealService:
     async def _handle_partial_sum(self, request: web.Request) -> web.StreamResponse:
         message = await read_message(request, RangeRequest)
         self._verify_range(message)
-        response = await _start_response(request, message, _SUM_DTYPE)
+        response = web.StreamResponse()
+        await response.prepare(request)
         for start, stop in _iterate_tiles(message):
-            sums = await self._read_sums(message.label, start, stop)
-            await response.write(sums.astype(_SUM_DTYPE, copy=False).data.cast("B"))
+            await response.write(encode_tile(await self._read_sums(message.label, start, stop)))
         return response
 
     async def _handle_reduce(self, request: web.Request) -> web.StreamResponse:
@@ -97,11 +97,13 @@ class SealService:
             raise InvalidInputError(f"total_weight must be positive, not {message.total_weight}")
         async with contextlib.AsyncExitStack() as stack:
             peers = await self._request_partial_sums(message, stack)
-            response = await _start_response(request, message.range, _MEAN_DTYPE)
+            response = web.StreamResponse()
+            response.content_length = (message.range.stop - message.range.start) * _MEAN_DTYPE.itemsize
+            await response.prepare(request)
             for start, stop in _iterate_tiles(message.range):
                 sums = await self._read_sums(message.range.label, start, stop)
                 for peer in peers:
-                    sums += np.frombuffer(await peer.content.readexactly(sums.nbytes), _SUM_DTYPE)
+                    await add_tile(sums, peer.content)
                 mean = compute_mean(sums, message.total_weight, fraction_bits)
                 await response.write(mean.astype(_MEAN_DTYPE, copy=False).data.cast("B"))
         return response
@@ -146,12 +148,3 @@ class SealService:
 def _iterate_tiles(message: RangeRequest) -> Iterator[tuple[int, int]]:
     for start in range(message.start - message.start % TILE_PARAMETERS, message.stop, TILE_PARAMETERS):
         yield max(start, message.start), min(start + TILE_PARAMETERS, message.stop)
-
-
-async def _start_response(
-    request: web.Request, message: RangeRequest, dtype: np.dtype[np.generic]
-) -> web.StreamResponse:
-    response = web.StreamResponse()
-    response.content_length = (message.stop - message.start) * dtype.itemsize
-    await response.prepare(request)
-    return response

@@ -9,7 +9,7 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.aggregator.accumulator import SEGMENT_PARAMETERS, UploadSet, create_segments, plan_fold
+from fedlap.aggregator.accumulator import UploadSet, create_segments, plan_fold
 from fedlap.aggregator.spool import RETRY_AFTER_SECONDS, Spool, SpooledUpload
 from fedlap.codec.fold import get_fraction_bits
 from fedlap.codec.update import UpdateValidator
@@ -75,7 +75,7 @@ class OpenRound:
         """Return the sum of the updates of `client_ids` over [start, stop), which lies in one segment."""
         if client_ids is not self._selection[0]:
             self._selection = (client_ids, frozenset(self.uploads[client_id] for client_id in client_ids))
-        segment = self._segments[start // SEGMENT_PARAMETERS]
+        segment = self._segments[start // self._segments[0].stop]
         return await asyncio.get_running_loop().run_in_executor(
             self._executor, segment.read_sums, self._selection[1], start, stop
         )

@@ -7,9 +7,10 @@ from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.codec.floats import round_to_bits
-from fedlap.codec.kernels import Buffer, Bytes, Floats, view_bytes, view_read_only
+from fedlap.codec.kernels import Buffer, Bytes, Floats, compile_kernel, view_bytes, view_read_only
 from fedlap.codec.quantiser import SCALE_SIZE_BYTES, measure_chunk, quantise_chunk
 from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.protocol.errors import InvalidInputError
@@ -120,6 +121,19 @@ def encode_update(delta: Floats, header: UpdateHeader, seed: int) -> bytearray:
     return payload
 
 
+@compile_kernel
+def measure_chunks(
+    chunks: Bytes, chunk_size_bytes: int, bits: int, parameter_count: int
+) -> NDArray[np.float64]:
+    """Return one row of measure_chunk's results per chunk. Each chunk has `parameter_count` values."""
+    measures = np.empty((chunks.size // chunk_size_bytes, 2))
+    for index in range(len(measures)):
+        measures[index, 0], measures[index, 1] = measure_chunk(
+            chunks[index * chunk_size_bytes :], bits, parameter_count
+        )
+    return measures
+
+
 class UpdateValidator:
     """Checks a payload of `size_bytes` as it arrives, holding at most one chunk.
 
@@ -162,11 +176,15 @@ class UpdateValidator:
         while data:
             if not self._part_size_bytes:
                 raise InvalidUpdateError("size", f"update exceeds its declared {self._size_bytes} bytes")
+            if not self._pending and len(data) >= self._part_size_bytes:
+                # All whole chunks take one kernel call, because each call hands over the interpreter lock.
+                chunk_count = self._remaining_parameters // UPDATE_CHUNK_PARAMETERS if self._header else 1
+                size = self._part_size_bytes * max(min(len(data) // self._part_size_bytes, chunk_count), 1)
+                self._check_part(data[:size])
+                data = data[size:]
+                continue
             missing_size = self._part_size_bytes - len(self._pending)
             piece, data = data[:missing_size], data[missing_size:]
-            if len(piece) == self._part_size_bytes:
-                self._check_part(piece)
-                continue
             self._pending += piece
             if len(piece) == missing_size:
                 part, self._pending = self._pending, bytearray()
@@ -176,7 +194,7 @@ class UpdateValidator:
         if self._header is None:
             self._header = self._check_header(parse_header(part))
         else:
-            self._check_chunk(part, self._header.bits)
+            self._check_chunks(part, self._header.bits)
         next_count = min(self._remaining_parameters, UPDATE_CHUNK_PARAMETERS)
         self._part_size_bytes = compute_chunk_size(next_count, self._header.bits)
 
@@ -198,9 +216,14 @@ class UpdateValidator:
                 raise InvalidUpdateError("weight", f"{name} is {value}, expected 1 to {limit}")
         return header
 
-    def _check_chunk(self, chunk: Buffer, bits: int) -> None:
+    def _check_chunks(self, chunks: Buffer, bits: int) -> None:
         parameter_count = min(self._remaining_parameters, UPDATE_CHUNK_PARAMETERS)
-        magnitude, square_sum = measure_chunk(view_bytes(chunk), bits, parameter_count)
+        measures = measure_chunks(view_bytes(chunks), self._part_size_bytes, bits, parameter_count)
+        for magnitude, square_sum in measures.tolist():
+            self._check_values(magnitude, square_sum)
+            self._remaining_parameters -= parameter_count
+
+    def _check_values(self, magnitude: float, square_sum: float) -> None:
         if not math.isfinite(magnitude):
             raise InvalidUpdateError("values", "update holds NaN, infinity or a negative scale")
         if magnitude > self._job.max_update_magnitude:
@@ -209,4 +232,3 @@ class UpdateValidator:
         self._square_sum += square_sum
         if math.sqrt(self._square_sum / self._parameter_count) > self._job.max_update_rms:
             raise InvalidUpdateError("values", f"RMS exceeds max_update_rms ({self._job.max_update_rms:.3g})")
-        self._remaining_parameters -= parameter_count

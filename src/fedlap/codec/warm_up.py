@@ -6,16 +6,16 @@ from fedlap.codec.floats import round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.kernels import view_bytes
 from fedlap.codec.patch import apply_patch, encode_patch
-from fedlap.codec.quantiser import measure_chunk
 from fedlap.codec.simd import GROUP_PARAMETERS
-from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update
+from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
 
 
 def compile_kernels() -> None:
     """Compile every kernel, or load it from Numba's cache on disk."""
     header = UpdateHeader(4, GROUP_PARAMETERS, "0" * 64, weight=1, step_count=1)
     payload = encode_update(np.zeros(GROUP_PARAMETERS, np.float32), header, seed=0)
-    measure_chunk(view_bytes(payload)[HEADER_SIZE_BYTES:], header.bits, GROUP_PARAMETERS)
+    chunk = view_bytes(payload)[HEADER_SIZE_BYTES:]
+    measure_chunks(chunk, chunk.size, header.bits, GROUP_PARAMETERS)
     sums = np.zeros(GROUP_PARAMETERS, np.int64)
     fold_updates(sums, 0, [payload], fraction_bits=0)
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")

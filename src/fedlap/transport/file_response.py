@@ -1,19 +1,13 @@
 """Responses that stream an immutable file over TLS."""
 
-import asyncio
 import os
 from pathlib import Path
-from typing import BinaryIO
 
 from aiohttp import web
 
-from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
-
-WRITE_TIMEOUT_SECONDS = 60.0
-"""A reader that accepts no chunk for this long is disconnected."""
-
-_CHUNK_SIZE_BYTES = 256 * 2**10
-_WRITE_BUFFER_BYTES = 16 * 2**10
+from fedlap.protocol.errors import InvalidInputError, NotFoundError
+from fedlap.transport.request_body import get_connection
+from fedlap.transport.tls.transfers import FileTransmission
 
 
 async def send_file(request: web.Request, path: Path, etag: str) -> web.StreamResponse:
@@ -50,32 +44,11 @@ async def send_file(request: web.Request, path: Path, etag: str) -> web.StreamRe
         response.content_length = stop - start
         await response.prepare(request)
         if request.method != "HEAD":
-            await _send_range(request, response, file, start, stop)
+            await _send_range(request, file.fileno(), start, stop)
         return response
 
 
-async def _send_range(
-    request: web.Request, response: web.StreamResponse, file: BinaryIO, offset: int, stop: int
-) -> None:
-    transport = request.transport
-    if transport is None:
-        raise ConnectionResetError("the connection closed before the body was sent")
-    transport.set_write_buffer_limits(high=_WRITE_BUFFER_BYTES)
-    while offset < stop:
-        chunk = await _read_chunk(file, offset, min(_CHUNK_SIZE_BYTES, stop - offset))
-        if not chunk:
-            raise IntegrityError(f"the file ends at offset {offset}, before {stop}")
-        offset += len(chunk)
-        async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
-            await response.write(chunk)
-        # A fast reader never blocks the write, and would otherwise hold the event loop for the whole file.
-        await asyncio.sleep(0)
-
-
-async def _read_chunk(file: BinaryIO, offset: int, size_bytes: int) -> bytes | memoryview:
-    """Read from the page cache on the event loop, and from the disk in a worker thread."""
-    buffer = bytearray(size_bytes)
-    try:
-        return memoryview(buffer)[: os.preadv(file.fileno(), [buffer], offset, os.RWF_NOWAIT)]
-    except OSError:
-        return await asyncio.to_thread(os.pread, file.fileno(), size_bytes, offset)
+async def _send_range(request: web.Request, descriptor: int, start: int, stop: int) -> None:
+    connection = get_connection(request)
+    async with connection.lend_socket():
+        await FileTransmission(connection, descriptor, start, stop).run()

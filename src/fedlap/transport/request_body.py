@@ -6,18 +6,48 @@ from collections.abc import Callable
 from aiohttp import web
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.transport.tls import transfers
+from fedlap.transport.tls.connection import TlsConnection
 
-READ_TIMEOUT_SECONDS = 60.0
-"""A sender that delivers no byte for this long is disconnected."""
+Consumer = Callable[[memoryview], None]
+
+_FILLER = bytes(2**16)
+_FILLERS_PER_CALLBACK = 128
 
 
-async def receive_body(
-    request: web.Request, max_size_bytes: int, consume: Callable[[memoryview], None]
-) -> None:
-    """Pass the body to `consume` in order, in worker threads. Its exceptions propagate."""
+def get_connection(request: web.Request) -> TlsConnection:
+    if not isinstance(request.transport, TlsConnection):
+        raise ConnectionResetError("the connection is closed")
+    return request.transport
+
+
+async def receive_body(request: web.Request, max_size_bytes: int, consume: Consumer) -> None:
+    """Pass the body to `consume` in order, in worker threads. The view is valid during the call only.
+
+    An exception of `consume` propagates, and the connection can still carry the reply.
+    """
+    size_bytes = request.content_length
+    if size_bytes is None or size_bytes > max_size_bytes or request.content.is_eof():
+        await _receive_from_parser(request, max_size_bytes, consume)
+        return
+    connection = get_connection(request)
+    async with connection.lend_socket():
+        parsed = b"".join(iter(request.content.read_nowait, b""))
+        reception = transfers.Reception(connection, size_bytes - len(parsed), consume)
+        unparsed_bytes = reception.remaining_bytes
+        if parsed:
+            await asyncio.to_thread(consume, memoryview(parsed))
+        del parsed
+        try:
+            await reception.run()
+        finally:
+            await _advance_parser(request, connection, unparsed_bytes - reception.remaining_bytes)
+
+
+async def _receive_from_parser(request: web.Request, max_size_bytes: int, consume: Consumer) -> None:
     size_bytes = 0
     while True:
-        async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+        async with asyncio.timeout(transfers.STALL_TIMEOUT_SECONDS):
             data = await request.content.readany()
         if not data:
             return
@@ -25,3 +55,14 @@ async def receive_body(
         if size_bytes > max_size_bytes:
             raise InvalidInputError(f"the body exceeds the limit of {max_size_bytes} bytes")
         await asyncio.to_thread(consume, memoryview(data))
+
+
+async def _advance_parser(request: web.Request, connection: TlsConnection, size_bytes: int) -> None:
+    """Give aiohttp as many zeros as bypassed it, so that the connection can carry another request."""
+    for index, offset in enumerate(range(0, size_bytes, len(_FILLER)), start=1):
+        if connection.is_closing():
+            return
+        request.protocol.data_received(_FILLER[: size_bytes - offset])
+        request.content.read_nowait()
+        if index % _FILLERS_PER_CALLBACK == 0:
+            await asyncio.sleep(0)

@@ -26,11 +26,11 @@ from fedlap.transport.config import NodeConfig
 from fedlap.transport.file_response import send_file
 from fedlap.transport.node import NodeContext
 from fedlap.transport.streams import read_limited
+from fedlap.transport.tls.listener import listen_tls
 from fedlap.transport.tokens import Identity, Role
 
 __all__ = ["create_response", "get_identity", "read_message", "send_file", "serve_routes"]
 
-HANDSHAKE_TIMEOUT_SECONDS = 20.0
 IDLE_TIMEOUT_SECONDS = 75.0
 """A connection without a complete request header for this long is closed."""
 MESSAGE_TIMEOUT_SECONDS = 20.0
@@ -39,7 +39,6 @@ DEFAULT_MESSAGE_SIZE_BYTES = 2**20
 # After an early reply, the rest of the body is discarded for this long so that no reset overtakes the reply.
 _LINGER_SECONDS = 2.0
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
-_LISTEN_BACKLOG = 65_535  # The kernel caps it at net.core.somaxconn.
 _ROLES_BY_PREFIX: dict[str, Role] = {
     "v1": "device",
     "node": "node",
@@ -73,19 +72,15 @@ async def serve_routes(
     connections = Gauge("fedlap_http_connections", "Open TLS connections.", registry=node.metrics)
     connections.set_function(lambda: len(protocol_factory.connections))
     logging.getLogger("aiohttp.server").addFilter(_is_server_failure)
-    listener = await asyncio.get_running_loop().create_server(
-        protocol_factory,
-        node.config.listen_host,
-        node.config.port,
-        ssl=_create_server_context(node.config),
-        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
-        backlog=_LISTEN_BACKLOG,
-    )
-    _logger.info("listening", extra={"node_id": node.config.node_id, "url": node.config.url})
+    config = node.config
+    context = _create_server_context(config)
     try:
-        yield
+        async with listen_tls(
+            protocol_factory, config.listen_host, config.port, context, config.thread_count
+        ):
+            _logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
+            yield
     finally:
-        listener.close()
         await runner.cleanup()
 
 

@@ -1,0 +1,98 @@
+"""Run an aggregator with one part of the data path replaced by a design that lost.
+
+    python -m benchmarks.data_path --launcher journal/experiments/aggregator/launch_variant.py VARIANT...
+
+The variants are the keys of VARIANTS. See journal/aggregator-ingest.md and journal/aggregator-fold.md.
+"""
+
+import asyncio
+import contextlib
+import functools
+import os
+import socket
+import sys
+import types
+from pathlib import Path
+
+from fedlap.aggregator import accumulator, rounds, spool, uploads
+from fedlap.aggregator.server import run_aggregator
+from fedlap.transport import file_response, server
+from fedlap.transport.node import run_until_signalled
+from fedlap.transport.tls import transfers
+
+BATCH_BYTES = 2**18
+
+
+@contextlib.asynccontextmanager
+async def listen_with_asyncio(create_protocol, host, port, context, thread_count):
+    with contextlib.closing(
+        await asyncio.get_running_loop().create_server(create_protocol, host, port, ssl=context, backlog=4096)
+    ):
+        yield
+
+
+async def receive_with_aiohttp(request, size_bytes, consume, has_low_water_mark):
+    connection_socket = request.transport.get_extra_info("socket")
+    batch = bytearray()
+    while chunk := await request.content.readany():
+        batch += chunk
+        size_bytes -= len(chunk)
+        if has_low_water_mark:
+            # Bytes in the event loop's buffers are unknown, so the mark is dropped well before the end.
+            mark_bytes = BATCH_BYTES // 2 if size_bytes > 4 * BATCH_BYTES else 1
+            connection_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, mark_bytes)
+        if len(batch) >= BATCH_BYTES or not size_bytes:
+            await asyncio.to_thread(consume, memoryview(batch))
+            batch = bytearray()
+
+
+async def send_with_aiohttp(request, descriptor, start, stop):
+    request.transport.set_write_buffer_limits(high=2**14)
+    for offset in range(start, stop, BATCH_BYTES):
+        await request.writer.write(os.pread(descriptor, min(BATCH_BYTES, stop - offset), offset))
+        await asyncio.sleep(0)
+
+
+def use_aiohttp(has_low_water_mark):
+    server.listen_tls = listen_with_asyncio
+    uploads.receive_body = functools.partial(receive_with_aiohttp, has_low_water_mark=has_low_water_mark)
+    file_response._send_range = send_with_aiohttp
+
+
+def fold_complete_uploads(batch_size):
+    """Fold an upload only once it is whole, in passes of `batch_size`."""
+    accumulator.FOLD_BATCH_SIZE = batch_size
+    rounds.plan_fold = lambda segment, candidates: accumulator.plan_fold(
+        segment, [upload for upload in candidates if upload.contribution is not None]
+    )
+
+
+def hash_with_blake3():
+    """Pay for BLAKE3 instead of SHA-256. The clients still name SHA-256 digests, so the result is unused."""
+    import blake3
+
+    finish_upload = spool.SpooledUpload._finish
+
+    def finish_unchecked(upload):
+        upload._hash.hexdigest()
+        upload._hash = types.SimpleNamespace(hexdigest=lambda: upload.digest)
+        finish_upload(upload)
+
+    spool.hashlib = types.SimpleNamespace(sha256=blake3.blake3)
+    spool.SpooledUpload._finish = finish_unchecked
+
+
+VARIANTS = {
+    "aiohttp": lambda: use_aiohttp(False),
+    "aiohttp-low-water-mark": lambda: use_aiohttp(True),
+    "no-low-water-mark": lambda: setattr(transfers.Reception, "_set_low_water_mark", lambda *_: None),
+    "no-record-lock": lambda: setattr(transfers, "_record_lock", contextlib.nullcontext()),
+    "fold-on-arrival": lambda: fold_complete_uploads(1),
+    "fold-complete-batches": lambda: fold_complete_uploads(16),
+    "blake3": hash_with_blake3,
+}
+
+if __name__ == "__main__":
+    for name in sys.argv[1:-1]:
+        VARIANTS[name]()
+    run_until_signalled(run_aggregator(Path(sys.argv[-1])))

@@ -1,0 +1,105 @@
+"""Accepts TLS connections and dispatches their events."""
+
+import asyncio
+import contextlib
+import logging
+import select
+import socket
+import ssl
+from collections.abc import AsyncIterator, Callable
+
+from fedlap.transport.tls.connection import TlsConnection
+from fedlap.transport.tls.workers import TransferWorkers
+
+_LISTEN_BACKLOG = 65_535  # The kernel caps it at net.core.somaxconn.
+# A handshake takes about 0.3 ms, so these bound the time until timers and other callbacks run.
+_EVENTS_PER_CALLBACK = 64
+_ACCEPTS_PER_CALLBACK = 16
+_ACCEPT_RETRY_SECONDS = 0.5
+# Each TLS record passes through the interpreter lock, so more threads only contend for it.
+_MAX_WORKER_COUNT = 4
+
+_logger = logging.getLogger(__name__)
+
+
+class TlsListener:
+    """Polls all connections through one epoll descriptor, which the event loop watches."""
+
+    def __init__(
+        self, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext, thread_count: int
+    ) -> None:
+        self.create_protocol = create_protocol
+        self.connections: dict[int, TlsConnection] = {}
+        self.epoll = select.epoll()
+        # Separate threads, so that a slow disk under uploads does not stall downloads.
+        self.receivers = TransferWorkers(min(thread_count, _MAX_WORKER_COUNT), select.EPOLLIN)
+        self.senders = TransferWorkers(min(thread_count, _MAX_WORKER_COUNT), select.EPOLLOUT)
+        self._context = context
+        self._sockets: list[socket.socket] = []
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self.epoll.fileno(), self._dispatch_events)
+
+    async def bind_addresses(self, host: str, port: int) -> None:
+        infos = await self._loop.getaddrinfo(
+            host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
+        )
+        for family, address in {(info[0], info[4]) for info in infos}:
+            listening_socket = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
+            self._sockets.append(listening_socket)
+            listening_socket.setblocking(False)
+            listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._resume_accepting(listening_socket)
+
+    async def aclose(self) -> None:
+        while self._sockets:
+            self._loop.remove_reader(self._sockets[-1].fileno())
+            self._sockets.pop().close()
+        connections = list(self.connections.values())
+        for connection in connections:
+            connection.abort()
+        for connection in connections:
+            await connection.closed.wait()
+        self._loop.remove_reader(self.epoll.fileno())
+        self.epoll.close()
+        self.receivers.close()
+        self.senders.close()
+
+    def _dispatch_events(self) -> None:
+        for descriptor, events in self.epoll.poll(0, _EVENTS_PER_CALLBACK):
+            self.connections[descriptor].handle_events(events)
+
+    def _resume_accepting(self, listening_socket: socket.socket) -> None:
+        if listening_socket in self._sockets:
+            self._loop.add_reader(listening_socket.fileno(), self._accept_connections, listening_socket)
+
+    def _accept_connections(self, listening_socket: socket.socket) -> None:
+        for _ in range(_ACCEPTS_PER_CALLBACK):
+            try:
+                plain_socket, peer_address = listening_socket.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError as error:
+                _logger.warning("accept failed", extra={"error": str(error)})
+                self._loop.remove_reader(listening_socket.fileno())
+                self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting, listening_socket)
+                return
+            # wrap_socket takes over the descriptor. It fails if the peer has already reset the connection.
+            with plain_socket, contextlib.suppress(OSError):
+                plain_socket.setblocking(False)
+                tls_socket = self._context.wrap_socket(
+                    plain_socket, server_side=True, do_handshake_on_connect=False
+                )
+                TlsConnection(tls_socket, peer_address, self)
+
+
+@contextlib.asynccontextmanager
+async def listen_tls(
+    create_protocol: Callable[[], asyncio.Protocol],
+    host: str,
+    port: int,
+    context: ssl.SSLContext,
+    thread_count: int,
+) -> AsyncIterator[None]:
+    async with contextlib.aclosing(TlsListener(create_protocol, context, thread_count)) as listener:
+        await listener.bind_addresses(host, port)
+        yield

@@ -1,0 +1,158 @@
+"""Bulk transfers that run in worker threads, directly on a connection's socket."""
+
+import asyncio
+import os
+import socket
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from fedlap.protocol.errors import IntegrityError
+from fedlap.transport.tls.connection import RECORD_SIZE_BYTES, WOULD_BLOCK_ERRORS, TlsConnection, cork_socket
+from fedlap.transport.tls.workers import TransferWorkers
+
+STALL_TIMEOUT_SECONDS = 60.0
+"""A peer that moves no byte for this long is disconnected."""
+
+_CHECK_INTERVAL_SECONDS = 2.0
+_BUFFERS_PER_STEP = 8
+_MAX_LOW_WATER_BYTES = 2**19
+_TAIL_BYTES = 2**17
+_FILE_READ_BYTES = 2**17
+
+# Every TLS record releases and takes the interpreter lock, which costs a context switch if another
+# thread does the same. Under this lock a thread moves a whole buffer of records without that contention.
+_record_lock = threading.Lock()
+
+
+class _Transfer:
+    def __init__(self, connection: TlsConnection, size_bytes: int) -> None:
+        self.remaining_bytes = size_bytes
+        self._connection = connection
+        self._socket = connection.socket
+
+    async def _run_in_workers(self, workers: TransferWorkers) -> None:
+        result = self._connection.start_transfer(workers, self._run_step)
+        stalled_seconds = 0.0
+        while True:
+            remaining_bytes = self.remaining_bytes
+            if (await asyncio.wait([result], timeout=_CHECK_INTERVAL_SECONDS))[0]:
+                break
+            stalled_seconds = (
+                stalled_seconds + _CHECK_INTERVAL_SECONDS if remaining_bytes == self.remaining_bytes else 0
+            )
+            if stalled_seconds >= STALL_TIMEOUT_SECONDS:
+                raise TimeoutError(f"no byte was transferred for {stalled_seconds} s")
+            if stalled_seconds and not self._connection.is_closing():
+                self._handle_stall()
+        if (error := result.result()) is not None:
+            if isinstance(error, OSError):
+                self._connection.abort()
+                raise ConnectionResetError(str(error)) from error
+            raise error
+
+    def _run_step(self, buffer: memoryview) -> bool:
+        raise NotImplementedError
+
+    def _handle_stall(self) -> None:
+        pass
+
+
+class Reception(_Transfer):
+    """Reads `size_bytes` and passes them to `consume`, whose exceptions propagate.
+
+    SO_RCVLOWAT makes a slow link cost as few wake-ups per byte as a fast one.
+    """
+
+    def __init__(
+        self, connection: TlsConnection, size_bytes: int, consume: Callable[[memoryview], None]
+    ) -> None:
+        super().__init__(connection, size_bytes)
+        self._consume = consume
+
+    async def run(self) -> None:
+        try:
+            self._update_low_water_mark()
+            await self._run_in_workers(self._connection.owner.receivers)
+        finally:
+            if not self._connection.is_closing():
+                self._set_low_water_mark(1)
+
+    def _run_step(self, buffer: memoryview) -> bool:
+        for _ in range(_BUFFERS_PER_STEP):
+            if not self._read_buffer(buffer[: self.remaining_bytes]) or not self.remaining_bytes:
+                break
+        self._update_low_water_mark()
+        return not self.remaining_bytes
+
+    def _read_buffer(self, buffer: memoryview) -> bool:
+        """Consume up to one buffer of whole records. Return whether more may be ready."""
+        size_bytes = 0
+        # A record that is read in part would stay in OpenSSL, where epoll does not see it.
+        last_offset = len(buffer) - (1 if len(buffer) == self.remaining_bytes else RECORD_SIZE_BYTES)
+        read: Callable[..., Any] = self._socket.read
+        try:
+            with _record_lock:
+                while size_bytes <= last_offset:
+                    count = read(RECORD_SIZE_BYTES, buffer[size_bytes:])
+                    if not count:
+                        raise ConnectionResetError("the connection closed within the body")
+                    size_bytes += count
+        except WOULD_BLOCK_ERRORS:
+            return False
+        finally:
+            # Bytes that preceded a failure are kept, so that the sender can resume after them.
+            self.remaining_bytes -= size_bytes
+            if size_bytes:
+                self._consume(buffer[:size_bytes])
+        return True
+
+    def _update_low_water_mark(self) -> None:
+        if self.remaining_bytes > _TAIL_BYTES:
+            # Halving leaves little work for the moment when all uploads of a round end.
+            self._set_low_water_mark(min(self.remaining_bytes // 2, _MAX_LOW_WATER_BYTES))
+        else:
+            # OpenSSL may already hold most of one record.
+            self._set_low_water_mark(max(self.remaining_bytes - RECORD_SIZE_BYTES, 1))
+
+    def _handle_stall(self) -> None:
+        """Collect what a very slow or dead link left below the mark."""
+        self._set_low_water_mark(1)
+
+    def _set_low_water_mark(self, size_bytes: int) -> None:
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size_bytes)
+
+
+class FileTransmission(_Transfer):
+    """Sends bytes [start, stop) of the file `descriptor`."""
+
+    def __init__(self, connection: TlsConnection, descriptor: int, start: int, stop: int) -> None:
+        super().__init__(connection, stop - start)
+        self._descriptor = descriptor
+        self._stop = stop
+
+    async def run(self) -> None:
+        await self._run_in_workers(self._connection.owner.senders)
+
+    def _run_step(self, buffer: memoryview) -> bool:
+        write = self._socket.write
+        try:
+            with cork_socket(self._socket):
+                for _ in range(_BUFFERS_PER_STEP):
+                    if not self.remaining_bytes:
+                        break
+                    # After a blocked write, this reads the same bytes again, as OpenSSL requires.
+                    data = self._read_file(buffer[: min(self.remaining_bytes, _FILE_READ_BYTES)])
+                    with _record_lock:
+                        while data:
+                            sent_bytes = write(data)
+                            self.remaining_bytes -= sent_bytes
+                            data = data[sent_bytes:]
+        except WOULD_BLOCK_ERRORS:
+            return False
+        return not self.remaining_bytes
+
+    def _read_file(self, buffer: memoryview) -> memoryview:
+        if os.preadv(self._descriptor, [buffer], self._stop - self.remaining_bytes) < len(buffer):
+            raise IntegrityError(f"the file ends before offset {self._stop}")
+        return buffer

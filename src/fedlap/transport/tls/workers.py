@@ -1,0 +1,68 @@
+"""Threads that run a step of a transfer whenever its socket is ready, without waking the event loop."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import select
+import threading
+from collections.abc import Callable
+
+Step = Callable[[memoryview], bool]
+"""Moves the bytes that are ready, using the thread's buffer. Returns True when the transfer is complete."""
+
+BUFFER_SIZE_BYTES = 2**18
+
+
+@dataclasses.dataclass(frozen=True)
+class _Transfer:
+    step: Step
+    result: asyncio.Future[BaseException | None]
+
+
+class TransferWorkers:
+    """Memory is one buffer per thread. The kernel's socket buffers hold everything per connection."""
+
+    def __init__(self, thread_count: int, event_mask: int) -> None:
+        self._loop = asyncio.get_running_loop()
+        # One-shot events give each socket to one thread at a time.
+        self._event_mask = event_mask | select.EPOLLONESHOT
+        self._transfers: dict[int, _Transfer] = {}
+        self._epoll = select.epoll()
+        self._stop_descriptor = os.eventfd(0)
+        self._epoll.register(self._stop_descriptor, select.EPOLLIN)
+        self._threads = [threading.Thread(target=self._run_steps, daemon=True) for _ in range(thread_count)]
+        for thread in self._threads:
+            thread.start()
+
+    def start_transfer(self, descriptor: int, step: Step) -> asyncio.Future[BaseException | None]:
+        """Return a future of the exception that ended `step`, if any. `descriptor` stays open until then."""
+        transfer = self._transfers[descriptor] = _Transfer(step, self._loop.create_future())
+        self._epoll.register(descriptor, self._event_mask)
+        return transfer.result
+
+    def close(self) -> None:
+        """Stop the threads. Every transfer must have ended."""
+        os.eventfd_write(self._stop_descriptor, 1)
+        for thread in self._threads:
+            thread.join()
+        os.close(self._stop_descriptor)
+        self._epoll.close()
+
+    def _run_steps(self) -> None:
+        buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
+        while (descriptor := self._epoll.poll(maxevents=1)[0][0]) != self._stop_descriptor:
+            self._run_step(descriptor, buffer)
+
+    def _run_step(self, descriptor: int, buffer: memoryview) -> None:
+        failure = None
+        try:
+            if not self._transfers[descriptor].step(buffer):
+                self._epoll.modify(descriptor, self._event_mask)
+                return
+        except Exception as error:
+            failure = error
+        self._epoll.unregister(descriptor)
+        result = self._transfers.pop(descriptor).result
+        with contextlib.suppress(RuntimeError):  # The loop is closed.
+            self._loop.call_soon_threadsafe(result.set_result, failure)

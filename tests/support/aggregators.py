@@ -1,0 +1,308 @@
+"""A scripted leader that drives real aggregators through their HTTP interface."""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from fedlap.aggregator.server import run_aggregator
+from fedlap.codec.floats import convert_to_float32, round_to_bits
+from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
+from fedlap.codec.patch import encode_patch
+from fedlap.codec.update import UpdateHeader, encode_update, parse_header
+from fedlap.protocol import node_messages as messages
+from fedlap.protocol.device_messages import (
+    TICKET_HEADER,
+    UPLOAD_LENGTH_HEADER,
+    UPLOAD_OFFSET_HEADER,
+    UPLOAD_PATH,
+    AggregatorAddress,
+    Ticket,
+    UploadReply,
+)
+from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
+from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.layout import Asset, BlockLayout, ModelLayout
+from fedlap.protocol.manifest import Change, ContributorList, Manifest, ManifestChain
+from fedlap.transport.http_client import HttpClient
+from fedlap.transport.node import NodeContext, open_node
+from fedlap.transport.provisioning import get_node_directory
+from fedlap.transport.server import create_response, read_message, serve_routes
+from tests.support.cluster import create_http_client, provision_cluster, wait_until
+
+DTYPE = "bfloat16"
+
+
+class Seal(msgspec.Struct):
+    label: messages.SealLabel
+    holders: dict[str, list]
+    """Selected contributions by aggregator URL."""
+
+    @property
+    def contributions(self) -> list:
+        return list(itertools.chain(*self.holders.values()))
+
+
+class ScriptedLeader:
+    def __init__(self, directory: Path, node: NodeContext, stack: contextlib.AsyncExitStack) -> None:
+        self.directory = directory
+        self.node = node
+        self.blobs: dict[str, bytes] = {}
+        self.fetch_counts: collections.Counter[str] = collections.Counter()
+        self.addresses: dict[str, AggregatorAddress] = {}
+        self.paused_node_ids: set[str] = set()
+        self.epoch = 1
+        self._counter = itertools.count(1)
+        self._stack = stack
+        self._devices: dict[str, HttpClient] = {}
+
+    @property
+    def urls(self) -> list[str]:
+        return [self.addresses[node_id].url for node_id in sorted(self.addresses)]
+
+    def create_routes(self, node_id: str) -> list[web.RouteDef]:
+        async def register_aggregator(request: web.Request) -> web.Response:
+            address = await read_message(request, AggregatorAddress)
+            self.addresses[address.node_id] = address
+            return create_response()
+
+        async def get_blob(request: web.Request) -> web.Response:
+            if node_id in self.paused_node_ids:
+                await asyncio.Event().wait()
+            if (digest := request.match_info["digest"]) not in self.blobs:
+                raise NotFoundError(f"no blob {digest}")
+            self.fetch_counts[digest] += 1
+            return web.Response(body=self.blobs[digest])
+
+        return [
+            web.post(messages.REGISTER_PATH, register_aggregator),
+            web.get(messages.NODE_BLOB_PATH, get_blob),
+        ]
+
+    def add_blob(self, data: bytes) -> str:
+        self.blobs[digest := compute_digest(data)] = data
+        return digest
+
+    async def start_job(
+        self, parameter_count: int = 70_001, job_id: str = "job-1", asset: bytes = b"{}", **settings: object
+    ) -> None:
+        generator = np.random.default_rng(1)
+        self.blocks = [
+            round_to_bits(generator.standard_normal(parameter_count, np.float32) * np.float32(0.02), DTYPE)
+            for _ in range(2)
+        ]
+        layout = ModelLayout(
+            source="synthetic",
+            dtype=DTYPE,
+            weight_rms=0.02,
+            blocks=tuple(BlockLayout(f"block-{index}", parameter_count, ()) for index in range(2)),
+            assets=(Asset("asset.bin", self.add_blob(asset), len(asset)),),
+        )
+        self.job = create_descriptor(
+            job_id, JobSpec(**{"rounds": 400, "clients_per_round": 4} | settings), layout
+        )
+        self.chain = ManifestChain(self.blobs[self.add_blob(encode_message(self.job))])
+        for block in self.blocks:
+            self.add_blob(block.tobytes())
+        self._append_manifest(None)
+        await self.push_view()
+
+    async def push_view(self, urls: Sequence[str] | None = None) -> None:
+        first_round = self.chain.latest_version + 1
+        open_rounds = tuple(range(first_round, first_round + self.job.open_round_count))
+        job = messages.JobView(
+            self.job.job_id, self.chain.descriptor_digest, tuple(self.chain.digests), open_rounds
+        )
+        view = messages.ClusterView(self.epoch, next(self._counter), job)
+        await asyncio.gather(*(self.post(url, messages.VIEW_PATH, view) for url in urls or self.urls))
+
+    async def post(self, url: str, path: str, message: object, reply_type: type | None = None):
+        return await self.node.http.call("POST", url + path, message, reply_type, timeout_seconds=120)
+
+    async def get_status(self, url: str) -> messages.AggregatorStatus:
+        return await self.post(url, messages.STATUS_PATH, messages.StatusRequest(), messages.AggregatorStatus)
+
+    async def freeze_round(self, round_number: int) -> Seal:
+        """Freeze every aggregator and choose the first holder of each client's update."""
+        label = messages.SealLabel(self.job.job_id, round_number, self.epoch, next(self._counter))
+        replies = await asyncio.gather(
+            *(self.post(url, messages.FREEZE_PATH, label, messages.FreezeReply) for url in self.urls)
+        )
+        holders, client_ids = {}, set()
+        for url, reply in zip(self.urls, replies, strict=True):
+            holders[url] = [each for each in reply.contributions if each.client_id not in client_ids]
+            client_ids.update(each.client_id for each in holders[url])
+        return Seal(msgspec.structs.replace(label, selection_digest=f"selection-{label.attempt}"), holders)
+
+    async def select_updates(self, seal: Seal) -> None:
+        requests = {
+            url: messages.SelectRequest(seal.label, tuple(each.client_id for each in contributions))
+            for url, contributions in seal.holders.items()
+        }
+        await asyncio.gather(*(self.post(url, messages.SELECT_PATH, each) for url, each in requests.items()))
+
+    async def reduce_mean(self, seal: Seal, range_size: int = 2**20) -> np.ndarray:
+        mean = np.empty(len(self.blocks[0]), np.float32)
+        total_weight = sum(each.weight for each in seal.contributions)
+        starts = iter(range(0, len(mean), range_size))
+
+        async def reduce_ranges(url: str) -> None:
+            peer_urls = tuple(peer for peer in self.urls if peer != url and seal.holders[peer])
+            for start in starts:
+                stop = min(start + range_size, len(mean))
+                request = messages.ReduceRequest(
+                    messages.RangeRequest(seal.label, start, stop), peer_urls, total_weight
+                )
+                async with self.node.http.request(
+                    "POST", url + messages.REDUCE_PATH, data=encode_message(request)
+                ) as response:
+                    mean[start:stop] = np.frombuffer(await response.read(), "<f4")
+
+        await asyncio.gather(*map(reduce_ranges, self.urls * 3))
+        return mean
+
+    async def commit_version(self, seal: Seal, mean: np.ndarray, urls: Sequence[str] | None = None) -> None:
+        block = self.job.get_block(seal.label.round)
+        old_bits = self.blocks[block]
+        self.blocks[block] = round_to_bits(convert_to_float32(old_bits, DTYPE) + mean, DTYPE)
+        patch = bytes(encode_patch(old_bits, self.blocks[block], DTYPE))
+        contributors = ContributorList(
+            job_id=self.job.job_id,
+            round=seal.label.round,
+            base=self.get_base_digest(seal.label.round),
+            contributions=tuple(seal.contributions),
+        )
+        self._append_manifest(
+            Change(
+                block=block,
+                patch=self.add_blob(patch),
+                patch_size_bytes=len(patch),
+                master=self.add_blob(b"master %d" % seal.label.round),
+                contributors=self.add_blob(encode_message(contributors)),
+            )
+        )
+        await self.push_view(urls)
+
+    async def seal_round(self, round_number: int) -> tuple[Seal, np.ndarray]:
+        seal = await self.freeze_round(round_number)
+        await self.select_updates(seal)
+        mean = await self.reduce_mean(seal)
+        await self.commit_version(seal, mean)
+        return seal, mean
+
+    def get_base_digest(self, round_number: int) -> str:
+        return self.chain.digests[self.job.get_base_version(round_number)]
+
+    def create_payload(self, round_number: int, seed: int, *, delta=None, **fields: object) -> bytes:
+        parameter_count = len(self.blocks[0])
+        if delta is None:
+            delta = np.random.default_rng(seed).standard_normal(parameter_count, np.float32) * np.float32(
+                2.7e-4
+            )
+        defaults = {"bits": 4, "base_digest": self.get_base_digest(round_number), "weight": 1 + seed % 20}
+        header = UpdateHeader(parameter_count=parameter_count, step_count=1, **defaults | fields)
+        return bytes(encode_update(delta, header, seed))
+
+    def compute_expected_mean(self, payloads: Sequence[bytes]) -> np.ndarray:
+        sums = np.zeros(len(self.blocks[0]), np.int64)
+        fold_updates(sums, 0, payloads, get_fraction_bits(self.job))
+        total_weight = sum(parse_header(payload).weight for payload in payloads)
+        return compute_mean(sums, total_weight, get_fraction_bits(self.job))
+
+    def sign_ticket(self, client_id: str, round_number: int) -> str:
+        ticket = Ticket(self.job.job_id, round_number, client_id, self.get_base_digest(round_number))
+        return self.node.tickets.sign_ticket(ticket)
+
+    def get_device(self, client_id: str) -> HttpClient:
+        if client_id not in self._devices:
+            self._devices[client_id] = create_http_client(self.directory, "device", client_id)
+            self._stack.push_async_exit(self._devices[client_id])
+        return self._devices[client_id]
+
+    async def send_upload(
+        self,
+        client_id: str,
+        round_number: int,
+        payload: bytes,
+        aggregator_index: int = 0,
+        *,
+        method: str = "PUT",
+        offset: int = 0,
+        body: object = None,
+        digest: str | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> UploadReply:
+        """Send `payload` from `offset`, or `body` in its place."""
+        url = self.urls[aggregator_index] + UPLOAD_PATH.format(digest=digest or compute_digest(payload))
+        headers = {UPLOAD_LENGTH_HEADER: str(len(payload)), UPLOAD_OFFSET_HEADER: str(offset)} | (
+            headers or {}
+        )
+        if TICKET_HEADER not in headers:
+            headers[TICKET_HEADER] = self.sign_ticket(client_id, round_number)
+        if body is None and method == "PUT":
+            body = iterate_chunks(memoryview(payload)[offset:])
+            headers["Content-Length"] = str(len(payload) - offset)
+        async with self.get_device(client_id).request(method, url, headers=headers, data=body) as response:
+            return decode_message(await response.read(), UploadReply)
+
+    async def download(self, path: str, client_id: str = "reader", **options: object) -> bytes:
+        async with self.get_device(client_id).request("GET", self.urls[0] + path, **options) as response:
+            return await response.read()
+
+    def _append_manifest(self, change: Change | None) -> None:
+        manifest = Manifest(
+            job_id=self.job.job_id,
+            version=self.chain.latest_version + 1,
+            parent=self.chain.head_digest,
+            blocks=tuple(compute_digest(block.data) for block in self.blocks),
+            change=change,
+        )
+        self.chain.append_manifest(self.blobs[self.add_blob(encode_message(manifest))])
+
+
+async def iterate_chunks(data: memoryview) -> AsyncIterator[memoryview]:
+    for start in range(0, len(data), 2**17):
+        yield data[start : start + 2**17]
+
+
+@contextlib.asynccontextmanager
+async def serve_leader(directory: Path, coordinator_count: int = 1) -> AsyncIterator[ScriptedLeader]:
+    """Serve the coordinators' ports of a provisioned cluster. The first one leads."""
+    async with contextlib.AsyncExitStack() as stack:
+        nodes = [
+            await stack.enter_async_context(
+                open_node(get_node_directory(directory, f"coordinator-{index + 1}"))
+            )
+            for index in range(coordinator_count)
+        ]
+        leader = ScriptedLeader(directory, nodes[0], stack)
+        for node in nodes:
+            await stack.enter_async_context(
+                serve_routes(node, leader.create_routes(node.config.node_id), lambda: True)
+            )
+        yield leader
+
+
+@contextlib.asynccontextmanager
+async def run_aggregators(
+    directory: Path, aggregator_count: int = 1, coordinator_count: int = 1, **settings: object
+) -> AsyncIterator[ScriptedLeader]:
+    """Run aggregators in this process. `settings` are NodeSettings fields."""
+    provision_cluster(directory, coordinator_count, aggregator_count, **settings)
+    async with (
+        serve_leader(directory, coordinator_count) as leader,
+        asyncio.TaskGroup() as group,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        for index in range(aggregator_count):
+            task = group.create_task(run_aggregator(get_node_directory(directory, f"aggregator-{index + 1}")))
+            stack.callback(task.cancel)
+        await wait_until(lambda: len(leader.addresses) == aggregator_count)
+        yield leader
