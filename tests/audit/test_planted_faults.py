@@ -132,6 +132,8 @@ async def test_stale_update_without_a_resync(tmp_path, monkeypatch):
 
     monkeypatch.setattr(JobContext, "start_resync", skip_resync)
     spec = JobSpec(rounds=12, clients_per_round=12, min_updates=2, local_steps=4)
-    async with start_job(tmp_path, spec, Behaviour(train_seconds=0.2, delayed_fraction=0.6)):
+    async with start_job(
+        tmp_path, spec, Behaviour(train_seconds=0.2, delayed_fraction=0.6), spare_phone_count=2
+    ):
         pass
     assert_only_violation(tmp_path, "P4", "after a stale update, without a resync")

@@ -3,6 +3,7 @@
 import asyncio
 import sys
 
+from fedlap.model.importer import import_checkpoint
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import JobSpec
 from fedlap.simulation.fleet.spec import READY_LINE, Behaviour, ClientFault
@@ -14,6 +15,7 @@ from fedlap.simulation.history import (
     UpdateCreated,
     UploadAnswered,
 )
+from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.cluster import provision_cluster, wait_until
 from tests.support.fleet import audit_run, create_worker_spec, open_model_store, run_fleet
 from tests.support.trainer import create_tiny_model
@@ -31,7 +33,7 @@ async def test_misbehaving_phones_finish_a_job_that_passes_the_audit(tmp_path):
         online_rounds=20,
         offline_rounds=2,
     )
-    async with run_fleet(tmp_path, model, spec, behaviour) as run:
+    async with run_fleet(tmp_path, model, spec, behaviour, spare_phone_count=8) as run:
         pass
 
     answers = run.list_records(UploadAnswered)
@@ -67,6 +69,24 @@ async def test_large_blocks_share_the_decoding_and_pass_the_sampled_audit(tmp_pa
         await run.wait_for_install(spec.rounds, 3)
 
     assert len(run.list_records(RevisionSampled)) == spec.rounds
+    assert audit_run(tmp_path) == []
+
+
+async def test_real_training_phones_survive_disk_faults_and_pass_the_audit(tmp_path):
+    blobs = open_model_store(tmp_path)
+    model = import_checkpoint(
+        create_checkpoint(tmp_path / "checkpoint"), lambda parts: blobs.write_blob(b"".join(parts))
+    )
+    spec = JobSpec(rounds=6, clients_per_round=3, min_updates=3, local_steps=2, max_length=64)
+    behaviour = Behaviour(train_seconds=0.1, reconnect_fraction=0.5)
+    async with run_fleet(
+        tmp_path, model, spec, behaviour, chat_path=write_chats(tmp_path / "chats.jsonl")
+    ) as run:
+        await run.wait_for_install(2)
+        for index, action in enumerate(("wipe_disk", "restore_old_disk", "corrupt_disk")):
+            run.apply_fault(f"phone-{index}", action)
+
+    assert {update.seed for update in run.list_records(UpdateCreated)} == {None}
     assert audit_run(tmp_path) == []
 
 

@@ -89,12 +89,13 @@ async def run_fleet(
     spec: JobSpec,
     behaviour: Behaviour,
     *,
+    spare_phone_count: int = 0,
     coordinator_count: int = 1,
     chat_path: Path | None = None,
 ) -> AsyncIterator[FleetRun]:
-    """Run the job with clients_per_round phones. `model` is in open_model_store(directory).
+    """Run the job with clients_per_round + spare_phone_count phones.
 
-    On exit, wait until a phone has installed the last version.
+    `model` is in open_model_store(directory). On exit, wait until a phone has installed the last version.
     """
     compile_kernels()
     cluster_directory = directory / "cluster"
@@ -105,7 +106,9 @@ async def run_fleet(
         *map(run_coordinator, directories.values()),
         *(run_aggregator(get_node_directory(cluster_directory, f"aggregator-{number}")) for number in (1, 2)),
     ]
-    worker_spec = create_worker_spec(directory, behaviour, spec.clients_per_round, chat_path)
+    worker_spec = create_worker_spec(
+        directory, behaviour, spec.clients_per_round + spare_phone_count, chat_path
+    )
     profile = create_access_profile(cluster_directory, "operator", "operator")
     with (
         watch_replicas(directory / "history", {name: path / "data" for name, path in directories.items()}),

@@ -8,12 +8,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
-from fedlap.client.tasks import run_until_first
 from fedlap.simulation.fleet.devices import Device, DiskDamage
 from fedlap.simulation.fleet.session import PhoneContext, Session
 from fedlap.simulation.fleet.spec import ClientFault, PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.windows import ChargingWindows
 from fedlap.simulation.history import PresenceChanged, Record
+from fedlap.transport.tasks import run_until_first_exit
 
 _FULL_DISK_RESTART_SECONDS = 1.0
 _FOREVER_SECONDS = 1e7
@@ -48,7 +48,7 @@ class Phone:
             await self._run_sessions()
         else:
             windows = self._windows.alternate_windows(lambda: self._record_presence("window"))
-            await run_until_first(self._run_sessions(), windows)
+            await run_until_first_exit(self._run_sessions(), windows)
 
     def apply_fault(self, fault: ClientFault) -> None:
         duration_seconds = fault.duration_seconds or _FOREVER_SECONDS
@@ -84,7 +84,7 @@ class Phone:
 
         outage = None
         try:
-            outage = await run_until_first(wait_for_outage(), session.run_client())
+            outage = await run_until_first_exit(wait_for_outage(), session.run_client())
         except* OSError as errors:
             if any(getattr(error, "errno", None) != errno.ENOSPC for error in errors.exceptions):
                 raise

@@ -18,7 +18,7 @@ class PhoneSpec(msgspec.Struct, frozen=True, kw_only=True):
     local_address: str | None = None
     """Source address of the phone's sockets, which selects its shaped link."""
     train_seconds: float = 0.0
-    """Synthetic: this phone's time for local_steps steps."""
+    """This phone's time for local_steps steps. A real trainer is slowed down to it, but never sped up."""
     example_count: int = 1
     """Synthetic: the phone's number of examples, which caps the weight of its updates."""
     chat_path: str | None = None

@@ -17,10 +17,25 @@ from fedlap.simulation.history import get_payload_directory
 from fedlap.training.trainer import TransformersTrainer
 
 
+class _SlowedTrainer(TransformersTrainer):
+    """Takes `slowdown` times as long for each step."""
+
+    def __init__(self, chat_path: Path, slowdown: float) -> None:
+        super().__init__(chat_path)
+        self._slowdown = slowdown
+
+    def train_step(self) -> bool:
+        start_time = time.monotonic()
+        has_trained = super().train_step()
+        time.sleep((self._slowdown - 1) * (time.monotonic() - start_time))
+        return has_trained
+
+
 class TrainingDevice:
     def __init__(self, worker: WorkerSpec, phone: PhoneSpec) -> None:
         assert phone.chat_path is not None
         self._chat_path = Path(phone.chat_path)
+        self._slowdown = max(phone.train_seconds / worker.behaviour.train_seconds, 1.0)
         self._initial_blob_directory = Path(worker.initial_blob_directory)
         self._directory = Path(worker.scratch_directory) / "phones" / phone.client_id
         self._payload_directory = get_payload_directory(Path(worker.history_directory))
@@ -29,7 +44,7 @@ class TrainingDevice:
 
     @contextmanager
     def boot_device(self) -> Iterator[tuple[ModelStore, Learner]]:
-        trainer = TransformersTrainer(self._chat_path)
+        trainer = _SlowedTrainer(self._chat_path, self._slowdown)
         with DiskStore(self._directory) as store, TrainerLearner(trainer, store) as learner:
             yield store, learner
 

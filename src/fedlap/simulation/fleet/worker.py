@@ -6,7 +6,6 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fedlap.client.tasks import run_until_first
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.protocol.encoding import decode_message
 from fedlap.simulation.fleet.devices import Device, SyntheticDevice
@@ -16,6 +15,7 @@ from fedlap.simulation.fleet.spec import READY_LINE, ClientFault, WorkerSpec
 from fedlap.simulation.fleet.updates import create_noise_tables
 from fedlap.simulation.history import HistoryWriter
 from fedlap.transport.node import run_until_signalled
+from fedlap.transport.tasks import run_until_first_exit
 
 # A full collection over thousands of phones stops all of them for a long time.
 _COLLECTION_THRESHOLDS = (20_000, 20, 100)
@@ -48,7 +48,7 @@ async def run_worker(spec: WorkerSpec) -> None:
         gc.freeze()
         gc.set_threshold(*_COLLECTION_THRESHOLDS)
         print(READY_LINE, flush=True)
-        await run_until_first(_apply_faults(phones), *(phone.run_phone() for phone in phones.values()))
+        await run_until_first_exit(_apply_faults(phones), *(phone.run_phone() for phone in phones.values()))
 
 
 async def _apply_faults(phones: dict[str, Phone]) -> None:
