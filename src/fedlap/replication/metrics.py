@@ -44,6 +44,6 @@ class ReplicaCollector(Collector):
             )
             counters.append(("etcd_starts", "Starts of the etcd member.", self.etcd_member.start_count))
         for name, description, value in gauges:
-            yield GaugeMetricFamily(PREFIX + name, description, value)
+            yield GaugeMetricFamily(PREFIX + name, description, float(value))
         for name, description, value in counters:
             yield CounterMetricFamily(PREFIX + name, description, value)

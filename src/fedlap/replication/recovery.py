@@ -71,7 +71,6 @@ async def _is_uncommitted(replica: Replica, record: Record) -> bool:
     replies = await asyncio.gather(
         *(try_request(replica.network, peer_id, Query()) for peer_id in replica.membership.peer_ids)
     )
-    older_count = sum(
-        reply is not None and EMPTY_RECORD.position < reply.position < record.position for reply in replies
-    )
-    return older_count >= replica.membership.majority_count
+    positions = [reply.position for reply in replies if reply and reply.position < record.position]
+    # If all of them are empty, they were wiped, and `record` is the last copy of the state.
+    return len(positions) >= replica.membership.majority_count and max(positions) > EMPTY_RECORD.position

@@ -1,0 +1,107 @@
+"""Replica processes on loopback, each with its real etcd member."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+
+from fedlap.protocol.errors import UnavailableError
+from fedlap.transport.config import load_node_config
+from fedlap.transport.provisioning import get_node_directory
+from tests.replication.replica_process import APPEND_PATH, STATE_PATH, Append, AppendResult, ProcessState
+from tests.support.cluster import create_http_client, provision_cluster, wait_until
+
+
+class ProcessCluster:
+    def __init__(self, directory, replica_count):
+        self.node_ids = [f"coordinator-{index + 1}" for index in range(replica_count)]
+        self.configs = {
+            node_id: load_node_config(get_node_directory(directory, node_id)) for node_id in self.node_ids
+        }
+        self.http = create_http_client(directory, "operator", "test")
+        self.processes = {}
+
+    def start_node(self, node_id, **options):
+        directory = self.configs[node_id].directory
+        with (directory / "output.log").open("ab") as log_file:
+            self.processes[node_id] = subprocess.Popen(
+                [sys.executable, "-m", "tests.replication.replica_process", directory],
+                cwd=Path(__file__).parents[2],
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
+                **options,
+            )
+
+    def signal_node(self, node_id, signal_number):
+        """Signal the replica and its etcd member."""
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.processes[node_id].pid, signal_number)
+
+    def kill_node(self, node_id):
+        self.signal_node(node_id, signal.SIGKILL)
+        self.processes.pop(node_id).wait()
+
+    def list_etcd_processes(self, node_id):
+        return psutil.Process(self.processes[node_id].pid).children()
+
+    def list_other_ids(self, node_id):
+        return [other_id for other_id in self.node_ids if other_id != node_id]
+
+    async def get_state(self, node_id):
+        """Return None if the node does not answer."""
+        with contextlib.suppress(UnavailableError):
+            url = self.configs[node_id].url + STATE_PATH
+            return await self.http.call("GET", url, reply_type=ProcessState, timeout_seconds=5)
+
+    async def wait_for_states(self, is_expected, node_ids=None):
+        async def are_all_expected():
+            states = await asyncio.gather(*map(self.get_state, node_ids or self.processes))
+            return all(state is not None and is_expected(state) for state in states) and states
+
+        return await wait_until(are_all_expected)
+
+    async def wait_for_etcd(self):
+        await self.wait_for_states(lambda state: state.metrics["etcd_is_healthy"])
+
+    async def find_leader_id(self, node_ids=None):
+        async def list_leader_ids():
+            states = await asyncio.gather(*map(self.get_state, node_ids or self.processes))
+            return [state.status.node_id for state in states if state and state.status.role == "leader"]
+
+        return (await wait_until(list_leader_ids))[0]
+
+    async def try_append(self, node_id, message):
+        """Return None unless `node_id` leads and commits."""
+        with contextlib.suppress(UnavailableError):
+            url = self.configs[node_id].url + APPEND_PATH
+            return await self.http.call("POST", url, message, AppendResult, timeout_seconds=600)
+
+    async def append_entry(self, entry, node_ids=None, blob_sizes_bytes=(1000,)):
+        async def append_at_leader():
+            return await self.try_append(await self.find_leader_id(node_ids), Append(entry, blob_sizes_bytes))
+
+        return await wait_until(append_at_leader)
+
+
+@contextlib.asynccontextmanager
+async def run_replicas(directory, replica_count, **settings):
+    provision_cluster(directory, replica_count, **settings)
+    cluster = ProcessCluster(directory, replica_count)
+    try:
+        for node_id in cluster.node_ids:
+            cluster.start_node(node_id)
+        yield cluster
+    except BaseException:
+        for node_id, config in cluster.configs.items():
+            print(f"--- {node_id}\n{(config.directory / 'output.log').read_text()[-6000:]}")
+        raise
+    finally:
+        for node_id in list(cluster.processes):
+            cluster.kill_node(node_id)
+        await cluster.http.close_connections()

@@ -1,0 +1,193 @@
+"""Machines that run the real Participant, a workload of appends, and the invariants."""
+
+import asyncio
+import contextvars
+import random
+from collections import Counter
+from contextlib import suppress
+from dataclasses import dataclass
+
+from fedlap.replication.environment import Membership
+from fedlap.replication.leadership import LeadershipLostError
+from fedlap.replication.participant import Participant
+from fedlap.replication.replica import Replica
+from tests.replication.simulation.environment import (
+    DiskImage,
+    SimulatedDisk,
+    SimulatedNetwork,
+    UnreliableElection,
+)
+from tests.replication.simulation.virtual_loop import Process
+
+
+@dataclass
+class Conditions:
+    loss_fraction: float = 0.0
+    duplicate_fraction: float = 0.0
+    slow_message_fraction: float = 0.0
+    slow_disk_fraction: float = 0.0
+
+
+class Machine:
+    def __init__(self, cluster, membership):
+        self.cluster = cluster
+        self.membership = membership
+        self.image = DiskImage()
+        self.snapshots = [DiskImage()]
+        self.is_disk_full = False
+        self.record_write_delay_seconds = 0.0
+        self.is_damaged = False
+        """From the damage of the disk until the replica has recovered and holds intact blobs again."""
+        self.start_process()
+
+    def start_process(self):
+        self.process = Process(asyncio.get_running_loop())
+        disk = SimulatedDisk(self, self.process)
+        replica = Replica(self.membership, disk, SimulatedNetwork(self, self.process, disk))
+        self.participant = Participant(replica, UnreliableElection(self.cluster), lambda seconds: None)
+        self.main_task = self.start_checked_task(self.participant.run())
+        self.start_checked_task(self._write_forever(disk))
+        self.start_checked_task(self._maintain_disk(replica))
+
+    def start_checked_task(self, coroutine):
+        def check_result(task):
+            if not task.cancelled() and task.exception() is not None:
+                self.cluster.violations.append(f"unexpected exception: {task.exception()!r}")
+
+        task = self.process.start_task(coroutine)
+        task.add_done_callback(check_result)
+        return task
+
+    async def _write_forever(self, disk):
+        """The payload lists every append so far. The first and the last two appends have a live blob."""
+        cluster = self.cluster
+        while True:
+            leadership = await self.participant.acquire_leadership()
+            history = (leadership.payload or b"").decode().split()
+            cluster.add_takeover(leadership, history)
+            with suppress(LeadershipLostError, OSError):
+                while True:
+                    await asyncio.sleep(cluster.random.expovariate(3.0))
+                    cluster.append_count += 1
+                    history = [*history, f"{cluster.append_count:x}"]
+                    await disk.write_blob(history[-1])
+                    previous_position = cluster.committed_position
+                    await leadership.write(" ".join(history).encode(), history[:1] + history[-2:])
+                    cluster.add_commit(self.participant.replica.record, leadership.epoch, history)
+                    if leadership.epoch < previous_position[0]:
+                        cluster.violations.append(f"epoch {leadership.epoch} wrote after {previous_position}")
+            await leadership.resign()
+
+    async def _maintain_disk(self, replica):
+        """Call the replica as the scrubber does, and delete old blobs as the garbage collector does."""
+        previous_blobs = ()
+
+        async def delete_released_blobs():
+            nonlocal previous_blobs
+            if replica.is_recovered:
+                for digest in set(previous_blobs).difference(replica.record.blobs, replica.incoming_blobs):
+                    self.image.blobs.pop(digest, None)
+                previous_blobs = replica.record.blobs
+
+        while True:
+            await asyncio.sleep(self.cluster.random.uniform(0.1, 3.0))
+            await replica.run_exclusively(delete_released_blobs)
+            for digest in replica.record.blobs:
+                await replica.verify_blob(digest)
+
+
+class Cluster:
+    def __init__(self, seed, replica_count):
+        self.random = random.Random(seed)
+        self.conditions = Conditions()
+        self.blocked_links = set()
+        self.link_delays_seconds = {}
+        self.violations = []
+        self.event_counts = Counter()
+        self.append_count = 0
+        self.committed_position = (0, 0)
+        self.histories = {}
+        """Every committed history by (epoch, length), which is the order of the commits."""
+        self.observe_reply = lambda machine, request: None
+        self.tolerated_count = replica_count // 2
+        self._leaderships = {}
+        node_ids = tuple(f"coordinator-{index + 1}" for index in range(replica_count))
+        self.machines = {node_id: Machine(self, Membership(node_ids, node_id)) for node_id in node_ids}
+
+    def draw_delay(self, slow_fraction):
+        if self.random.random() < slow_fraction:
+            return self.random.expovariate(1.0)
+        return self.random.uniform(0.0005, 0.01)
+
+    def transmit(self, sender, receiver, deliver, *arguments):
+        if (sender, receiver) in self.blocked_links or self.random.random() < self.conditions.loss_fraction:
+            self.event_counts["lost_message"] += 1
+            return
+        is_duplicated = self.random.random() < self.conditions.duplicate_fraction
+        self.event_counts["duplicated_message"] += is_duplicated
+        for slow_fraction in [self.conditions.slow_message_fraction] + [0.5] * is_duplicated:
+            delay_seconds = self.draw_delay(slow_fraction) + self.link_delays_seconds.get(
+                (sender, receiver), 0.0
+            )
+            asyncio.get_running_loop().call_later(
+                delay_seconds, deliver, *arguments, context=contextvars.Context()
+            )
+
+    def list_leaders(self):
+        return [
+            machine
+            for machine in self.machines.values()
+            if machine.process.is_alive and machine.participant.get_status().role == "leader"
+        ]
+
+    def add_takeover(self, leadership, history):
+        self.event_counts["takeover"] += 1
+        self.event_counts["two_leaders"] += len(self.list_leaders()) > 1
+        if self._leaderships.setdefault(leadership.epoch, leadership) is not leadership:
+            self.violations.append(f"epoch {leadership.epoch} has two leaders")
+        self.histories[leadership.epoch, len(history)] = history
+
+    def add_commit(self, local_record, epoch, history):
+        self.event_counts["commit"] += 1
+        self.histories[epoch, len(history)] = history
+        if local_record.epoch == epoch:
+            self.committed_position = max(self.committed_position, local_record.position)
+        self.check_disks()
+
+    def check_disks(self):
+        """Only a minority of the undamaged disks may lack the latest commit, and none may lack a blob."""
+        for machine in self.machines.values():
+            is_recovered = machine.process.is_alive and machine.participant.replica.is_recovered
+            if is_recovered and machine.image.has_intact_blobs():
+                machine.is_damaged = False
+        images = [machine.image for machine in self.machines.values() if not machine.is_damaged]
+        if sum(image.record.position < self.committed_position for image in images) > self.tolerated_count:
+            self.violations.append(f"a majority lacks the committed record {self.committed_position}")
+        # A record of an epoch exists only after a majority promised that epoch.
+        epoch = max(machine.image.record.epoch for machine in self.machines.values())
+        if (
+            sum(max(image.promised_epoch, image.record.epoch) < epoch for image in images)
+            > self.tolerated_count
+        ):
+            self.violations.append(f"a majority lacks the promise for epoch {epoch}")
+        if not all(image.has_intact_blobs() for image in images):
+            self.violations.append("a replica stored a record without its blobs")
+
+    def check_histories(self):
+        previous = []
+        for key, history in sorted(self.histories.items()):
+            if history[: len(previous)] != previous:
+                self.violations.append(f"the commit at (epoch, length) {key} lost or altered an earlier one")
+            previous = history
+
+    def has_converged(self):
+        return all(
+            machine.participant.replica.is_recovered
+            and machine.image.record.position >= self.committed_position
+            and machine.image.has_intact_blobs()
+            for machine in self.machines.values()
+        )
+
+    def stop_machines(self):
+        for machine in self.machines.values():
+            machine.process.kill()

@@ -1,0 +1,149 @@
+"""Simulated implementations of Disk, Network and Election. They contain no protocol logic."""
+
+import asyncio
+import errno
+from dataclasses import dataclass, field
+
+from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
+from fedlap.replication.messages import EMPTY_RECORD, Record
+
+
+@dataclass
+class DiskImage:
+    promised_epoch: int = 0
+    record: Record = EMPTY_RECORD
+    blobs: dict[str, bool] = field(default_factory=dict)
+    """Maps a digest to whether the copy is intact."""
+
+    def copy(self):
+        return DiskImage(self.promised_epoch, self.record, dict(self.blobs))
+
+    def has_intact_blobs(self):
+        return all(self.blobs.get(digest) for digest in self.record.blobs)
+
+
+class SimulatedDisk:
+    def __init__(self, machine, process):
+        self._machine = machine
+        self._process = process
+        self._cluster = machine.cluster
+
+    async def read_state(self):
+        await self._wait_for_device()
+        return self._machine.image.promised_epoch, self._machine.image.record
+
+    async def write_promise(self, epoch):
+        await self._write(lambda image: setattr(image, "promised_epoch", epoch))
+
+    async def write_record(self, record):
+        if self._machine.record_write_delay_seconds:
+            await asyncio.sleep(self._machine.record_write_delay_seconds)
+        await self._write(lambda image: setattr(image, "record", record))
+        self._cluster.check_disks()
+
+    async def write_blob(self, digest):
+        await self._write(lambda image: image.blobs.update({digest: True}))
+
+    async def find_missing_blobs(self, digests):
+        await asyncio.sleep(0.001)
+        return {digest for digest in digests if digest not in self._machine.image.blobs}
+
+    async def discard_if_corrupt(self, digest):
+        await self._wait_for_device()
+        if not self._machine.image.blobs.get(digest, True):
+            del self._machine.image.blobs[digest]
+        return digest not in self._machine.image.blobs
+
+    async def _write(self, apply):
+        """A crash during the first delay loses the write; one during the second leaves it unacknowledged."""
+        await self._wait_for_device()
+        if self._machine.is_disk_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        apply(self._machine.image)
+        await self._wait_for_device()
+
+    async def _wait_for_device(self):
+        await asyncio.sleep(self._cluster.draw_delay(self._cluster.conditions.slow_disk_fraction))
+        if not self._process.is_alive:
+            raise asyncio.CancelledError
+
+
+class SimulatedNetwork:
+    """Each message is delayed independently, so messages overtake each other and outlive their sender."""
+
+    def __init__(self, machine, process, disk):
+        self._machine = machine
+        self._process = process
+        self._disk = disk
+        self._cluster = machine.cluster
+
+    async def send_request(self, peer_id, request):
+        async def handle_request(peer):
+            reply = await peer.participant.replica.handle_request(request)
+            self._cluster.observe_reply(peer, request)
+            return reply
+
+        return await self._call(peer_id, handle_request)
+
+    async def download_blob(self, peer_id, digest):
+        async def read_blob(peer):
+            return peer.image.blobs.get(digest)
+
+        try:
+            async with asyncio.timeout(5.0):
+                is_intact = await self._call(peer_id, read_blob)
+        except TimeoutError:
+            raise UnavailableError("the download stalled") from None
+        if is_intact is None:
+            raise NotFoundError(digest)
+        if not is_intact:
+            raise IntegrityError(digest)
+        await self._disk.write_blob(digest)
+
+    async def _call(self, peer_id, handle):
+        if not self._process.is_alive:
+            raise asyncio.CancelledError
+        cluster, peer = self._cluster, self._cluster.machines[peer_id]
+        future = asyncio.get_running_loop().create_future()
+
+        def deliver_reply(reply):
+            if not future.done():
+                future.set_result(reply)
+
+        async def answer_request():
+            try:
+                reply = await handle(peer)
+            except UnavailableError as error:
+                reply = error
+            cluster.transmit(peer, self._machine, deliver_reply, reply)
+
+        def deliver_request():
+            if peer.process.is_alive:
+                peer.start_checked_task(answer_request())
+            else:
+                cluster.transmit(peer, self._machine, deliver_reply, UnavailableError("connection refused"))
+
+        cluster.transmit(self._machine, peer, deliver_request)
+        if isinstance(reply := await future, UnavailableError):
+            raise reply
+        return reply
+
+
+class UnreliableElection:
+    """Grants, refuses and fails at random, so several candidates hold the lease at once."""
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+
+    async def acquire_lease(self, epoch, superseded_epoch):
+        await asyncio.sleep(self._cluster.draw_delay(self._cluster.conditions.slow_message_fraction))
+        outcome = self._cluster.random.random()
+        if outcome < 0.2:
+            raise UnavailableError("etcd has no quorum")
+        return outcome > 0.4
+
+    async def renew_lease(self, epoch):
+        await asyncio.Event().wait()
+
+    async def release_lease(self):
+        pass

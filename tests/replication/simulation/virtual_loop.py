@@ -1,0 +1,71 @@
+"""An event loop with a virtual clock, whose tasks belong to processes that can be paused and killed."""
+
+import asyncio
+import contextvars
+import heapq
+
+_current_process = contextvars.ContextVar("current_process", default=None)
+
+
+class Process:
+    def __init__(self, loop):
+        self.is_alive = True
+        self.is_paused = False
+        self.deferred_handles = []
+        self.tasks = {}
+        self._loop = loop
+        self._context = contextvars.Context()
+        self._context.run(_current_process.set, self)
+
+    def start_task(self, coroutine):
+        return self._context.copy().run(self._loop.create_task, coroutine)
+
+    def resume(self):
+        self.is_paused = False
+        self._loop.schedule_handles(self.deferred_handles)
+        self.deferred_handles = []
+
+    def kill(self):
+        """Clean-up code still runs, but the simulated disk and network refuse a dead process."""
+        self.is_alive = False
+        self.resume()
+        for task in list(self.tasks):
+            task.cancel()
+
+
+class VirtualLoop(asyncio.BaseEventLoop):
+    """Runs one callback at a time, and advances the clock only when none is ready."""
+
+    def __init__(self):
+        super().__init__()
+        self._time = 0.0
+
+    def time(self):
+        return self._time
+
+    def create_task(self, coroutine, **options):
+        task = super().create_task(coroutine, **options)
+        if (process := _current_process.get()) is not None:
+            process.tasks[task] = None
+            task.add_done_callback(process.tasks.pop)
+        return task
+
+    def schedule_handles(self, handles):
+        self._ready.extend(handles)
+
+    def _run_once(self):
+        handle = self._ready.popleft() if self._ready else self._pop_timer()
+        if handle.cancelled():
+            return
+        process = handle._context.get(_current_process)
+        if process is not None and process.is_paused:
+            process.deferred_handles.append(handle)
+        else:
+            handle._run()
+
+    def _pop_timer(self):
+        timer = heapq.heappop(self._scheduled)
+        timer._scheduled = False
+        if not timer.cancelled():
+            self._time = max(self._time, timer.when())
+        return timer

@@ -1,0 +1,195 @@
+"""ReplicationService in one process, on a real disk and real sockets, without etcd."""
+
+import asyncio
+import contextlib
+import json
+import os
+
+import pytest
+
+from fedlap import failpoints
+from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.replication import garbage, scrub, state_files
+from fedlap.replication.messages import Record
+from fedlap.replication.service import LeadershipLostError, ReplicationService
+from fedlap.transport.node import open_node
+from fedlap.transport.provisioning import get_node_directory
+from fedlap.transport.server import serve_routes
+from tests.support.cluster import provision_cluster, wait_until
+
+
+@pytest.fixture(autouse=True)
+def configure_environment(monkeypatch):
+    monkeypatch.setenv("PATH", "")
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(scrub, "INTERVAL_SECONDS", 0.02)
+    yield
+    failpoints.install_handler(None)
+
+
+@contextlib.asynccontextmanager
+async def run_services(directory, replica_count):
+    if not (directory / "nodes").exists():
+        provision_cluster(directory, replica_count)
+    async with contextlib.AsyncExitStack() as stack:
+        services = []
+        for index in range(replica_count):
+            node_directory = get_node_directory(directory, f"coordinator-{index + 1}")
+            node = await stack.enter_async_context(open_node(node_directory))
+            services.append(ReplicationService(node))
+            await stack.enter_async_context(serve_routes(node, services[-1].routes, lambda: True))
+        tasks = [asyncio.create_task(service.run()) for service in services]
+        try:
+            yield services
+        finally:
+            for task in tasks:
+                task.cancel()
+            for result in await asyncio.gather(*tasks, return_exceptions=True):
+                assert isinstance(result, asyncio.CancelledError), result
+
+
+async def find_leader(services):
+    leaders = await wait_until(
+        lambda: [service for service in services if service.get_status().role == "leader"]
+    )
+    return leaders[0], await leaders[0].acquire_leadership()
+
+
+def read_stored_record(service):
+    return state_files.read_record(service.blobs.directory.parent)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+async def test_commit_is_local_first_then_on_a_majority_and_survives_a_restart(tmp_path, replica_count):
+    holder_counts = {}
+    async with run_services(tmp_path, replica_count) as services:
+        leader, leadership = await find_leader(services)
+        digest = leader.blobs.write_blob(os.urandom(3_000_000))
+
+        async def count_holders(step, round_number):
+            assert read_stored_record(leader).payload == b"state"
+            holder_counts[step] = sum(
+                digest in read_stored_record(service).blobs and service.blobs.verify_blob(digest)
+                for service in services
+            )
+
+        failpoints.install_handler(count_holders)
+        assert leadership.payload is None
+        await leadership.write(b"state", [digest])
+
+    assert holder_counts["commit.locally_durable"] == 1
+    assert holder_counts["commit.majority_durable"] > replica_count / 2
+    async with run_services(tmp_path, replica_count) as services:
+        leader, next_leadership = await find_leader(services)
+        assert (next_leadership.payload, leader.blobs.verify_blob(digest)) == (b"state", True)
+        assert next_leadership.epoch > leadership.epoch
+
+
+@pytest.mark.parametrize("step", ["commit.locally_durable", "commit.majority_durable"])
+async def test_interrupted_commit_ends_the_epoch_and_is_atomic(tmp_path, step):
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        await leadership.write(b"old", [])
+        digest = leader.blobs.write_blob(b"blob")
+
+        async def cancel_write(reached_step, round_number):
+            if reached_step == step:
+                raise asyncio.CancelledError
+
+        failpoints.install_handler(cancel_write)
+        with pytest.raises(asyncio.CancelledError):
+            await leadership.write(b"new", [digest])
+        await leadership.wait_until_lost()
+        with pytest.raises(LeadershipLostError):
+            await leadership.write(b"late", [])
+
+        leader, leadership = await find_leader(services)
+        assert leadership.payload in ([b"new"] if step == "commit.majority_durable" else [b"old", b"new"])
+        assert leadership.payload == b"old" or leader.blobs.verify_blob(digest)
+
+
+async def test_write_with_an_absent_blob_commits_nothing(tmp_path):
+    async with run_services(tmp_path, 1) as services:
+        _, leadership = await find_leader(services)
+        with pytest.raises(LeadershipLostError, match="cannot obtain blob"):
+            await leadership.write(b"state", ["0" * 64])
+        assert (await find_leader(services))[1].payload is None
+
+
+async def test_garbage_collection_spares_referenced_pinned_and_new_blobs(tmp_path):
+    async with run_services(tmp_path, 1) as services:
+        leader, leadership = await find_leader(services)
+        live, released, pinned, new, orphaned = (
+            leader.blobs.write_blob(bytes([index])) for index in range(5)
+        )
+        await leadership.write(b"first", [live, released])
+        leader.pin_blob(pinned, 3600.0)
+        for digest in (live, pinned, orphaned):
+            os.utime(leader.blobs.get_path(digest), (0, 0))
+        write_time = leader.blobs.get_path(released).stat().st_mtime - 1.0
+        os.utime(leader.blobs.get_path(released), (write_time, write_time))
+
+        await leadership.write(b"second", [live])
+
+        await wait_until(lambda: not leader.blobs.list_digests() & {released, orphaned})
+        assert leader.blobs.list_digests() == {live, pinned, new}
+
+
+async def test_running_replicas_repair_damaged_files(tmp_path, monkeypatch):
+    monkeypatch.setattr(scrub, "REVERIFY_SECONDS", 0.1)
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        corrupt, deleted = leader.blobs.write_blob(b"one"), leader.blobs.write_blob(b"two")
+        await leadership.write(b"state", [corrupt, deleted])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+        record_path = leader.blobs.directory.parent / "record.json"
+
+        leader.blobs.get_path(corrupt).write_bytes(b"eno")
+        leader.blobs.delete_blob(deleted)
+        record_path.write_bytes(b"{")
+
+        await wait_until(lambda: leader.blobs.verify_blob(corrupt) and leader.blobs.verify_blob(deleted))
+        await wait_until(lambda: record_path.read_bytes() != b"{")
+        assert read_stored_record(leader).payload == b"state"
+
+
+async def test_repair_blob_skips_a_corrupt_peer_and_reports_a_lost_blob(tmp_path, monkeypatch):
+    monkeypatch.setattr(scrub, "INTERVAL_SECONDS", 3600.0)
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digest = leader.blobs.write_blob(b"blob")
+        await leadership.write(b"state", [digest])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+
+        for service in services[:2]:
+            service.blobs.get_path(digest).write_bytes(b"corrupt")
+        await services[0].repair_blob(digest)
+        assert services[0].blobs.verify_blob(digest)
+        await wait_until(lambda: services[1].blobs.verify_blob(digest))
+
+        for service in services:
+            service.blobs.delete_blob(digest)
+        with pytest.raises(NotFoundError):
+            await leader.repair_blob(digest)
+        await leadership.write(b"next", [digest])
+        assert leader.get_status().missing_blob_count == 1
+
+
+async def test_single_coordinator_refuses_to_start_from_a_corrupt_record(tmp_path):
+    provision_cluster(tmp_path, 1)
+    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
+        (node.config.data_directory / "record.json").write_bytes(b"corrupt")
+        with pytest.raises(IntegrityError, match="restore a backup"):
+            await ReplicationService(node).run()
+
+
+@pytest.mark.parametrize("change", [{"index": 3}, {"payload": "AAAA"}, {"blobs": []}, {"format_version": 2}])
+def test_record_file_with_a_changed_field_is_refused(tmp_path, change):
+    record = Record(1, 2, ("0" * 64,), b"state")
+    state_files.write_record(tmp_path, record)
+    assert state_files.read_record(tmp_path) == record
+    path = tmp_path / "record.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | change))
+
+    with pytest.raises(IntegrityError):
+        state_files.read_record(tmp_path)

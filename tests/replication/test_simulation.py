@@ -1,0 +1,133 @@
+"""The real protocol on a virtual clock, network and disk: random schedules, directed ones and mutations."""
+
+import asyncio
+import contextvars
+from collections import Counter
+
+import pytest
+
+from fedlap.replication.messages import Accept
+from tests.replication.simulation.cluster import Cluster
+from tests.replication.simulation.environment import DiskImage
+from tests.replication.simulation.faults import FAULT_KINDS
+from tests.replication.simulation.mutations import MUTATIONS, apply_mutation
+from tests.replication.simulation.run import run_in_virtual_time, run_seed, wait_for_healing
+
+
+def test_random_faults_violate_no_invariant():
+    event_counts = Counter()
+    for seed in range(40):
+        cluster = run_seed(seed)
+        assert not cluster.violations, f"seed {seed}"
+        event_counts += cluster.event_counts
+    for event in (*FAULT_KINDS, "lost_message", "duplicated_message", "two_leaders", "commit"):
+        assert event_counts[event] > 0, event
+
+
+def test_one_seed_gives_one_execution():
+    first, second = run_seed(7), run_seed(7)
+    assert (first.histories, first.event_counts) == (second.histories, second.event_counts)
+    assert first.random.getstate() == second.random.getstate()
+
+
+async def start_cluster(replica_count):
+    """Return a cluster between two commits, its leader and its followers."""
+    cluster = Cluster(0, replica_count)
+    assert await wait_for_healing(cluster)
+    (leader,) = cluster.list_leaders()
+    while len({machine.image.record.position for machine in cluster.machines.values()}) > 1:
+        await asyncio.sleep(0.001)
+    return cluster, leader, [machine for machine in cluster.machines.values() if machine is not leader]
+
+
+async def wait_for_acknowledgement(cluster, follower):
+    """Return once `follower` has sent its reply to an Accept of a record that it does not hold yet."""
+    position, is_acknowledged = follower.image.record.position, asyncio.Event()
+
+    def observe_reply(machine, request):
+        if machine is follower and isinstance(request, Accept) and request.record.position > position:
+            asyncio.get_running_loop().call_soon(is_acknowledged.set, context=contextvars.Context())
+
+    cluster.observe_reply = observe_reply
+    await is_acknowledged.wait()
+
+
+def replace_disk(machine, image):
+    machine.process.kill()
+    machine.image, machine.is_damaged = image, True
+    machine.start_process()
+
+
+async def finish_schedule(cluster):
+    await asyncio.sleep(2.0)
+    cluster.blocked_links, cluster.link_delays_seconds = set(), {}
+    if not await wait_for_healing(cluster):
+        cluster.violations.append("no progress")
+    cluster.check_histories()
+    cluster.stop_machines()
+    return cluster.violations
+
+
+async def wipe_follower_before_the_leader_has_written():
+    cluster, leader, (fast, slow) = await start_cluster(3)
+    cluster.blocked_links = {(leader, slow)}
+    leader.record_write_delay_seconds = 0.5
+    await wait_for_acknowledgement(cluster, fast)
+    replace_disk(fast, DiskImage())
+    cluster.blocked_links = set()
+    return await finish_schedule(cluster)
+
+
+async def wipe_one_of_five_before_the_second_acknowledgement():
+    cluster, leader, (fast, slow, *others) = await start_cluster(5)
+    cluster.blocked_links = {(leader, other) for other in others}
+    cluster.link_delays_seconds = {(leader, slow): 0.5}
+    position = leader.image.record.position
+    while fast.image.record.position == position:
+        await wait_for_acknowledgement(cluster, fast)
+    await asyncio.sleep(0.02)
+    cluster.blocked_links.add((leader, fast))
+    replace_disk(fast, DiskImage())
+    return await finish_schedule(cluster)
+
+
+async def corrupt_the_only_copy_of_an_uncommitted_blob():
+    cluster, leader, followers = await start_cluster(3)
+    cluster.blocked_links = {(leader, follower) for follower in followers}
+    record = leader.image.record
+    while leader.image.record is record:
+        await asyncio.sleep(0.001)
+    image = leader.image.copy()
+    (new_blob,) = set(image.record.blobs).difference(record.blobs)
+    image.blobs[new_blob] = False
+    replace_disk(leader, image)
+    for follower in followers:
+        follower.process.kill()
+        follower.start_process()
+    return await finish_schedule(cluster)
+
+
+SCHEDULES_BY_MUTATION = {
+    "no_locally_first": wipe_follower_before_the_leader_has_written,
+    "no_commit_confirmation": wipe_one_of_five_before_the_second_acknowledgement,
+    "no_discard_of_lost_record": corrupt_the_only_copy_of_an_uncommitted_blob,
+}
+# Random schedules catch these in under 1% of the seeds, so the search starts at one that is known to.
+FIRST_SEEDS = {"recovery_counts_recovering_peers": 9, "recovery_skips_promise": 187}
+
+
+@pytest.mark.parametrize("name", SCHEDULES_BY_MUTATION)
+def test_directed_schedule_passes_and_catches_its_mutation(name):
+    assert not run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
+    with apply_mutation(name):
+        assert run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
+
+
+@pytest.mark.parametrize("name", [name for name in MUTATIONS if name not in SCHEDULES_BY_MUTATION])
+def test_random_faults_catch_mutation(name):
+    first_seed = FIRST_SEEDS.get(name, 0)
+    for seed in range(first_seed, first_seed + 1500):
+        if violations := run_seed(seed, name).violations:
+            assert not violations[0].startswith(("unexpected exception", "no progress"))
+            return
+    pytest.fail(f"no seed caught {name}")
