@@ -5,20 +5,26 @@ import logging
 import random
 from collections.abc import Callable, Sequence
 
+import aiohttp
 import msgspec
 
 from fedlap.client.events import CheckInAnswered, Observer
-from fedlap.client.tasks import run_until_first
 from fedlap.protocol.device_messages import CHECK_IN_PATH, MAX_WAIT_SECONDS, CheckIn, CheckInReply
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import UnavailableError
 from fedlap.transport.http_client import HttpClient
 from fedlap.transport.retry import Backoff
+from fedlap.transport.streams import read_limited
+from fedlap.transport.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 
 _HOLD_FRACTION = 0.25
 """Part of the stall timeout for which the leader holds a check-in past the expected announcement."""
-_UNINVITED_TIMEOUT_SECONDS = 10.0
+_REQUEST_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
+_MAX_REPLY_BYTES = 16 * 2**20
+_MAX_FIRST_TIMEOUT_SECONDS = 3.0
+_MAX_TIMEOUT_SECONDS = 30.0
 _MIN_UNINVITED_BACKOFF_SECONDS = 5.0
 
 
@@ -34,7 +40,7 @@ class LeaderConnection:
     async def check_in(self, create_request: Callable[[], CheckIn]) -> CheckInReply:
         """Ask one coordinator at a time until the leader answers. The request is not held."""
         backoff = Backoff(0.2, max(self._last_reply.retry_after_seconds, _MIN_UNINVITED_BACKOFF_SECONDS))
-        timeout_seconds = max(self._last_reply.stall_timeout_seconds, _UNINVITED_TIMEOUT_SECONDS)
+        timeout_seconds = min(self._last_reply.stall_timeout_seconds, _MAX_FIRST_TIMEOUT_SECONDS)
         url = self._leader_url or random.choice(self._urls)
         is_redirected = False
         while True:
@@ -46,6 +52,7 @@ class LeaderConnection:
                 if not is_redirected:
                     logger.log(logging.DEBUG if self._leader_url else logging.INFO, "retrying: %s", error)
                     await backoff.sleep(error.retry_after_seconds)
+                    timeout_seconds = min(1.5 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
                 url = error.leader_url or random.choice([u for u in self._urls if u != url] or [url])
 
     async def poll(self, create_request: Callable[[], CheckIn], should_hold: bool) -> CheckInReply:
@@ -65,7 +72,7 @@ class LeaderConnection:
         except UnavailableError as error:
             delays = dict.fromkeys(self._urls, 0.0)
             delays[leader_url] = Backoff().compute_delay(error.retry_after_seconds)
-        return await run_until_first(
+        return await run_until_first_exit(
             *(self._wait_for_election(url, create_request, delay) for url, delay in delays.items())
         )
 
@@ -98,9 +105,19 @@ class LeaderConnection:
                     url = error.leader_url
 
     async def _send(self, url: str, request: CheckIn, timeout_seconds: float) -> CheckInReply:
-        reply = await self._http.call(
-            "POST", url + CHECK_IN_PATH, request, CheckInReply, timeout_seconds=timeout_seconds
+        # The timeout is on silence, not on the total: a long list of manifests takes time on a slow link.
+        timeout = aiohttp.ClientTimeout(
+            connect=timeout_seconds - request.wait_seconds, sock_read=timeout_seconds
         )
+        async with self._http.request(
+            "POST",
+            url + CHECK_IN_PATH,
+            data=encode_message(request),
+            headers=_REQUEST_HEADERS,
+            timeout=timeout,
+            auto_decompress=True,
+        ) as response:
+            reply = decode_message(await read_limited(response.content, _MAX_REPLY_BYTES), CheckInReply)
         self._report_event(CheckInAnswered(url, reply))
         if reply.job is not None:
             descriptor_digest, version = self._highest_version

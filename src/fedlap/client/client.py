@@ -24,11 +24,11 @@ from fedlap.client.interfaces import (
 from fedlap.client.participation import Participation, create_check_in
 from fedlap.client.pipeline import Pipeline
 from fedlap.client.servers import ServerDirectory
-from fedlap.client.tasks import run_until_first
 from fedlap.protocol.device_messages import CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.transport.http_client import HttpClient
 from fedlap.transport.retry import Backoff
+from fedlap.transport.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 
@@ -73,7 +73,7 @@ class Client:
             return
         while True:
             await self._availability.wait_until(True)
-            await run_until_first(self._serve_jobs(stop_after_job), self._availability.wait_until(False))
+            await run_until_first_exit(self._serve_jobs(stop_after_job), self._availability.wait_until(False))
             if stop_after_job and self._completed_digest is not None:
                 return
             await self._leader.withdraw(self._create_request(is_available=False))

@@ -6,11 +6,11 @@ import time
 from fedlap.client.context import JobContext
 from fedlap.client.events import UploadEnded, UploadStarted
 from fedlap.client.interfaces import PendingUpdate
-from fedlap.client.tasks import run_until_first
 from fedlap.client.upload import UploadRequest
 from fedlap.protocol.device_messages import AggregatorAddress, UploadReply
 from fedlap.protocol.errors import FedlapError, ForbiddenError, UnauthenticatedError, UnavailableError
 from fedlap.transport.retry import Backoff
+from fedlap.transport.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 
@@ -86,7 +86,7 @@ async def _send_request(
     request, reply = UploadRequest(update, offset), None
     try:
         stall_seconds, rate = context.servers.stall_timeout_seconds, context.pipeline.pacer.upload_rate
-        reply = await run_until_first(
+        reply = await run_until_first_exit(
             request.send(context.http, aggregator.url, stall_seconds, rate), raise_when_removed()
         )
         return reply

@@ -10,9 +10,9 @@ from fedlap.client.context import JobContext
 from fedlap.client.delivery import deliver_update
 from fedlap.client.events import DiscardReason, UpdateDiscarded, UpdateEncoded
 from fedlap.client.interfaces import PendingUpdate, TrainedRound, UploadGate
-from fedlap.client.tasks import run_until_first
 from fedlap.protocol.device_messages import Assignment
 from fedlap.protocol.errors import FedlapError
+from fedlap.transport.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 
@@ -114,7 +114,7 @@ class Outbox:
             return self._pipeline.announced_version >= update.round
 
         if not is_committed():
-            await run_until_first(
+            await run_until_first_exit(
                 self._context.wait_until(is_committed), self._repeat_delivery(update, offset)
             )
         await self._context.store.delete_update(update)

@@ -8,6 +8,10 @@ from fedlap.protocol.device_messages import PaceReport
 from fedlap.protocol.job import JobDescriptor
 
 UPLOAD_SAFETY_FACTOR = 1.1
+# A late update loses all its steps, while fewer bits lose little, so more bits need a wider margin.
+_PREFERRED_BITS_SAFETY_FACTOR = 1.2
+# Time kept before the deadline for jitter that does not grow with the upload, as a share of a round.
+_JITTER_SHARE = 0.03
 _AUTO_BITS = (4, 2)
 _ASSUMED_UPLINK_FACTOR = 0.5
 _MIN_SAMPLE_BYTES = 64 * 1024
@@ -15,10 +19,10 @@ _MIN_SAMPLE_SECONDS = 1.0
 
 
 class RateEstimator:
-    """The median of the last three transfer rates, so one disturbed transfer changes nothing."""
+    """The lower median of the last four transfer rates: one disturbed transfer changes nothing, two do."""
 
     def __init__(self) -> None:
-        self._rates: deque[float] = deque(maxlen=3)
+        self._rates: deque[float] = deque(maxlen=4)
         self.bytes_per_second: float | None = None
 
     def add_sample(self, size_bytes: int, duration_seconds: float, is_whole_body: bool) -> None:
@@ -26,7 +30,7 @@ class RateEstimator:
         is_long = size_bytes >= _MIN_SAMPLE_BYTES or duration_seconds >= _MIN_SAMPLE_SECONDS
         if size_bytes > 0 and duration_seconds > 0 and (is_whole_body or is_long):
             self._rates.append(min(max(size_bytes / duration_seconds, 1.0), 1e12))
-            self.bytes_per_second = statistics.median_high(self._rates)
+            self.bytes_per_second = statistics.median_low(self._rates)
 
 
 class Pacer:
@@ -77,12 +81,13 @@ class Pacer:
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
         """Return whether one more step and the smallest permitted upload end within remaining_seconds."""
         delivery_seconds = self._estimate_delivery_seconds(block, self._bit_choices[-1])
-        return self._step_seconds + self._finish_seconds + delivery_seconds <= remaining_seconds
+        jitter_seconds = _JITTER_SHARE * self._step_seconds * self._job.spec.local_steps
+        return self._step_seconds + self._finish_seconds + delivery_seconds + jitter_seconds <= remaining_seconds
 
     def choose_bits(self, block: int, remaining_seconds: float) -> int:
         """Return the most bits per parameter that can be delivered in time, else the fewest."""
         for bits in self._bit_choices:
-            if self._estimate_delivery_seconds(block, bits) <= remaining_seconds:
+            if _PREFERRED_BITS_SAFETY_FACTOR * self._estimate_delivery_seconds(block, bits) <= remaining_seconds:
                 return bits
         return self._bit_choices[-1]
 

@@ -12,8 +12,8 @@ from fedlap.client.events import ManifestVerified
 from fedlap.client.interfaces import UploadGate
 from fedlap.client.outbox import Outbox
 from fedlap.client.synchroniser import Synchroniser
-from fedlap.client.tasks import run_until_first
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
+from fedlap.transport.tasks import run_until_first_exit
 
 
 def create_check_in(context: JobContext, is_invited: bool, is_available: bool = True) -> CheckIn:
@@ -54,7 +54,7 @@ class Participation:
         """Return the reply that ends the stay: no invitation, a finished job, or another job."""
         self._apply_reply(reply, received_at)
         stored_updates = await self._outbox.restore_updates()
-        last_reply = await run_until_first(
+        last_reply = await run_until_first_exit(
             self._follow_announcements(reply),
             self._outbox.run(stored_updates),
             Synchroniser(self._context).run(),
@@ -99,7 +99,7 @@ class Participation:
     async def _poll_leader(self) -> CheckInReply:
         """Hold a check-in at the leader, and replace it when the leader may be waiting for news."""
         while True:
-            reply = await run_until_first(
+            reply = await run_until_first_exit(
                 self._leader.poll(self._create_request, should_hold=True),
                 self._context.wait_until(self._has_urgent_report),
             )

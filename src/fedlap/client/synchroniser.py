@@ -9,10 +9,10 @@ from fedlap.client.download import Downloader
 from fedlap.client.events import ResyncFinished, VersionInstalled
 from fedlap.client.interfaces import Download, StoredJob
 from fedlap.client.pipeline import Resync
-from fedlap.client.tasks import run_until_first
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import FedlapError, IntegrityError
 from fedlap.transport.retry import Backoff
+from fedlap.transport.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 
@@ -93,7 +93,9 @@ class Synchroniser:
             )
 
         try:
-            await run_until_first(self._fetch_revision(download, url), self._context.wait_until(is_obsolete))
+            await run_until_first_exit(
+                self._fetch_revision(download, url), self._context.wait_until(is_obsolete)
+            )
         except FedlapError as error:
             logger.debug("download failed: %s", error)
             await self._handle_failure(download, url, error)

@@ -17,7 +17,6 @@ from aiohttp.abc import AbstractStreamWriter
 
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.pacing import RateEstimator
-from fedlap.client.tasks import run_until_first
 from fedlap.protocol.device_messages import (
     TICKET_HEADER,
     UPLOAD_LENGTH_HEADER,
@@ -29,6 +28,7 @@ from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import UnavailableError
 from fedlap.transport.http_client import HttpClient
 from fedlap.transport.streams import read_limited
+from fedlap.transport.tasks import run_until_first_exit
 
 _CHUNK_BYTES = 128 * 1024
 _MAX_REPLY_BYTES = 64 * 1024
@@ -60,7 +60,7 @@ class UploadRequest(aiohttp.Payload):
     ) -> UploadReply:
         """Return the answer. Raise UnavailableError after stall_timeout_seconds without progress."""
         try:
-            reply = await run_until_first(
+            reply = await run_until_first_exit(
                 self._request_reply(http, server_url), self._watch_progress(stall_timeout_seconds)
             )
             if reply.status == "received" and self._written_bytes == self._length_bytes:

@@ -1,4 +1,4 @@
-"""Structured concurrency for the client's loops."""
+"""Structured concurrency for loops that end together."""
 
 import asyncio
 from collections.abc import Coroutine
@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 ResultT = TypeVar("ResultT")
 
 
-async def run_until_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
+async def run_until_first_exit(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
     """Return the result, or raise the error, of the first coroutine to end. The others are cancelled.
 
     All of them have ended on return, also when the caller is cancelled.

@@ -1,0 +1,451 @@
+openapi: 3.1.0
+info:
+  title: fedlap device protocol
+  version: "1"
+  description: >-
+    protocol.md explains each field and the retry rules, and formats.md defines the binary bodies.
+    Check-ins go to a coordinator. All other requests go to the URLs in the check-in reply.
+  license: {name: MIT, identifier: MIT}
+servers:
+  - url: https://{host}:{port}
+    variables:
+      host: {default: localhost}
+      port: {default: "7400"}
+security:
+  - deviceToken: []
+paths:
+  /v1/check-in:
+    post:
+      operationId: checkIn
+      summary: Report the client's state, and wait for an invitation, manifests, tickets and deadlines
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/CheckIn"}
+      responses:
+        "200":
+          description: The leader's current state for this client. Compressed if the request accepts gzip.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CheckInReply"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/blobs/{digest}:
+    get:
+      operationId: downloadBlob
+      summary: Download the job descriptor (JobDescriptor), an asset or a version's patch
+      parameters:
+        - {$ref: "#/components/parameters/Digest"}
+        - {$ref: "#/components/parameters/Range"}
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        "206": {$ref: "#/components/responses/Bytes"}
+        "416": {description: The range starts at or past the end.}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/revisions/{digest}/{source}:
+    get:
+      operationId: downloadRevision
+      summary: Download the revision of a block whose checksum is `digest`
+      parameters:
+        - {$ref: "#/components/parameters/Digest"}
+        - name: source
+          in: path
+          required: true
+          description: >-
+            The checksum of another revision of the block (a jump patch), `full` (a patch without a
+            source) or `raw` (the block's bytes).
+          schema: {type: string, pattern: "^([0-9a-f]{64}|full|raw)$"}
+        - {$ref: "#/components/parameters/Range"}
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        "206": {$ref: "#/components/responses/Bytes"}
+        "416": {description: The range starts at or past the end.}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/uploads/{digest}:
+    parameters:
+      - {$ref: "#/components/parameters/Digest"}
+      - name: Fedlap-Ticket
+        in: header
+        required: true
+        description: The assignment's ticket.
+        schema: {type: string}
+    put:
+      operationId: sendUpdate
+      summary: Send the update whose SHA-256 is `digest`, from an offset
+      parameters:
+        - name: Upload-Length
+          in: header
+          required: true
+          description: Size of the whole update in bytes.
+          schema: {type: integer, minimum: 0}
+        - name: Upload-Offset
+          in: header
+          description: Offset of the body in the update; at most the offset that the aggregator reported.
+          schema: {type: integer, minimum: 0, default: 0}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Upload"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getUpdateStatus
+      summary: Ask for the update's status and offset without sending it
+      responses:
+        "200": {$ref: "#/components/responses/Upload"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    deviceToken: {type: http, scheme: bearer, bearerFormat: JWT}
+  parameters:
+    Digest:
+      name: digest
+      in: path
+      required: true
+      description: A SHA-256.
+      schema: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Range:
+      name: Range
+      in: header
+      description: One range, such as `bytes=1048576-`.
+      schema: {type: string}
+  responses:
+    Bytes:
+      description: Immutable bytes; with status 206, those of the range.
+      headers:
+        ETag: {schema: {type: string}}
+        Content-Range: {schema: {type: string}}
+      content:
+        application/octet-stream: {}
+    Upload:
+      description: The update's status. It may arrive before the request's body is complete.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/UploadReply"}
+    Unavailable:
+      description: Recovering, overloaded or not the leader. Go to `leader_url` if present, else retry.
+      headers:
+        Retry-After: {schema: {type: integer}}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ErrorReply"}
+    Error:
+      description: 400 invalid_input, 401 unauthenticated, 403 forbidden or 404 not_found.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ErrorReply"}
+  # tests/client/test_openapi.py compares these schemas with the message types.
+  schemas:
+    CheckIn:
+      type: object
+      properties:
+        job_id:
+          anyOf:
+          - {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+          - {type: 'null'}
+          default: null
+        manifest_version: {type: integer, minimum: -1, default: -1}
+        pending_bytes:
+          anyOf:
+          - {type: integer, minimum: 0, maximum: 9007199254740992}
+          - {type: 'null'}
+          default: null
+        is_available: {type: boolean, default: true}
+        is_invited: {type: boolean, default: false}
+        contributed_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        pace:
+          anyOf:
+          - {$ref: '#/components/schemas/PaceReport'}
+          - {type: 'null'}
+          default: null
+        upload_bytes_per_second:
+          anyOf:
+          - {type: number, minimum: 1, maximum: 1000000000000.0}
+          - {type: 'null'}
+          default: null
+        download_bytes_per_second:
+          anyOf:
+          - {type: number, minimum: 1, maximum: 1000000000000.0}
+          - {type: 'null'}
+          default: null
+        losses:
+          type: array
+          items: {$ref: '#/components/schemas/LossReport'}
+          maxItems: 4
+          default: []
+        state_tag: {type: string, maxLength: 64, default: ''}
+        wait_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
+        await_leadership: {type: boolean, default: false}
+      required: []
+    PaceReport:
+      description: The client's latest speed measurement, from a finished or a running round.
+      type: object
+      properties:
+        round: {type: integer, minimum: 0, maximum: 9007199254740992}
+        train_seconds: {type: number, exclusiveMinimum: 0, maximum: 10000000.0}
+      required: [round, train_seconds]
+    LossReport:
+      description: Mean loss per token. A client sends null for a loss that is not finite or not measured.
+      type: object
+      properties:
+        round: {type: integer, minimum: 0, maximum: 9007199254740992}
+        train_loss:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        held_out_loss:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        is_diverged: {type: boolean, default: false}
+      required: [round]
+    CheckInReply:
+      type: object
+      properties:
+        is_invited: {type: boolean}
+        state_tag: {type: string, default: ''}
+        retry_after_seconds: {type: number, default: 0.0}
+        job:
+          anyOf:
+          - {$ref: '#/components/schemas/JobAnnouncement'}
+          - {type: 'null'}
+          default: null
+        assignments:
+          type: array
+          items: {$ref: '#/components/schemas/Assignment'}
+          default: []
+        aggregators:
+          type: array
+          items: {$ref: '#/components/schemas/AggregatorAddress'}
+          default: []
+        download_urls:
+          type: array
+          items: {type: string}
+          default: []
+        next_announcement_seconds:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        stall_timeout_seconds: {type: number, default: 10.0}
+      required: [is_invited]
+    JobAnnouncement:
+      type: object
+      properties:
+        job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+        descriptor_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        latest_version: {type: integer}
+        latest_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        is_finished: {type: boolean, default: false}
+        manifests:
+          type: array
+          items: {type: string}
+          default: []
+      required: [job_id, descriptor_digest, latest_version, latest_digest]
+    Assignment:
+      type: object
+      properties:
+        round: {type: integer}
+        block: {type: integer}
+        base_version: {type: integer}
+        base_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        ticket: {type: string}
+        deadline_seconds:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+      required: [round, block, base_version, base_digest, ticket]
+    AggregatorAddress:
+      type: object
+      properties:
+        node_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+        url: {type: string}
+        incarnation: {type: string}
+        is_draining: {type: boolean, default: false}
+      required: [node_id, url, incarnation]
+    UploadReply:
+      description: Answer (status 200) to PUT and GET on UPLOAD_PATH.
+      type: object
+      properties:
+        status:
+          enum: [counted, invalid, partial, received, round_closed, stale]
+        incarnation: {type: string}
+        offset: {type: integer, default: 0}
+        reason:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+        message:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+      required: [status, incarnation]
+    ErrorReply:
+      description: Body of every response with status 400 or above.
+      type: object
+      properties:
+        code: {type: string}
+        message: {type: string}
+        retry_after_seconds:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        leader_url:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+      required: [code, message]
+    JobDescriptor:
+      description: The immutable definition of a job. Its digest is the parent of version 0's manifest.
+      type: object
+      properties:
+        format_version:
+          enum: [1]
+          default: 1
+        job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+        spec: {$ref: '#/components/schemas/JobSpec'}
+        layout: {$ref: '#/components/schemas/ModelLayout'}
+        schedule:
+          type: array
+          items: {type: integer}
+        learning_rate: {type: number}
+        min_updates: {type: integer}
+        max_update_rms: {type: number}
+        max_update_magnitude: {type: number}
+        max_update_weight: {type: integer}
+        origin:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+      required: [job_id, spec, layout, schedule, learning_rate, min_updates, max_update_rms, max_update_magnitude,
+        max_update_weight]
+    JobSpec:
+      description: The settings of a job, as written in a job file.
+      type: object
+      properties:
+        name: {type: string, maxLength: 200, default: ''}
+        rounds: {type: integer, minimum: 1, maximum: 10000}
+        clients_per_round: {type: integer, minimum: 2, maximum: 50000}
+        seed: {type: integer, minimum: 0, maximum: 9007199254740992, default: 1}
+        overlap: {type: boolean, default: true}
+        upload_bits:
+          anyOf:
+          - enum: [2, 4, 8, 16]
+          - enum: [auto]
+          default: auto
+        download:
+          enum: [patch, raw]
+          default: patch
+        local_steps: {type: integer, minimum: 1, maximum: 65536, default: 20}
+        batch_size: {type: integer, minimum: 1, maximum: 1024, default: 1}
+        max_length: {type: integer, minimum: 8, maximum: 131072, default: 512}
+        learning_rate:
+          anyOf:
+          - {type: number, exclusiveMinimum: 0, maximum: 10}
+          - {type: 'null'}
+          default: null
+        server_learning_rate: {type: number, exclusiveMinimum: 0, maximum: 10, default: 1.0}
+        min_updates:
+          anyOf:
+          - {type: integer, minimum: 2}
+          - {type: 'null'}
+          default: null
+        max_update_rms:
+          anyOf:
+          - {type: number, exclusiveMinimum: 0, maximum: 10}
+          - {type: 'null'}
+          default: null
+        tenure_rounds:
+          anyOf:
+          - {type: integer, minimum: 1}
+          - {type: 'null'}
+          default: null
+        divergence_factor: {type: number, exclusiveMinimum: 1, default: 1.5}
+      required: [rounds, clients_per_round]
+      additionalProperties: false
+    ModelLayout:
+      type: object
+      properties:
+        source: {type: string}
+        dtype:
+          enum: [bfloat16, float16]
+        weight_rms: {type: number, minimum: 0}
+        blocks:
+          type: array
+          items: {$ref: '#/components/schemas/BlockLayout'}
+          maxItems: 1024
+          minItems: 1
+        assets:
+          type: array
+          items: {$ref: '#/components/schemas/Asset'}
+          default: []
+      required: [source, dtype, weight_rms, blocks]
+    BlockLayout:
+      type: object
+      properties:
+        name: {type: string}
+        parameter_count: {type: integer, minimum: 1, maximum: 2147483647}
+        tensors:
+          type: array
+          items: {$ref: '#/components/schemas/TensorLayout'}
+      required: [name, parameter_count, tensors]
+    TensorLayout:
+      description: One tensor of a block. A block is its tensors' row-major elements, concatenated in order.
+      type: object
+      properties:
+        name: {type: string}
+        shape:
+          type: array
+          items: {type: integer, minimum: 0, maximum: 9007199254740992}
+      required: [name, shape]
+    Asset:
+      description: 'A file that no round changes: configuration, tokenizer or frozen tensors.'
+      type: object
+      properties:
+        file_name: {type: string, maxLength: 128, pattern: '^[A-Za-z0-9_][A-Za-z0-9._-]*(?!\n)$'}
+        digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        size_bytes: {type: integer, minimum: 0, maximum: 9007199254740992}
+      required: [file_name, digest, size_bytes]
+    Manifest:
+      description: One version of the model. Its digest is that of its bytes as served; nobody encodes it again.
+      type: object
+      properties:
+        format_version:
+          enum: [1]
+          default: 1
+        job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+        version: {type: integer, minimum: 0, maximum: 9007199254740992}
+        parent: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        blocks:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        change:
+          anyOf:
+          - {$ref: '#/components/schemas/Change'}
+          - {type: 'null'}
+          default: null
+      required: [job_id, version, parent, blocks]
+    Change:
+      description: What a round changed.
+      type: object
+      properties:
+        block: {type: integer, minimum: 0, maximum: 9007199254740992}
+        patch: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        patch_size_bytes: {type: integer, minimum: 0, maximum: 9007199254740992}
+        master: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        contributors: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+      required: [block, patch, patch_size_bytes, master, contributors]

@@ -1,0 +1,74 @@
+"""A tiny job on a real cluster, and the checks that every client must pass."""
+
+from pathlib import Path
+from typing import Any
+
+from fedlap.client import events
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.manifest import Contribution, ContributorList, Manifest
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport.operator_client import OperatorClient
+from tests.support.clients import Device
+from tests.support.cluster import LocalCluster
+from tests.support.trainer import submit_tiny_job
+
+
+class TinyJob:
+    def __init__(self, cluster: LocalCluster, directory: Path, job_id: str) -> None:
+        self.cluster = cluster
+        self.directory = directory
+        self.job_id = job_id
+        self.operator = OperatorClient(cluster.create_profile("operator", "test"), retry_seconds=120)
+        self.blobs = BlobStore(directory / "operator", is_durable=False)
+
+    async def submit(self, rounds: int, parameter_count: int = 5000, **settings: Any) -> None:
+        """By default a round needs exactly two updates, so it waits for both devices of a test."""
+        spec = JobSpec(rounds=rounds, **{"clients_per_round": 2, "local_steps": 3} | settings)
+        self.model = await submit_tiny_job(
+            self.operator, self.blobs.directory, spec, self.job_id, parameter_count=parameter_count
+        )
+
+    def create_devices(self, count: int = 2, prefix: str = "phone") -> list[Device]:
+        names = [f"{prefix}-{index}" for index in range(count)]
+        return [Device(self.cluster.create_profile("device", name), self.directory / name) for name in names]
+
+    async def read_blob(self, digest: str) -> bytes:
+        await self.operator.download_blob(digest, self.blobs)
+        return self.blobs.read_blob(digest)
+
+    async def get_manifests(self) -> list[Manifest]:
+        digests = (await self.operator.get_job(self.job_id)).manifest_digests
+        return [decode_message(await self.read_blob(digest), Manifest) for digest in digests]
+
+    async def get_contributions(self, round_number: int) -> dict[str, Contribution]:
+        change = (await self.get_manifests())[round_number].change
+        assert change is not None
+        coordinator_blobs = BlobStore(self.cluster.get_node_directory("coordinator-1") / "data" / "blobs")
+        contributors = decode_message(coordinator_blobs.read_blob(change.contributors), ContributorList)
+        assert len({item.client_id for item in contributors.contributions}) == len(contributors.contributions)
+        return {item.client_id: item for item in contributors.contributions}
+
+    async def verify_completion(self, *devices: Device) -> None:
+        """Wait for the job's end. Every device must have seen a gapless chain, and hold the final model."""
+        for device in devices:
+            await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == self.job_id)
+        manifests = await self.get_manifests()
+        for device in devices:
+            assert device.get_trainer_checksums() == manifests[-1].blocks
+            opening_indexes = [i for i, e in enumerate(device.events) if isinstance(e, events.JobOpened)]
+            version = -1
+            for event in device.events[opening_indexes[-1] :]:
+                if isinstance(event, events.JobOpened):
+                    version = event.manifest_version
+                elif isinstance(event, events.ManifestVerified):
+                    version += 1
+                    assert event.manifest == manifests[version]
+                elif isinstance(event, events.BlockCorrected):
+                    assert event.checksum == manifests[event.version].blocks[event.block]
+                elif isinstance(event, events.TrainingStarted):
+                    expected_checksums = manifests[event.base_version].blocks
+                    assert event.block_checksums[event.block] == expected_checksums[event.block]
+                    assert len(set(event.block_checksums) - set(expected_checksums) - {None}) == 0
+                    assert event.block_checksums.count(None) <= 1
+            assert version == len(manifests) - 1

@@ -1,0 +1,43 @@
+"""The published contract agrees with the message types."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from fedlap.protocol import device_messages
+from fedlap.protocol.device_messages import CheckIn, CheckInReply, UploadReply
+from fedlap.protocol.errors import ErrorReply
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.manifest import Manifest
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+WIRE_TYPES = (CheckIn, CheckInReply, UploadReply, ErrorReply)
+
+
+def remove_prose(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: remove_prose(item) for key, item in value.items() if key not in ("title", "description")}
+    return [remove_prose(item) for item in value] if isinstance(value, list | tuple) else value
+
+
+def test_openapi_matches_the_message_types_and_paths() -> None:
+    text = (DOCS_DIRECTORY / "openapi.yaml").read_text()
+    document = msgspec.yaml.decode(text)
+    _, expected_schemas = msgspec.json.schema_components(
+        (*WIRE_TYPES, JobDescriptor, Manifest), ref_template="#/components/schemas/{name}"
+    )
+    assert remove_prose(document["components"]["schemas"]) == remove_prose(expected_schemas)
+    constants = vars(device_messages)
+    assert set(document["paths"]) == {value for name, value in constants.items() if name.endswith("_PATH")}
+    assert all(f"name: {value}" in text for name, value in constants.items() if name.endswith("_HEADER"))
+    for section, name in re.findall(r"#/components/(\w+)/(\w+)", text):
+        assert name in document["components"][section]
+
+
+def test_protocol_page_names_every_field() -> None:
+    text = (DOCS_DIRECTORY / "protocol.md").read_text()
+    _, schemas = msgspec.json.schema_components(WIRE_TYPES)
+    fields = {field for schema in schemas.values() for field in schema["properties"]}
+    assert {field for field in fields if not re.search(f'[`"]{field}[`"]', text)} == set()

@@ -1,0 +1,129 @@
+"""Corruption and refused updates: each is detected before the next update counts, and repaired."""
+
+import dataclasses
+
+import pytest
+
+from fedlap.client import events
+from fedlap.client.learner import MemoryPayload
+from fedlap.client.trainer import RoundResult
+from fedlap.protocol.encoding import compute_digest
+from tests.client.job import TinyJob
+from tests.support.clients import Device, run_devices
+from tests.support.cluster import wait_until
+from tests.support.trainer import TinyTrainer
+
+
+def assert_no_training_during_resync(device: Device) -> None:
+    is_resyncing = False
+    for event in device.events:
+        if isinstance(event, events.ResyncStarted | events.ResyncFinished):
+            is_resyncing = isinstance(event, events.ResyncStarted)
+        assert not (is_resyncing and isinstance(event, events.TrainingStarted))
+    assert not is_resyncing
+
+
+@pytest.mark.parametrize("block", range(3))
+async def test_block_corrupted_in_memory_is_detected_before_an_update_is_sent(
+    job: TinyJob, block: int
+) -> None:
+    """Over the three blocks, this hits the trained block, the provisional block and an idle one."""
+
+    class CorruptedTrainer(TinyTrainer):
+        round_count = 0
+
+        def finish_round(self) -> RoundResult:
+            self.round_count += 1
+            if self.round_count == 3:
+                self.blocks[block][1234] ^= 1
+            return super().finish_round()
+
+    await job.submit(rounds=6)
+    device, peer = job.create_devices()
+    device.trainer = CorruptedTrainer()
+    async with run_devices(device, peer):
+        await job.verify_completion(device, peer)
+    corrupt_round = device.list_events(events.TrainingStarted)[2].round
+    outcomes = [
+        event
+        for event in device.events
+        if (isinstance(event, events.UpdateDiscarded) and event.round == corrupt_round)
+        or (isinstance(event, events.UpdateEncoded) and event.update.round == corrupt_round)
+    ]
+    assert outcomes[0] == events.UpdateDiscarded(corrupt_round, "corrupt_model")
+    assert (await job.get_contributions(corrupt_round))[device.client_id].digest == outcomes[
+        -1
+    ].update.payload.digest
+    assert_no_training_during_resync(device)
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_block_corrupted_on_disk_is_downloaded_in_full(
+    job: TinyJob, damage: str, is_restarted: bool
+) -> None:
+    await job.submit(rounds=7)
+    device, peer = job.create_devices()
+    held_updates = []
+    peer.client_options["upload_gate"] = lambda update: update.round != 3 or bool(held_updates.append(update))
+    async with run_devices(device, peer):
+        installed = await device.wait_for_event(events.VersionInstalled, lambda event: event.version == 2)
+        await device.wait_for_event(events.UpdateEncoded, lambda event: event.update.round == 3)
+        (held_update,) = await wait_until(lambda: held_updates)
+        if is_restarted:
+            await device.stop()
+        path = device.directory / "blobs" / installed.block_digests[held_update.block]
+        data = path.read_bytes()
+        path.unlink()
+        if damage != "delete":
+            path.write_bytes(data[:-2] if damage == "truncate" else bytes([data[0] ^ 1]) + data[1:])
+        device.events.append(marker := object())
+        if is_restarted:
+            device.start()
+        await peer.client.deliver_update(held_update)
+        await job.verify_completion(device, peer)
+    del device.events[: device.events.index(marker)]
+    downloads = [event.download for event in device.list_events(events.DownloadEnded) if event.is_complete]
+    assert {download.block for download in downloads if download.kind == "full"} == {held_update.block}
+    assert_no_training_during_resync(device)
+
+
+async def test_failure_case_11_stale_update_forces_a_full_resync_before_two_more_rounds(job: TinyJob) -> None:
+    await job.submit(rounds=8)
+    device, peer = job.create_devices()
+    held_updates = []
+    peer.client_options["upload_gate"] = lambda update: update.round != 4 or bool(held_updates.append(update))
+    async with run_devices(device, peer):
+        await device.wait_for_event(events.VersionInstalled, lambda event: event.version == 3)
+        await wait_until(lambda: held_updates)
+        counted = (await device.wait_for_event(events.UpdateEncoded, lambda e: e.update.round == 1)).update
+        assert (await device.client.deliver_update(counted)).status == "counted"
+        data = bytes(counted.payload.size_bytes)
+        late = dataclasses.replace(counted, payload=MemoryPayload(data, compute_digest(data)))
+        assert (await device.client.deliver_update(late)).status == "stale"
+        assert (await device.wait_for_event(events.ResyncFinished)).blocks == (late.block,)
+        await peer.client.deliver_update(held_updates[0])
+        await job.verify_completion(device, peer)
+    last_full = [e.download for e in device.list_events(events.DownloadEnded) if e.download.kind == "full"][
+        -1
+    ]
+    assert (last_full.block, last_full.version) == (late.block, 1)
+    assert_no_training_during_resync(device)
+    assert device.client_id in await job.get_contributions(8)
+
+
+async def test_invalid_update_forces_verification_and_is_trained_again(job: TinyJob) -> None:
+    class ExplodingTrainer(TinyTrainer):
+        factors = iter([1000.0])
+
+        def finish_round(self) -> RoundResult:
+            result = super().finish_round()
+            return dataclasses.replace(result, delta=result.delta * next(self.factors, 1.0))
+
+    await job.submit(rounds=3)
+    device, peer = job.create_devices()
+    device.trainer = ExplodingTrainer()
+    async with run_devices(device, peer):
+        await job.verify_completion(device, peer)
+    assert [event.reason for event in device.list_events(events.ResyncStarted)] == ["invalid"]
+    assert_no_training_during_resync(device)

@@ -1,0 +1,224 @@
+"""Clients against a real cluster: the pipeline, catch-up, restarts and availability."""
+
+import asyncio
+import shutil
+import subprocess
+import sys
+import threading
+
+import numpy as np
+import pytest
+
+from fedlap import failpoints
+from fedlap.client import events
+from fedlap.client.availability import PolledAvailability
+from fedlap.client.disk_store import DiskStore
+from fedlap.client.trainer import RoundResult
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.transport.config import write_access_profile
+from tests.client.job import TinyJob
+from tests.support.clients import Device, run_devices
+from tests.support.cluster import wait_until
+from tests.support.trainer import TinyTrainer
+
+CLIENT_PROGRAM = """
+import sys
+from pathlib import Path
+from fedlap.client.runner import run_client
+from fedlap.transport.config import load_access_profile
+from tests.support.trainer import TinyTrainer
+run_client(load_access_profile(Path(sys.argv[1])), Path(sys.argv[2]), TinyTrainer(), stop_after_job=True)
+"""
+
+
+def list_download_kinds(device: Device) -> list[str]:
+    return [event.download.kind for event in device.list_events(events.DownloadEnded) if event.is_complete]
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_kind"),
+    [({}, "patch"), ({"overlap": False, "upload_bits": 16, "download": "raw"}, "raw")],
+)
+async def test_job_runs_to_a_verified_final_model(job: TinyJob, settings: dict, expected_kind: str) -> None:
+    await job.submit(rounds=6, **settings)
+    devices = job.create_devices()
+    async with run_devices(*devices):
+        await job.verify_completion(*devices)
+    starts = devices[0].list_events(events.TrainingStarted)
+    lag = 1 if settings else 2
+    assert {(start.round, start.base_version) for start in starts} == {
+        (r, max(r - lag, 0)) for r in range(1, 7)
+    }
+    assert any(None in start.block_checksums for start in starts) == (lag == 2)
+    assert expected_kind in list_download_kinds(devices[0])
+    # The descriptor, the asset, the final version and the one revision by which its parent differs.
+    assert len(list((devices[0].directory / "blobs").iterdir())) == 6
+
+
+async def test_next_round_trains_while_the_previous_update_is_undelivered(job: TinyJob) -> None:
+    await job.submit(rounds=2)
+    device, peer = job.create_devices()
+    held_updates = []
+    device.client_options["upload_gate"] = lambda update: held_updates.append(update) or False
+    async with run_devices(device, peer):
+        await wait_until(lambda: len(held_updates) == 2)
+        assert (await job.operator.get_job(job.job_id)).latest_version == 0
+        for update in held_updates:
+            await device.client.deliver_update(update)
+        await job.verify_completion(device, peer)
+
+
+async def test_client_that_missed_versions_catches_up_with_jump_patches(job: TinyJob) -> None:
+    await job.submit(rounds=14)
+    device, *peers = job.create_devices(3)
+    async with run_devices(device):
+        await device.wait_for_event(events.VersionInstalled)
+    async with run_devices(peers[0]):
+        # Rounds after 12 wait for `device`, because one peer stops delivering.
+        peers[1].client_options["upload_gate"] = lambda update: update.round <= 12
+        async with run_devices(peers[1]):
+            await peers[1].wait_for_event(events.VersionInstalled, lambda event: event.version == 12)
+        device.events.clear()
+        async with run_devices(device):
+            await job.verify_completion(device, peers[0])
+    assert list_download_kinds(device)[:3] == ["jump"] * 3
+    assert device.client_id in await job.get_contributions(14)
+
+
+@pytest.mark.parametrize("step", failpoints.STEPS_BY_PHASE["install"])
+async def test_interrupted_install_leaves_one_whole_version(job: TinyJob, step: str) -> None:
+    class CrashError(Exception):
+        pass
+
+    async def crash_at_step(reached_step: str, version: int | None) -> None:
+        # Whichever device arrives first crashes.
+        if reached_step == step and version is not None and version >= 2:
+            failpoints.install_handler(None)
+            raise CrashError
+
+    await job.submit(rounds=6)
+    devices = job.create_devices()
+    failpoints.install_handler(crash_at_step)
+    try:
+        async with run_devices(*devices):
+            (crashed,) = await wait_until(lambda: [device for device in devices if device.task.done()])
+            with pytest.raises(CrashError):
+                await crashed.stop()
+            with DiskStore(crashed.directory) as store:
+                stored_job = await store.load_job()
+                digests = stored_job.chain.manifests[stored_job.installed_version].blocks
+                assert all([await store.verify_blob(digest) for digest in digests])
+            reported_version = crashed.list_events(events.VersionInstalled)[-1].version
+            assert (stored_job.installed_version > reported_version) == (step == "install.version_durable")
+            crashed.start()
+            await job.verify_completion(*devices)
+    finally:
+        failpoints.install_handler(None)
+
+
+@pytest.mark.parametrize("signal_name", ["terminate", "kill"])
+async def test_failure_case_07_restarted_client_contributes_again(job: TinyJob, signal_name: str) -> None:
+    await job.submit(rounds=8)
+    device, peer = job.create_devices()
+    write_access_profile(job.directory / "device.toml", device.profile)
+    command = [sys.executable, "-c", CLIENT_PROGRAM, job.directory / "device.toml", device.directory]
+    held_updates = []
+    peer.client_options["upload_gate"] = lambda update: update.round != 3 or bool(held_updates.append(update))
+    async with run_devices(peer):
+        with subprocess.Popen(command) as process:
+            try:
+                await wait_until(lambda: held_updates)
+                await peer.wait_for_event(events.VersionInstalled, lambda event: event.version == 2)
+            finally:
+                getattr(process, signal_name)()
+        await peer.client.deliver_update(held_updates[0])
+        async with run_devices(device):
+            await job.verify_completion(device, peer)
+    assert device.list_events(events.JobOpened)[0].installed_version >= 0
+    assert "full" not in list_download_kinds(device)
+    assert device.client_id in await job.get_contributions(8)
+
+
+async def test_blocking_entry_point_returns_after_the_job(job: TinyJob) -> None:
+    await job.submit(rounds=2)
+    device, peer = job.create_devices()
+    write_access_profile(job.directory / "device.toml", device.profile)
+    async with run_devices(peer):
+        arguments = ["-c", CLIENT_PROGRAM, job.directory / "device.toml", device.directory]
+        await asyncio.to_thread(subprocess.run, [sys.executable, *arguments], check=True, timeout=120)
+    with DiskStore(device.directory) as store:
+        assert (await store.load_job()).installed_version == 2
+
+
+async def test_unplugging_interrupts_training_and_replugging_resumes(job: TinyJob) -> None:
+    is_charging, step_started, step_released = threading.Event(), threading.Event(), threading.Event()
+
+    class BlockedTrainer(TinyTrainer):
+        def train_step(self) -> bool:
+            step_started.set()
+            step_released.wait(120)
+            return super().train_step()
+
+    await job.submit(rounds=3)
+    device, peer = job.create_devices()
+    device.trainer = BlockedTrainer()
+    device.client_options["availability"] = PolledAvailability(is_charging.is_set, 0.01)
+    async with run_devices(device, peer):
+        await peer.wait_for_event(events.VersionInstalled)
+        assert device.events == []
+        is_charging.set()
+        await wait_until(step_started.is_set)
+        is_charging.clear()
+        try:
+            assert (await device.wait_for_event(events.TrainingEnded)).is_interrupted
+            await device.wait_for_event(events.CheckInAnswered, lambda event: not event.reply.is_invited)
+        finally:
+            step_released.set()
+        assert device.list_events(events.UpdateEncoded) == []
+        is_charging.set()
+        await job.verify_completion(device, peer)
+
+
+async def test_seeded_and_continued_jobs_download_no_full_block(job: TinyJob) -> None:
+    await job.submit(rounds=2)
+    devices = job.create_devices()
+    for device in devices:
+        shutil.copytree(job.blobs.directory, device.directory / "blobs")
+    async with run_devices(*devices):
+        await job.verify_completion(*devices)
+    origin, job.job_id = VersionReference(job.job_id, 2), f"{job.job_id}-continued"
+    spec = JobSpec(rounds=2, clients_per_round=2, local_steps=3)
+    await job.operator.submit_job(JobSubmission(job.job_id, spec, origin=origin), None)
+    async with run_devices(*devices):
+        await job.verify_completion(*devices)
+    assert list_download_kinds(devices[0]) == ["blob", "patch", "patch"] * 2
+
+
+async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJob) -> None:
+    class MiscountingTrainer(TinyTrainer):
+        def __init__(self, claimed_count: int) -> None:
+            super().__init__()
+            self._claimed_count = claimed_count
+
+        def finish_round(self) -> RoundResult:
+            return RoundResult(super().finish_round().delta, self._claimed_count)
+
+    await job.submit(rounds=2, clients_per_round=3, min_updates=2)
+    empty, negative, huge, honest = job.create_devices(4)
+    empty.trainer = TinyTrainer(example_count=0)
+    negative.trainer, huge.trainer = MiscountingTrainer(-5), MiscountingTrainer(10**18)
+    async with run_devices(empty):
+        await empty.wait_for_event(events.CheckInAnswered, lambda event: not event.reply.is_invited)
+        assert (await job.operator.get_job(job.job_id)).latest_version == 0
+        honest.client_options["upload_gate"] = lambda update: update.round > 1
+        async with run_devices(negative, huge, honest):
+            assert (await negative.wait_for_event(events.UpdateDiscarded)).reason == "no_examples"
+            held = await honest.wait_for_event(events.UpdateEncoded, lambda event: event.update.round == 1)
+            await honest.client.deliver_update(held.update)
+            await job.verify_completion(huge, honest)
+    contributions = await job.get_contributions(1)
+    assert contributions.keys() == {huge.client_id, honest.client_id}
+    assert contributions[huge.client_id].weight == 3
+    assert empty.list_events(events.TrainingStarted) == []
+    assert np.isfinite(honest.trainer.evaluate_held_out())

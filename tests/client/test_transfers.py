@@ -1,0 +1,236 @@
+"""Uploads and downloads over connections that break, stall and lose answers."""
+
+import asyncio
+import contextlib
+import dataclasses
+import functools
+from collections.abc import AsyncIterator, Callable
+from typing import Any
+
+import msgspec
+import pytest
+from yarl import URL
+
+from fedlap.client import check_in, events
+from fedlap.client.interfaces import UpdatePayload
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import UnavailableError
+from fedlap.transport.http_client import HttpClient
+from tests.client.job import TinyJob
+from tests.support.clients import Device, run_devices
+from tests.support.cluster import wait_until
+from tests.support.trainer import TinyTrainer
+
+
+class Proxy:
+    """Forwards TCP connections on loopback. A silenced one closes at the server and stays open here."""
+
+    def __init__(self) -> None:
+        self.silence_after_bytes: int | None = None
+        self.silenced_count = 0
+        self._servers: dict[int, asyncio.Server] = {}
+        self._upstreams: set[asyncio.StreamWriter] = set()
+        self._downstreams: list[asyncio.StreamWriter] = []
+
+    async def get_port(self, server_port: int) -> int:
+        if server_port not in self._servers:
+            handler = functools.partial(self._forward_connection, server_port)
+            self._servers[server_port] = await asyncio.start_server(handler, "127.0.0.1")
+        return self._servers[server_port].sockets[0].getsockname()[1]
+
+    def silence_connections(self) -> None:
+        while self._upstreams:
+            self._upstreams.pop().transport.abort()
+            self.silenced_count += 1
+
+    def close(self) -> None:
+        for resource in (*self._servers.values(), *self._upstreams, *self._downstreams):
+            resource.close()
+
+    async def _forward_connection(
+        self, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ):
+        upstream_reader, upstream = await asyncio.open_connection("127.0.0.1", port)
+        self._upstreams.add(upstream)
+        self._downstreams.append(writer)
+        await asyncio.gather(self._copy_bytes(reader, upstream), self._copy_bytes(upstream_reader, writer))
+
+    async def _copy_bytes(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        copied_bytes = 0
+        with contextlib.suppress(OSError):
+            while data := await reader.read(16384):
+                if self.silence_after_bytes is not None and copied_bytes > self.silence_after_bytes:
+                    self.silence_after_bytes = None
+                    self.silence_connections()
+                    return
+                if not writer.is_closing():
+                    writer.write(data)
+                copied_bytes += len(data)
+        if writer in self._upstreams:
+            self._upstreams.remove(writer)
+            writer.close()
+
+
+class ProxiedHttpClient(HttpClient):
+    def __init__(self, proxy: Proxy, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._proxy = proxy
+
+    @contextlib.asynccontextmanager
+    async def request(self, method: str, url: str, **options: Any) -> AsyncIterator[Any]:
+        port = await self._proxy.get_port(URL(url).port)
+        async with super().request(method, str(URL(url).with_port(port)), **options) as response:
+            yield response
+
+
+@pytest.fixture
+async def proxy(monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Proxy]:
+    """Also shortens the announced stall timeout, to keep the test quick."""
+
+    def decode_reply(*arguments: Any) -> Any:
+        return msgspec.structs.replace(decode_message(*arguments), stall_timeout_seconds=0.5)
+
+    monkeypatch.setattr(check_in, "decode_message", decode_reply)
+    with contextlib.closing(Proxy()) as proxy:
+        yield proxy
+
+
+@dataclasses.dataclass
+class BreakingPayload:
+    payload: UpdatePayload
+    should_break: Callable[[int], bool]
+    remaining_break_count: int = 1
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.payload, name)
+
+    async def read(self, offset: int, length: int) -> Any:
+        if self.remaining_break_count and self.should_break(offset):
+            self.remaining_break_count -= 1
+            await asyncio.sleep(0.3)  # A reset discards the bytes that the aggregator has not read yet.
+            raise ConnectionResetError
+        return await self.payload.read(offset, length)
+
+
+def list_uploads(device: Device, round_number: int) -> list[events.UploadStarted]:
+    return [event for event in device.list_events(events.UploadStarted) if event.update.round == round_number]
+
+
+def is_cut(event: events.Event) -> bool:
+    return isinstance(event, events.DownloadEnded) and event.size_bytes > 0 and not event.is_complete
+
+
+async def test_failure_case_02_download_resumes_after_the_server_dropped_it(
+    job: TinyJob, proxy: Proxy
+) -> None:
+    await job.submit(rounds=2, parameter_count=400_000)
+    device, peer = job.create_devices()
+    proxy.silence_after_bytes = 300_000
+    device.http_type = functools.partial(ProxiedHttpClient, proxy)
+    async with run_devices(peer):
+        async with run_devices(device):
+            # The pause outlasts not only the server's connection, but also the client's process.
+            device.on_event = lambda event: is_cut(event) and device.task.cancel()
+            await wait_until(device.task.done)
+        device.on_event = lambda event: None
+        async with run_devices(device):
+            await job.verify_completion(device, peer)
+    cut = next(filter(is_cut, device.events))
+    sizes = [e.size_bytes for e in device.list_events(events.DownloadEnded) if e.download == cut.download]
+    whole = next(
+        e for e in peer.list_events(events.DownloadEnded) if e.download == cut.download and e.is_complete
+    )
+    assert proxy.silenced_count > 0
+    assert 0 < cut.size_bytes < whole.size_bytes == sum(sizes)
+
+
+async def test_failure_case_03_lost_acknowledgement_is_recovered_without_payload(job: TinyJob) -> None:
+    class AnswerLosingClient(HttpClient):
+        lost_count = 0
+
+        @contextlib.asynccontextmanager
+        async def request(self, method: str, url: str, **options: Any) -> AsyncIterator[Any]:
+            async with super().request(method, url, **options) as response:
+                if method == "PUT" and self.lost_count == 0:
+                    self.lost_count += 1
+                    raise UnavailableError("the answer was lost") from ConnectionResetError()
+                yield response
+
+    await job.submit(rounds=1)
+    device, peer = job.create_devices()
+    device.http_type = AnswerLosingClient
+    held_updates = []
+    peer.client_options["upload_gate"] = lambda update: bool(held_updates.append(update))
+    async with run_devices(device, peer):
+        answer = await device.wait_for_event(events.UploadEnded, lambda event: event.reply is not None)
+        await peer.client.deliver_update((await wait_until(lambda: held_updates))[0])
+        await job.verify_completion(device, peer)
+    assert (answer.reply.status, answer.sent_bytes) == ("received", 0)
+    assert [upload.offset for upload in list_uploads(device, 1)] == [0, None]
+    assert (await job.get_contributions(1))[device.client_id].digest == answer.update.payload.digest
+
+
+async def test_failure_case_06_update_counts_after_a_proxy_drops_idle_connections(
+    job: TinyJob, proxy: Proxy
+) -> None:
+    loop = asyncio.get_running_loop()
+    await job.submit(rounds=2)
+    device, peer = job.create_devices()
+
+    class InterruptedTrainer(TinyTrainer):
+        def finish_round(self) -> Any:
+            loop.call_soon_threadsafe(proxy.silence_connections)
+            return super().finish_round()
+
+    device.trainer = InterruptedTrainer()
+    device.http_type = functools.partial(ProxiedHttpClient, proxy)
+    async with run_devices(device, peer):
+        await job.verify_completion(device, peer)
+    assert proxy.silenced_count > 0
+    assert device.client_id in await job.get_contributions(1)
+    assert device.client_id in await job.get_contributions(2)
+
+
+async def test_broken_upload_resumes_at_the_reported_offset(job: TinyJob) -> None:
+    await job.submit(rounds=1, parameter_count=400_000, upload_bits=16)
+    device, peer = job.create_devices()
+    device.client_options["upload_gate"] = lambda update: False
+    async with run_devices(device, peer):
+        update = (await device.wait_for_event(events.UpdateEncoded)).update
+        payload = BreakingPayload(update.payload, lambda offset: offset >= 400_000)
+        await device.client.deliver_update(dataclasses.replace(update, payload=payload))
+        await job.verify_completion(device, peer)
+    first, query, resumed = list_uploads(device, 1)
+    assert (first.offset, query.offset) == (0, None)
+    assert 0 < resumed.offset < update.payload.size_bytes
+    assert resumed.aggregator_id == first.aggregator_id
+    assert (await job.get_contributions(1))[device.client_id].digest == update.payload.digest
+
+
+async def test_upload_without_progress_moves_to_another_aggregator(job: TinyJob) -> None:
+    await job.submit(rounds=1)
+    device, peer = job.create_devices()
+    device.client_options["upload_gate"] = lambda update: False
+    async with run_devices(device, peer):
+        update = (await device.wait_for_event(events.UpdateEncoded)).update
+        await device.wait_for_event(events.CheckInAnswered, lambda event: len(event.reply.aggregators) == 2)
+        payload = BreakingPayload(update.payload, lambda offset: True, remaining_break_count=2)
+        await device.client.deliver_update(dataclasses.replace(update, payload=payload))
+        await job.verify_completion(device, peer)
+    uploads = [upload for upload in list_uploads(device, 1) if upload.offset is not None]
+    assert uploads[0].aggregator_id == uploads[1].aggregator_id != uploads[2].aggregator_id
+
+
+async def test_update_is_sent_again_when_its_aggregator_restarts(job: TinyJob) -> None:
+    await job.submit(rounds=1)
+    device, peer = job.create_devices()
+    peer.client_options["upload_gate"] = lambda update: False
+    async with run_devices(device, peer):
+        first = await device.wait_for_event(events.UploadEnded, lambda event: event.reply is not None)
+        job.cluster.kill_node(first.aggregator_id)
+        job.cluster.start_node(first.aggregator_id)
+        await job.cluster.wait_until_ready()
+        await peer.client.deliver_update((await peer.wait_for_event(events.UpdateEncoded)).update)
+        await job.verify_completion(device, peer)
+    assert len(device.list_events(events.TrainingStarted)) == 1
+    assert (await job.get_contributions(1))[device.client_id].digest == first.update.payload.digest

@@ -1,0 +1,101 @@
+"""Shipped clients with a TinyTrainer in the test's process, with their events recorded."""
+
+import asyncio
+import contextlib
+import re
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fedlap.client import events
+from fedlap.client.client import Client
+from fedlap.client.disk_store import DiskStore
+from fedlap.client.learner import TrainerLearner
+from fedlap.protocol.encoding import compute_digest
+from fedlap.transport.config import AccessProfile
+from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.tokens import read_unverified_claims
+from tests.support.cluster import wait_until
+from tests.support.trainer import TinyTrainer
+
+EventT = TypeVar("EventT")
+
+
+class Device:
+    """One client directory. Set the attributes before `start`; `events` accumulates across restarts."""
+
+    def __init__(self, profile: AccessProfile, directory: Path) -> None:
+        self.profile = profile
+        self.directory = directory
+        self.client_id = read_unverified_claims(profile.token).sub
+        self.trainer = TinyTrainer()
+        self.http_type: Callable[..., HttpClient] = HttpClient
+        self.client_options: dict[str, Any] = {}
+        self.on_event: Callable[[events.Event], None] = lambda event: None
+        self.events: list[events.Event] = []
+        self.task: asyncio.Task[None] | None = None
+
+    def start(self) -> None:
+        self.task = asyncio.create_task(self._run(), name=self.client_id)
+
+    async def stop(self) -> None:
+        task, self.task = self.task, None
+        if task is not None:
+            task.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    def list_events(self, event_type: type[EventT]) -> list[EventT]:
+        return [event for event in self.events if isinstance(event, event_type)]
+
+    async def wait_for_event(
+        self, event_type: type[EventT], predicate: Callable[[EventT], bool] = lambda event: True
+    ) -> EventT:
+        """Return the first matching event. Raise the client's error if it fails first."""
+
+        def list_matches() -> list[EventT]:
+            if self.task is not None and self.task.done():
+                self.task.result()
+            return list(filter(predicate, self.list_events(event_type)))
+
+        return (await wait_until(list_matches))[0]
+
+    def get_trainer_checksums(self) -> tuple[str, ...]:
+        return tuple(compute_digest(block.tobytes()) for block in self.trainer.blocks)
+
+    def _record_event(self, event: events.Event) -> None:
+        self.events.append(event)
+        self.on_event(event)
+
+    async def _run(self) -> None:
+        profile = self.profile
+        with DiskStore(self.directory) as store, TrainerLearner(self.trainer, store) as learner:
+            async with self.http_type(create_client_context(profile.ca_certificate), profile.token) as http:
+                self.client = Client(
+                    self.client_id,
+                    profile.coordinator_urls,
+                    http,
+                    store,
+                    learner,
+                    observer=self._record_event,
+                    **self.client_options,
+                )
+                await self.client.run()
+
+
+@contextlib.asynccontextmanager
+async def run_devices(*devices: Device) -> AsyncIterator[None]:
+    async with contextlib.AsyncExitStack() as stack:
+        for device in devices:
+            device.start()
+            stack.push_async_callback(device.stop)
+        try:
+            yield
+        except BaseException:
+            for device in devices:
+                print(f"--- {device.client_id}", *map(_format_event, device.events[-60:]), sep="\n")
+            raise
+
+
+def _format_event(event: events.Event) -> str:
+    return re.sub(r"'([^']{8})[^']{30,}'", r"\1", repr(event))[:700]
