@@ -30,8 +30,9 @@ from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.storage.blobs import BlobStore
 from fedlap.training.causal_model import compute_mean_loss, load_tokenizer
 from fedlap.training.chats import list_client_ids, read_chats
-from fedlap.training.dataset import FULL_RATE_EPOCHS, ClientDataset
+from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import create_examples
+from fedlap.training.memorisation import MemorisationGuard
 from fedlap.training.trainer import TransformersTrainer
 
 SCENARIO = tomllib.loads((Path(__file__).parent / "scenarios" / "real_training.toml").read_text())
@@ -43,7 +44,8 @@ class Settings(msgspec.Struct, frozen=True):
     population: int = SCENARIO["fleet"]["population"]
     max_chats: int | None = None
     """Chats per client."""
-    full_rate_epochs: float = FULL_RATE_EPOCHS
+    guard: tuple[float, ...] = ()
+    """Arguments of MemorisationGuard. [0] turns it off."""
     min_steps: int | None = None
     """Give each client a fixed step count between this and local_steps."""
     weighting: str = "examples"
@@ -74,10 +76,13 @@ class Experiment:
                 self.tokenizer,
                 [chat for chat in chats if chat.client_id == client_id][: settings.max_chats],
                 spec.max_length,
-                settings.full_rate_epochs,
             )
             for client_id in client_ids
         ]
+        for dataset in self.datasets:
+            dataset.guard = MemorisationGuard(*settings.guard)
+            self.trainer.dataset = dataset
+            self.trainer.measure_held_out_loss()
         self.provisional_blocks: dict[int, np.ndarray] = {}
         self.base_bits: np.ndarray | None = None
         """The previous round's block as it was before that round."""
@@ -99,6 +104,7 @@ class Experiment:
         self.trainer.start_round(self.job.get_block(round_number), seed)
         step_count = sum(self.trainer.train_step() for _ in range(step_limit))
         result = self.trainer.finish_round()
+        self.trainer.evaluate_held_out()
         is_normalised = self.settings.weighting == "normalised"
         return result.delta * (self.spec.local_steps / step_count if is_normalised else 1), UpdateHeader(
             bits=4 if self.spec.upload_bits == "auto" else self.spec.upload_bits,

@@ -6,6 +6,7 @@ from fedlap.model.checkpoint import DEFAULT_CHAT_TEMPLATE
 from fedlap.training.chats import Chat
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import create_examples, split_into_windows
+from fedlap.training.memorisation import MemorisationGuard
 from tests.support.checkpoints import CHATML_TEMPLATE, END_OF_TURN, create_messages, create_tokenizer
 
 # Marks only the final message, as templates of reasoning models do.
@@ -76,14 +77,13 @@ def create_dataset(chat_count):
 
 
 def test_rounds_continue_the_pass_and_never_train_on_held_out_chats():
-    dataset = create_dataset(20)
+    dataset = create_dataset(19)
     drawn = []
     for seed in range(3):
         dataset.start_round(seed)
-        drawn += [example for _ in range(3) for example in dataset.draw_batch(2).examples]
+        drawn += [example for _ in range(3) for example in dataset.draw_batch(2)]
 
-    assert len(dataset.held_out_examples) == 2
-    assert len({tuple(example.token_ids.tolist()) for example in drawn + dataset.held_out_examples}) == 20
+    assert len({tuple(example.token_ids.tolist()) for example in [*drawn, dataset.held_out_example]}) == 19
 
 
 def test_held_out_evaluation_is_a_small_share_of_the_tokens():
@@ -92,6 +92,19 @@ def test_held_out_evaluation_is_a_small_share_of_the_tokens():
     for seed in range(500):
         dataset.start_round(seed)
         dataset.draw_batch(8)
-        evaluation_count += dataset.draw_held_out_example() is not None
+        evaluation_count += dataset.claim_evaluation()
 
     assert 0.015 < evaluation_count / (500 * 8) < 0.03
+
+
+def test_steps_shrink_on_memorised_examples_but_not_when_the_model_improves_in_general():
+    first, second = create_dataset(2).examples
+    guard = MemorisationGuard()
+    guard.record_held_out_loss(4.0)
+    assert guard.compute_step_factor({first: 100.0}) == 1
+
+    assert guard.compute_step_factor({first: 95.0}) == 1
+    assert guard.compute_step_factor({first: 50.0}) < 0.01
+    assert guard.compute_step_factor({second: 50.0}) == 1
+    guard.record_held_out_loss(2.0)
+    assert guard.compute_step_factor({first: 50.0}) == 1

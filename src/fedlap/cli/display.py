@@ -98,6 +98,12 @@ class ProgressDisplay:
             task_id = self._progress.add_task(stage, total=total_count)
         self._progress.update(task_id, description=escape_text(stage), completed=completed_count)
 
+    def announce_stage(self, stage: str) -> None:
+        """Show a stage of unknown length, and leave a line for it."""
+        if stage not in (task.description for task in self._progress.tasks):
+            print(f"{stage}...", flush=True)
+        self.show_stage(stage)
+
     def show_job(self, status: JobStatus) -> None:
         self.show_stage(status.reason, status.latest_version, status.spec.rounds)
         # Losses arrive after their round has committed, so the latest round's line is held back.

@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from fedlap.cli import client, cluster, job, model, node, simulate, token
+from fedlap.cli import client, cluster, demo, job, model, node, simulate, token
 from fedlap.protocol.errors import FedlapError
 
 app = typer.Typer(
@@ -18,6 +18,7 @@ app.add_typer(client.app, name="client")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(job.app, name="job")
 app.add_typer(token.app, name="token")
+app.command("demo")(demo.run_demo)
 app.command("eval")(model.evaluate_models)
 app.command("verify")(model.verify_model)
 app.command("node")(node.run_node)

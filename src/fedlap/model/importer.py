@@ -3,9 +3,11 @@
 import math
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 import ml_dtypes
 import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.model.checkpoint import (
     FROZEN_FILE_NAME,
@@ -35,7 +37,7 @@ class _BlockReader:
     def read_block(self, tensors: Iterable[StoredTensor]) -> Iterator[Chunk]:
         for tensor in tensors:
             for chunk in tensor.read_chunks():
-                values = np.frombuffer(chunk, _NUMPY_DTYPES[tensor.dtype])
+                values: NDArray[Any] = np.frombuffer(chunk, _NUMPY_DTYPES[tensor.dtype])
                 if tensor.dtype == "F32":
                     values = values.astype(ml_dtypes.bfloat16)
                 square_sum = float(np.square(values.astype(np.float32)).sum())

@@ -17,11 +17,13 @@ MAX_CLIENTS_PER_ROUND = 50_000
 MAX_UPDATE_WEIGHT = 65_536
 MAX_SELECTION_FACTOR = 1.3
 
-# Default Adam step size per unit of weight RMS.
-_RELATIVE_LEARNING_RATE = 0.008
+# Default Adam step size per unit of weight RMS. See journal/learning_rate.md.
+_RELATIVE_LEARNING_RATE = 0.005
 # Adam moves a weight by about learning_rate per step at most; the factors leave room for quantiser noise.
 _RMS_LIMIT_FACTOR = 2.0
 _MAGNITUDE_LIMIT_FACTOR = 4.0
+# An update with this RMS per unit of weight RMS is accepted however few or small the steps are.
+_MIN_RELATIVE_RMS_LIMIT = 0.04
 
 _Rate = Annotated[float, msgspec.Meta(gt=0, le=10)]
 
@@ -118,7 +120,9 @@ def create_descriptor(
     learning_rate = spec.learning_rate or _RELATIVE_LEARNING_RATE * layout.weight_rms
     if learning_rate <= 0:
         raise InvalidInputError("learning_rate is required for a model whose weights are all zero")
-    max_update_rms = spec.max_update_rms or _RMS_LIMIT_FACTOR * learning_rate * spec.local_steps
+    max_update_rms = spec.max_update_rms or max(
+        _RMS_LIMIT_FACTOR * learning_rate * spec.local_steps, _MIN_RELATIVE_RMS_LIMIT * layout.weight_rms
+    )
     return JobDescriptor(
         job_id=job_id,
         spec=spec,

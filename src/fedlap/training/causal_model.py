@@ -1,6 +1,7 @@
 """Loading of a Transformers causal language model, and its loss on one example."""
 
 import math
+import threading
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,9 @@ from fedlap.model.checkpoint import DEFAULT_CHAT_TEMPLATE
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BlockDtype
 from fedlap.training.examples import Example
+
+# from_pretrained patches shared classes while it runs: concurrent calls lose the tied weights.
+_loading_lock = threading.Lock()
 
 
 def choose_compute_dtype(block_dtype: BlockDtype) -> torch.dtype:
@@ -40,13 +44,14 @@ def load_causal_model(
     try:
         config = transformers.AutoConfig.from_pretrained(directory, trust_remote_code=False)
         model_class: Any = transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)]
-        model, loading_info = model_class.from_pretrained(
-            directory if tensors is None else None,
-            config=config,
-            state_dict=tensors,
-            dtype=dtype,
-            output_loading_info=True,
-        )
+        with _loading_lock:
+            model, loading_info = model_class.from_pretrained(
+                directory if tensors is None else None,
+                config=config,
+                state_dict=tensors,
+                dtype=dtype,
+                output_loading_info=True,
+            )
     except (KeyError, OSError, ValueError) as error:
         raise InvalidInputError(f"cannot load a causal language model from {directory}: {error}") from error
     # Transformers initialises missing tensors at random instead of failing.

@@ -17,7 +17,7 @@ _logger = logging.getLogger(__name__)
 _Span = tuple[int, int]
 
 
-@dataclass(frozen=True, repr=False)
+@dataclass(frozen=True, repr=False, eq=False)
 class Example:
     token_ids: torch.Tensor
     target_positions: torch.Tensor

@@ -77,6 +77,7 @@ class TransformersTrainer:
 
         max_length = limit_max_length(self.model, job.spec.max_length)
         self.dataset = ClientDataset(load_tokenizer(asset_directory), self._chats, max_length)
+        self.measure_held_out_loss()  # The guard's first reference.
         return len(self.dataset.examples)
 
     def write_block(self, block: int, bits: BlockBits) -> None:
@@ -96,18 +97,21 @@ class TransformersTrainer:
     def train_step(self) -> bool:
         current = self._round
         assert current is not None
-        if (batch := self.dataset.draw_batch(self._job.spec.batch_size)) is None:
+        if not (batch := self.dataset.draw_batch(self._job.spec.batch_size)):
             return False
         # One example at a time needs no padding and bounds the memory. The loss is a sum, so every
         # token weighs the same; Adam is invariant to its scale.
-        for example in batch.examples:
+        losses = {}
+        for example in batch:
             substitutes = self._split_block(current.block, current.working_copy.to(self._compute_dtype))
             loss_sum = compute_loss_sum(self.model, example, substitutes)
             loss_sum.backward()
-            current.loss_sum += loss_sum.item()
+            losses[example] = loss_sum.item()
+            current.loss_sum += losses[example]
             current.target_count += len(example.target_positions)
             current.example_count += 1
-        current.optimiser.param_groups[0]["lr"] = self._job.learning_rate * batch.learning_rate_factor
+        step_factor = self.dataset.guard.compute_step_factor(losses)
+        current.optimiser.param_groups[0]["lr"] = self._job.learning_rate * step_factor
         current.optimiser.step()
         current.optimiser.zero_grad()
         return True
@@ -122,8 +126,15 @@ class TransformersTrainer:
         return RoundResult(delta.numpy(), current.example_count, train_loss)
 
     def evaluate_held_out(self) -> float | None:
-        example = self.dataset.draw_held_out_example()
-        return None if example is None else compute_mean_loss(self.model, [example])
+        """Return None in most rounds, which keeps evaluation at about 1% of the training time."""
+        return self.measure_held_out_loss() if self.dataset.claim_evaluation() else None
+
+    def measure_held_out_loss(self) -> float | None:
+        if self.dataset.held_out_example is None:
+            return None
+        loss = compute_mean_loss(self.model, [self.dataset.held_out_example])
+        self.dataset.guard.record_held_out_loss(loss)
+        return loss
 
     def _convert_bits(self, bits: BlockBits) -> torch.Tensor:
         # The copy is needed because PyTorch does not support read-only arrays.

@@ -1,0 +1,32 @@
+"""Protection of a client's few examples against being memorised. See journal/overfitting.md."""
+
+from fedlap.training.examples import Example
+
+_MIN_HELD_OUT_LOSS = 1e-6
+
+
+class MemorisationGuard:
+    """Shrinks the steps on examples whose loss has fallen further than the held-out loss.
+
+    Adam's step does not shrink with the gradient, so a long tenure would memorise a few chats. Examples
+    that repeat without being memorised, as in a large cohort, keep the full step size.
+    """
+
+    def __init__(self, loss_ratio: float = 0.9, exponent: float = 12.0) -> None:
+        self._loss_ratio = loss_ratio
+        self._exponent = exponent
+        self._held_out_loss = 1.0
+        self._first_relative_losses: dict[Example, float] = {}
+
+    def record_held_out_loss(self, loss: float) -> None:
+        """Record the loss on a fixed held-out example. Without one, every fall counts as memorisation."""
+        self._held_out_loss = max(_MIN_HELD_OUT_LOSS, loss)
+
+    def compute_step_factor(self, losses: dict[Example, float]) -> float:
+        """Record a batch's losses, and return the factor on its learning rate."""
+        expected_loss = self._held_out_loss * sum(
+            self._first_relative_losses.setdefault(example, loss / self._held_out_loss)
+            for example, loss in losses.items()
+        )
+        loss, threshold = sum(losses.values()), self._loss_ratio * expected_loss
+        return float((loss / threshold) ** self._exponent) if loss < threshold else 1.0

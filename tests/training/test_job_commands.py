@@ -1,0 +1,142 @@
+"""The ML engineer's commands, against a real cluster."""
+
+import asyncio
+import json
+import runpy
+import sys
+from functools import partial
+from pathlib import Path
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from typer.testing import CliRunner
+
+from fedlap.cli.main import app
+from fedlap.operations.job_file import load_job_file
+from fedlap.protocol.errors import InvalidInputError, NotFoundError
+from fedlap.transport.provisioning import write_access_profile
+from tests.support.checkpoints import create_checkpoint, write_chats
+from tests.support.cluster import run_cluster, wait_until
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+JOB_TEXT = 'model = "model"\nrounds = 8\nclients_per_round = 2\n'
+
+
+async def run_command(*arguments, exit_code=0):
+    result = await asyncio.to_thread(
+        CliRunner().invoke, app, list(map(str, arguments)), catch_exceptions=False
+    )
+    assert result.exit_code == exit_code, result.output
+    return result.stdout
+
+
+async def run_example(*arguments):
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, EXAMPLES_DIRECTORY / "custom_trainer.py", *arguments
+    )
+    try:
+        assert await process.wait() == 0
+    finally:
+        if process.returncode is None:
+            process.kill()
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+    async with run_cluster(tmp_path / "cluster") as cluster:
+        yield cluster
+
+
+def compute_regression_loss(directory):
+    model = runpy.run_path(EXAMPLES_DIRECTORY / "custom_trainer.py")["create_model"]()
+    model.load_state_dict(load_file(directory / "model.safetensors"))
+    inputs = torch.randn(512, 16, generator=torch.Generator().manual_seed(0))
+    return torch.nn.functional.mse_loss(model(inputs), inputs.flip(1)).item()
+
+
+async def test_the_custom_trainer_example_trains_exports_and_rolls_back(cluster, tmp_path):
+    await run_example("save", "model")
+    Path("job.toml").write_text(JOB_TEXT + "learning_rate = 0.01\nbatch_size = 8")
+    job_id = (await run_command("job", "submit", "job.toml")).strip()
+    for name in ("a", "b"):
+        write_access_profile(tmp_path / f"{name}.toml", cluster.create_profile("device", name))
+
+    output, *_ = await asyncio.gather(
+        run_command("job", "watch", job_id),
+        run_example("run", "a.toml", "a"),
+        run_example("run", "b.toml", "b"),
+    )
+
+    assert [line.split()[0] for line in output.splitlines()] == ["round", *"12345678", f"{job_id}:"]
+    await run_command("job", "export", job_id, "final", "--history")
+    assert compute_regression_loss(Path("final")) < compute_regression_loss(Path("model")) / 4
+    verified = json.loads(await run_command("verify", "final", "--json"))
+    assert verified["replayed_patch_count"] == 8
+    assert verified["manifest_digest"] in await run_command("job", "status", job_id)
+
+    continued = json.loads(await run_command("job", "submit", "job.toml", "--from", f"{job_id}@3", "--json"))
+    await run_command("job", "export", continued["job_id"], "continued")
+    await run_command("job", "export", f"{job_id}@3", "third")
+    assert Path("continued/model.safetensors").read_bytes() == Path("third/model.safetensors").read_bytes()
+    with pytest.raises(NotFoundError, match="versions 0 to 8, not 9"):
+        await run_command("job", "export", f"{job_id}@9", "absent")
+
+
+async def test_jobs_queue_pause_resume_and_cancel(cluster):
+    create_checkpoint(Path("model"))
+    Path("job.toml").write_text(JOB_TEXT + 'name = "[red]\\u001b[2J"')
+    first, second = [(await run_command("job", "submit", "job.toml")).strip() for _ in range(2)]
+
+    async def has_phases(*phases):
+        return phases == tuple(job["phase"] for job in json.loads(await run_command("job", "list", "--json")))
+
+    await wait_until(partial(has_phases, "running", "queued"))
+    assert "[red]\\x1b[2J" in await run_command("job", "list")
+    assert "paused" in await run_command("job", "pause", first)
+    assert json.loads(await run_command("job", "watch", first, "--json", exit_code=1))["phase"] == "paused"
+    assert "running" in await run_command("job", "resume", first)
+    await run_command("job", "cancel", first)
+    await wait_until(partial(has_phases, "cancelled", "running"))
+
+    chat_path = write_chats(Path("chats.jsonl"))
+    evaluations = json.loads(await run_command("eval", "model", f"{second}@0", "--data", chat_path, "--json"))
+    assert evaluations["model"] == evaluations[f"{second}@0"]
+    assert "Where is order" in await run_command("eval", "model", "--data", chat_path)
+
+
+async def test_validate_shows_the_resolved_defaults(tmp_path):
+    create_checkpoint(tmp_path / "model")
+    (tmp_path / "job.toml").write_text(JOB_TEXT)
+
+    descriptor = json.loads(await run_command("job", "validate", tmp_path / "job.toml", "--json"))
+
+    assert len(descriptor["layout"]["blocks"]) == 3
+    assert f"{descriptor['learning_rate']:.3g}" in await run_command("job", "validate", tmp_path / "job.toml")
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (JOB_TEXT + "learnig_rate = 1", "learnig_rate"),
+        (JOB_TEXT + "local_steps = 0", "local_steps"),
+        (JOB_TEXT + "learning_rate = nan", "learning_rate"),
+        (JOB_TEXT + "min_updates = 3", "min_updates"),
+        (JOB_TEXT + "name = unquoted", "line 4"),
+        ("rounds = 1", "clients_per_round"),
+        ("rounds = 1\nclients_per_round = 2", "`model`"),
+    ],
+)
+async def test_a_bad_job_file_is_refused_with_its_key_or_line(tmp_path, text, message):
+    (tmp_path / "job.toml").write_text(text)
+
+    with pytest.raises(InvalidInputError, match=message):
+        await run_command("job", "validate", tmp_path / "job.toml")
+
+
+def test_the_example_job_file_loads():
+    spec, model = load_job_file(EXAMPLES_DIRECTORY / "job.toml")
+
+    assert (spec.rounds, model) == (60, "HuggingFaceTB/SmolLM2-135M-Instruct")
