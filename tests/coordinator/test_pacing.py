@@ -59,9 +59,3 @@ def test_the_first_deadline_follows_the_median_delivery():
     open_round.record_progress({f"client-{index}" for index in range(5)}, 0, 12.0)
     assert pacer.update_deadlines([open_round], 12.0)
     assert 12.0 < open_round.deadline < 14.0
-
-
-def test_a_restored_deadline_is_bounded_whatever_the_clock_skew():
-    open_round = OpenRound(1, 0, set(CLIENT_IDS), 0.0)
-    create_pacer([1.0] * 4, 1.0).restore_deadline(open_round, 86_400.0, 0.0)
-    assert open_round.deadline < 3.0

@@ -1,8 +1,11 @@
 import statistics
 
+import pytest
+from msgspec.structs import replace
+
 from fedlap.coordinator.population import Population, add_jitter
 from fedlap.coordinator.scheduler import Scheduler
-from fedlap.coordinator.state import record_cohorts, record_version
+from fedlap.coordinator.state import Cohort, TimingHints, record_cohorts, record_version
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.manifest import Contribution
 from tests.coordinator.jobs import create_change, create_job, create_summary
@@ -96,3 +99,33 @@ def test_a_fleet_that_returns_at_once_is_spread_out():
     delays = [add_jitter(Population(20_000).compute_retry_seconds()) for _ in range(20_000)]
     busiest_second = statistics.mode(int(delay) for delay in delays)
     assert sum(int(delay) == busiest_second for delay in delays) < 250
+
+
+def test_back_to_back_commits_keep_the_cohort():
+    fleet = Fleet(11)
+    fleet.commit_round()
+    patch_size_bytes = fleet.job.history[-1].patch_size_bytes
+    check_in = CheckIn("job", 1, patch_size_bytes, download_bytes_per_second=1000.0)
+    for client_id in fleet.contributions:
+        fleet.scheduler.admit_client(client_id, check_in, fleet.now)
+    assert len(fleet.scheduler.selector.list_ready_clients(1, fleet.now)) == 11
+
+
+@pytest.mark.parametrize(
+    ("takeover_time", "expected_range"), [(103.0, (104.0, 108.0)), (-1e6, (-1e6, -1e6 + 15))]
+)
+def test_a_new_leader_continues_the_deadlines_within_bounds(takeover_time, expected_range):
+    descriptor, job = create_job()
+    job = replace(
+        job,
+        manifest_digests=("0", "1", "2"),
+        history=(
+            create_summary(1, committed_unix_seconds=96.0),
+            create_summary(2, committed_unix_seconds=100.0),
+        ),
+        cohorts=(Cohort(3, ("a", "b")), Cohort(4, ("a", "b"))),
+        timing=TimingHints(dict.fromkeys(range(4), 4.0), 500_000.0, 500_000.0),
+    )
+    third, fourth = Scheduler(descriptor, job, takeover_time).open_rounds
+    assert expected_range[0] <= third.deadline < expected_range[1]
+    assert fourth.deadline == pytest.approx(third.deadline + 4.04)

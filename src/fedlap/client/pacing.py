@@ -82,12 +82,17 @@ class Pacer:
         """Return whether one more step and the smallest permitted upload end within remaining_seconds."""
         delivery_seconds = self._estimate_delivery_seconds(block, self._bit_choices[-1])
         jitter_seconds = _JITTER_SHARE * self._step_seconds * self._job.spec.local_steps
-        return self._step_seconds + self._finish_seconds + delivery_seconds + jitter_seconds <= remaining_seconds
+        return (
+            self._step_seconds + self._finish_seconds + delivery_seconds + jitter_seconds <= remaining_seconds
+        )
 
     def choose_bits(self, block: int, remaining_seconds: float) -> int:
         """Return the most bits per parameter that can be delivered in time, else the fewest."""
         for bits in self._bit_choices:
-            if _PREFERRED_BITS_SAFETY_FACTOR * self._estimate_delivery_seconds(block, bits) <= remaining_seconds:
+            if (
+                _PREFERRED_BITS_SAFETY_FACTOR * self._estimate_delivery_seconds(block, bits)
+                <= remaining_seconds
+            ):
                 return bits
         return self._bit_choices[-1]
 

@@ -1,16 +1,17 @@
 """Estimates of the median client's training and transfer times, from the clients' reports."""
 
-from statistics import median
+from statistics import median, quantiles
 
 from fedlap.codec.update import compute_update_size
 from fedlap.coordinator.state import TimingHints
 from fedlap.protocol.job import JobDescriptor
 
-# Blocks count as equally slow once this many are measured within this ratio of each other.
+# Blocks count as equally slow once this many are measured, with quartiles within this ratio.
 _EQUAL_COST_BLOCK_COUNT = 3
 _EQUAL_COST_RATIO = 1.1
 # Size of a patch relative to its block, until the first one exists.
 _INITIAL_PATCH_RATIO = 0.25
+_SLOWNESS_GAIN = 0.3
 _STALL_TIMEOUT_RANGE_SECONDS = (1.0, 10.0)
 
 
@@ -19,6 +20,8 @@ class FleetTiming:
         self._descriptor = descriptor
         self._patch_ratio = _INITIAL_PATCH_RATIO
         self.block_seconds = dict(hints.block_seconds)
+        """Per block, the training time of the cohort's median client."""
+        self._slowness_by_client: dict[str, float] = {}
         self.upload_bytes_per_second = hints.upload_bytes_per_second
         self.download_bytes_per_second = hints.download_bytes_per_second
 
@@ -42,14 +45,47 @@ class FleetTiming:
     def record_patch(self, block: int, patch_size_bytes: int) -> None:
         self._patch_ratio = patch_size_bytes / self._descriptor.layout.blocks[block].size_bytes
 
+    def measure_block(self, block: int, reports: dict[str, float], cohort_size: int) -> float | None:
+        """Return and remember the median client's time for `block`, once enough `reports` exist.
+
+        Each report is divided by its client's known slowness. A plain median of the clients that
+        happen to have reported varies by several percent between rounds, which costs steps.
+        """
+        samples = [
+            seconds / self._slowness_by_client[client_id]
+            for client_id, seconds in reports.items()
+            if client_id in self._slowness_by_client
+        ]
+        if 4 * len(samples) <= cohort_size:
+            if 2 * len(reports) < max(cohort_size, 1):
+                return None
+            samples = list(reports.values())
+        self.block_seconds[block] = median(samples)
+        return self.block_seconds[block]
+
+    def update_slowness(self, block: int, reports: dict[str, float], cohort_ids: set[str]) -> None:
+        """Learn each client's slowness from a closed round, and rescale to the median of `cohort_ids`."""
+        if block not in self.block_seconds:
+            return
+        slowness_by_client = self._slowness_by_client
+        for client_id, seconds in reports.items():
+            slowness = seconds / self.block_seconds[block]
+            previous = slowness_by_client.get(client_id, slowness)
+            slowness_by_client[client_id] = previous + _SLOWNESS_GAIN * (slowness - previous)
+        known = {key: value for key, value in slowness_by_client.items() if key in cohort_ids}
+        scale = median(known.values()) if 2 * len(known) >= max(len(cohort_ids), 1) else 1.0
+        self._slowness_by_client = {key: value / scale for key, value in known.items()}
+        self.block_seconds = {key: value * scale for key, value in self.block_seconds.items()}
+
     def predict_train_seconds(self, block: int) -> float | None:
         """Return the block's last measured time. An unmeasured block is predictable only among equals."""
-        if block in self.block_seconds:
-            return self.block_seconds[block]
         known = self.block_seconds.values()
-        if len(known) >= _EQUAL_COST_BLOCK_COUNT and max(known) <= _EQUAL_COST_RATIO * min(known):
-            return median(known)
-        return None
+        if len(known) >= _EQUAL_COST_BLOCK_COUNT:
+            lower_quartile, middle, upper_quartile = quantiles(known)
+            own_seconds = self.block_seconds.get(block, middle)
+            if max(upper_quartile, own_seconds) <= _EQUAL_COST_RATIO * min(lower_quartile, own_seconds):
+                return middle
+        return self.block_seconds.get(block)
 
     def predict_download_size(self, block: int) -> float:
         """Return the bytes that a client downloads for one new revision of `block`."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -188,7 +187,7 @@ class JobRunner:
         return RoundSummary(
             round=open_round.number,
             block=open_round.block,
-            committed_unix_seconds=time.time(),
+            committed_unix_seconds=now,
             commit_seconds=now - open_round.get_end_time(now),
             train_seconds=self.scheduler.pacer.measure_train_seconds(open_round) or open_round.train_seconds,
             assigned_count=len(open_round.client_ids),

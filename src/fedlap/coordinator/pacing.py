@@ -6,8 +6,6 @@ The first term keeps the median client training without a pause. The second appl
 commit and when transfers are too slow to hide. journal/pacing.md has the alternatives.
 """
 
-from statistics import median
-
 from fedlap.coordinator.fleet_timing import FleetTiming
 from fedlap.coordinator.rounds import OpenRound
 from fedlap.protocol.job import JobDescriptor
@@ -21,15 +19,16 @@ _MARGIN_SHARE = 0.15
 _HIDDEN_TRANSFER_SHARE = 0.85
 # A measured training time replaces the predicted one only beyond this error: it wakes every client.
 _REVISION_TOLERANCE = 0.05
-# A new leader gives clients this share of the stall timeout to find it and send their updates again.
-_TAKEOVER_SHARE = 0.25
 
 
 class Pacer:
-    def __init__(self, descriptor: JobDescriptor, timing: FleetTiming) -> None:
+    def __init__(
+        self, descriptor: JobDescriptor, timing: FleetTiming, previous_end: float | None = None
+    ) -> None:
+        """`previous_end` is when the last committed round ended."""
         self._descriptor = descriptor
         self._timing = timing
-        self._previous_end: float | None = None
+        self._previous_end = previous_end
 
     def update_deadlines(self, open_rounds: list[OpenRound], now: float) -> bool:
         """Set or revise the deadlines of `open_rounds`, oldest first. Return whether one changed."""
@@ -41,17 +40,6 @@ class Pacer:
                 break
             previous_end = self._predict_end(open_round, previous_end)
         return has_changed
-
-    def restore_deadline(self, open_round: OpenRound, remaining_seconds: float, now: float) -> None:
-        """Adopt a former leader's deadline, within bounds that hold for any clock skew between the two."""
-        train_seconds = self._timing.predict_train_seconds(open_round.block)
-        if train_seconds is None:
-            return
-        longest = 2 * train_seconds + self._compute_transfer_allowance(open_round.block, train_seconds)
-        open_round.train_seconds = train_seconds
-        open_round.deadline = now + min(remaining_seconds, longest)
-        open_round.is_deadline_final = True
-        open_round.sealable_at = now + _TAKEOVER_SHARE * self._timing.stall_timeout_seconds
 
     def extend_deadline(self, open_round: OpenRound, now: float) -> None:
         """Allow first for sending updates again, and after that for training from the start."""
@@ -69,11 +57,9 @@ class Pacer:
         self._previous_end = min(ends, default=None)
 
     def measure_train_seconds(self, open_round: OpenRound) -> float | None:
-        """Return and remember the round's median training time, once half of its cohort has reported."""
-        if 2 * len(open_round.pace_reports) < max(len(open_round.client_ids), 1):
-            return None
-        self._timing.block_seconds[open_round.block] = median(open_round.pace_reports.values())
-        return self._timing.block_seconds[open_round.block]
+        return self._timing.measure_block(
+            open_round.block, open_round.pace_reports, len(open_round.client_ids)
+        )
 
     def _update_deadline(self, open_round: OpenRound, previous_end: float | None, now: float) -> bool:
         if open_round.is_deadline_final:

@@ -6,6 +6,9 @@ from dataclasses import dataclass
 from fedlap.coordinator.fleet_timing import FleetTiming
 from fedlap.protocol.device_messages import CheckIn
 
+# Above 1, because a current client still lacks a patch when two commits follow each other at once.
+_READY_PATCH_COUNT = 1.25
+
 
 @dataclass(slots=True)
 class InvitedClient:
@@ -58,7 +61,7 @@ class Roster:
     def is_ready(
         self, client: InvitedClient, latest_version: int, patch_size_bytes: float, now: float
     ) -> bool:
-        """Predict whether `client` has caught up to within about one patch of `latest_version`."""
+        """Predict whether `client` has caught up to within about a patch of `latest_version`."""
         report = client.report
         if report is None:
             return client.has_served
@@ -68,4 +71,4 @@ class Roster:
         rate = report.download_bytes_per_second or self._timing.download_bytes_per_second
         if rate is None:
             return pending_bytes <= (2 * patch_size_bytes if latest_version else 0)
-        return pending_bytes - rate * (now - client.reported_at) <= patch_size_bytes / 2
+        return pending_bytes - rate * (now - client.reported_at) <= _READY_PATCH_COUNT * patch_size_bytes

@@ -24,6 +24,8 @@ _MAX_REFRESH_SECONDS = 0.1
 _DESERTION_STALL_TIMEOUTS = 3
 # For this long, a new leader honours the invitations of its predecessor.
 _TAKEOVER_STALL_TIMEOUTS = 3
+# For this long, a new leader lets clients find it and send their updates again before it judges a round.
+_COLLECTION_STALL_TIMEOUTS = 0.25
 
 
 class Scheduler:
@@ -32,7 +34,7 @@ class Scheduler:
         self.timing = FleetTiming(descriptor, job.timing)
         self.roster = Roster(self.timing)
         self.selector = Selector(descriptor, self.timing, self.roster)
-        self.pacer = Pacer(descriptor, self.timing)
+        self.pacer = Pacer(descriptor, self.timing, _get_previous_end(job, now))
         self.losses = LossLedger()
         self.open_rounds: list[OpenRound] = []
         self.latest_version = job.latest_version
@@ -43,8 +45,7 @@ class Scheduler:
             self.roster.restore_cohort(cohort.client_ids, now)
         self.apply_record(job, now)
         for open_round in self.open_rounds:
-            if (deadline := job.timing.deadline_unix_seconds.get(open_round.number)) is not None:
-                self.pacer.restore_deadline(open_round, deadline - now, now)
+            open_round.sealable_at = now + _COLLECTION_STALL_TIMEOUTS * self.timing.stall_timeout_seconds
 
     def apply_record(self, job: JobRecord, now: float) -> None:
         """Follow the committed record: close committed rounds, open new ones, add clients."""
@@ -52,7 +53,10 @@ class Scheduler:
         if job.history:
             self.timing.record_patch(job.history[-1].block, job.history[-1].patch_size_bytes)
         while self.open_rounds and self.open_rounds[0].number <= job.latest_version:
-            self.pacer.close_round(self.open_rounds.pop(0))
+            closed_round = self.open_rounds.pop(0)
+            self.pacer.close_round(closed_round)
+            cohort_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
+            self.timing.update_slowness(closed_round.block, closed_round.pace_reports, cohort_ids)
             if self.open_rounds:
                 self.open_rounds[0].sealable_at = now
         for cohort in job.cohorts:
@@ -60,7 +64,12 @@ class Scheduler:
                 open_round.client_ids = set(cohort.client_ids)
             else:
                 block = self.descriptor.get_block(cohort.round)
-                self.open_rounds.append(OpenRound(cohort.round, block, set(cohort.client_ids), now))
+                base_version = self.descriptor.get_base_version(cohort.round)
+                # The minimum limits the effect of a former leader's clock.
+                opened_at = (
+                    min(job.history[base_version - 1].committed_unix_seconds, now) if base_version else now
+                )
+                self.open_rounds.append(OpenRound(cohort.round, block, set(cohort.client_ids), opened_at))
         self.pacer.update_deadlines(self.open_rounds, now)
 
     def admit_client(self, client_id: str, check_in: CheckIn, now: float) -> InvitedClient | None:
@@ -139,7 +148,6 @@ class Scheduler:
             block_seconds=dict(self.timing.block_seconds),
             upload_bytes_per_second=self.timing.upload_bytes_per_second,
             download_bytes_per_second=self.timing.download_bytes_per_second,
-            deadline_unix_seconds={item.number: item.deadline for item in self.open_rounds if item.deadline},
             population=population,
         )
 
@@ -162,3 +170,9 @@ class Scheduler:
 
     def _find_round(self, number: int) -> OpenRound | None:
         return next((open_round for open_round in self.open_rounds if open_round.number == number), None)
+
+
+def _get_previous_end(job: JobRecord, now: float) -> float | None:
+    if not job.history:
+        return None
+    return min(job.history[-1].committed_unix_seconds - job.history[-1].commit_seconds, now)

@@ -103,13 +103,17 @@ class Selector:
         ready_clients = self.list_ready_clients(history[-1].round - 1, now)
         reliable_clients = [client for client in ready_clients if client.client_id not in missed_ids]
         doubtful_clients = [client for client in ready_clients if client.client_id in missed_ids]
-        # An otherwise unused ticket costs nothing, and an absent client may return in time for it.
-        absent_clients = [
-            client
-            for client in reversed(self._roster.clients.values())
-            if client.has_served and not client.is_present(now)
-        ]
-        cohort = [*reliable_clients, *doubtful_clients, *absent_clients][: self.cohort_size]
+        # An otherwise unused ticket costs nothing, and a former member may be back in time for it.
+        ready_ids = {client.client_id for client in ready_clients}
+        former_members = sorted(
+            (
+                client
+                for client in self._roster.clients.values()
+                if client.has_served and client.client_id not in ready_ids
+            ),
+            key=lambda client: not client.is_present(now),
+        )
+        cohort = [*reliable_clients, *doubtful_clients, *former_members][: self.cohort_size]
 
         standby_count = int(_STANDBY_SHARE * (self.cohort_size - self._required_count))
         for client in reliable_clients[self.cohort_size + standby_count :]:

@@ -32,7 +32,6 @@ class TimingHints(msgspec.Struct, frozen=True):
     block_seconds: dict[int, float] = msgspec.field(default_factory=dict)
     upload_bytes_per_second: float | None = None
     download_bytes_per_second: float | None = None
-    deadline_unix_seconds: dict[int, float] = msgspec.field(default_factory=dict)
     population: int = 0
 
 
