@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import itertools
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -296,13 +297,60 @@ async def run_aggregators(
 ) -> AsyncIterator[ScriptedLeader]:
     """Run aggregators in this process. `settings` are NodeSettings fields."""
     provision_cluster(directory, coordinator_count, aggregator_count, **settings)
-    async with (
-        serve_leader(directory, coordinator_count) as leader,
-        asyncio.TaskGroup() as group,
-        contextlib.AsyncExitStack() as stack,
-    ):
-        for index in range(aggregator_count):
-            task = group.create_task(run_aggregator(get_node_directory(directory, f"aggregator-{index + 1}")))
-            stack.callback(task.cancel)
-        await wait_until(lambda: len(leader.addresses) == aggregator_count)
-        yield leader
+    async with serve_leader(directory, coordinator_count) as leader:
+        tasks = [
+            asyncio.create_task(run_aggregator(get_node_directory(directory, f"aggregator-{index + 1}")))
+            for index in range(aggregator_count)
+        ]
+        try:
+            await wait_until(lambda: len(leader.addresses) == aggregator_count)
+            yield leader
+        finally:
+            for task in tasks:
+                task.cancel()
+            for task in tasks:
+                with contextlib.suppress(asyncio.CancelledError):
+                    await task
+
+
+class StalledBody:
+    """A request body that stops after `stop_offset` bytes until `resume` is set."""
+
+    def __init__(self, payload: bytes, stop_offset: int) -> None:
+        self.resume = asyncio.Event()
+        self._payload = payload
+        self._stop_offset = stop_offset
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        yield self._payload[: self._stop_offset]
+        await self.resume.wait()
+        yield self._payload[self._stop_offset :]
+
+
+async def start_stalled_upload(
+    leader: ScriptedLeader,
+    client_id: str,
+    round_number: int,
+    payload: bytes,
+    stop_offset: int,
+    aggregator_index: int = 0,
+) -> tuple[asyncio.Task[UploadReply], asyncio.Event]:
+    """Return the request and its resume event, once the aggregator holds `stop_offset` bytes."""
+    body = StalledBody(payload, stop_offset)
+    send = functools.partial(leader.send_upload, client_id, round_number, payload, aggregator_index)
+    task = asyncio.create_task(send(body=body, headers={"Content-Length": str(len(payload))}))
+
+    async def has_prefix() -> bool:
+        return (await send(method="GET")).offset == stop_offset
+
+    await wait_until(has_prefix)
+    return task, body.resume
+
+
+def list_spool_files(directory: Path) -> list[str]:
+    """Return the unlinked files under `directory` that this process holds open or mapped."""
+    targets = Path("/proc/self/maps").read_text().splitlines()
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(OSError):
+            targets.append(str(path.readlink()))
+    return [target for target in targets if str(directory) in target and target.endswith("(deleted)")]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedlap.codec.floats import round_to_bits
+from fedlap.codec.floats import add_scaled_delta, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.kernels import view_bytes
 from fedlap.codec.patch import apply_patch, encode_patch
@@ -19,4 +19,5 @@ def compile_kernels() -> None:
     sums = np.zeros(GROUP_PARAMETERS, np.int64)
     fold_updates(sums, 0, [payload], fraction_bits=0)
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
+    add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
     apply_patch(block, encode_patch(block, block, "bfloat16"), block.size, "bfloat16")

@@ -71,14 +71,18 @@ class TlsConnection(asyncio.Transport):
         self._is_aborted = False
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, self.abort)
         owner.connections[self._descriptor] = self
-        self._set_event_mask(select.EPOLLIN)
+        self._set_event_mask(select.EPOLLIN | select.EPOLLRDHUP)
 
     def handle_events(self, events: int) -> None:
         if self._event_mask is None:
             return
         try:
             if self._protocol is None:
-                self._continue_handshake()
+                # Under overload, clients time out in the backlog. Their handshakes would prolong it.
+                if events & select.EPOLLRDHUP:
+                    self.abort()
+                else:
+                    self._continue_handshake()
                 return
             if events & select.EPOLLOUT and self._unsent:
                 self._continue_writing()

@@ -1,0 +1,113 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from fedlap.aggregator import downloads, revisions
+from fedlap.codec.patch import apply_patch
+from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
+from fedlap.protocol.errors import NotFoundError, UnavailableError
+from tests.support.aggregators import DTYPE, run_aggregators
+
+
+async def commit_rounds(leader, round_count):
+    """Return (digest, bits) of each revision of block 0."""
+    history = {leader.chain.manifests[-1].blocks[0]: leader.blocks[0]}
+    for _ in range(round_count):
+        number = leader.chain.latest_version + 1
+        await leader.send_upload("client", number, leader.create_payload(number, number))
+        await leader.seal_round(number)
+        history[leader.chain.manifests[-1].blocks[0]] = leader.blocks[0]
+    return list(history.items())
+
+
+async def test_blob_is_fetched_once_for_many_clients(leader):
+    digest = leader.chain.manifests[0].blocks[0]
+    path = BLOB_PATH.format(digest=digest)
+    bodies = await asyncio.gather(*(leader.download(path, f"client-{index}") for index in range(20)))
+    assert set(bodies) == {leader.blobs[digest]}
+    assert await leader.download(path, headers={"Range": "bytes=1000-"}) == leader.blobs[digest][1000:]
+    assert leader.fetch_counts[digest] == 1
+
+
+async def test_raw_full_and_jump_revisions_are_exact_and_built_once(leader, monkeypatch):
+    history = await commit_rounds(leader, 8)
+    digest, bits = history[-1]
+    builds = []
+    encode_patch = revisions._encode_patch
+    monkeypatch.setattr(
+        revisions, "_encode_patch", lambda *paths: builds.append(paths) or encode_patch(*paths)
+    )
+    for source, old_bits in [("full", None), *history]:
+        path = REVISION_PATH.format(digest=digest, source=source)
+        for patch in await asyncio.gather(*(leader.download(path) for _ in range(3))):
+            np.testing.assert_array_equal(apply_patch(old_bits, patch, len(bits), DTYPE), bits)
+    # The patch from the previous revision is the round's own.
+    assert len(builds) == len(history)
+    for digest, bits in history:
+        assert await leader.download(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
+
+
+async def test_masters_contributor_lists_and_unknown_names_are_not_served(leader, monkeypatch):
+    monkeypatch.setattr(downloads, "VIEW_WAIT_SECONDS", 0.01)
+    await commit_rounds(leader, 1)
+    manifest = leader.chain.manifests[1]
+    for name in (manifest.change.master, manifest.change.contributors, "0" * 64, "..%2Flock"):
+        for path in (
+            BLOB_PATH.format(digest=name),
+            REVISION_PATH.format(digest=name, source="raw"),
+            REVISION_PATH.format(digest=manifest.blocks[0], source=name),
+        ):
+            with pytest.raises(NotFoundError):
+                await leader.download(path)
+
+
+async def test_download_waits_for_the_view_that_names_it(leader, monkeypatch):
+    monkeypatch.setattr(downloads, "VIEW_WAIT_SECONDS", 100)
+    await leader.send_upload("client", 1, leader.create_payload(1, 0))
+    seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[1:])
+    digest = leader.chain.manifests[1].change.patch
+    request = asyncio.create_task(leader.download(BLOB_PATH.format(digest=digest)))
+    assert not (await asyncio.wait([request], timeout=0.1))[0]
+    await leader.push_view()
+    assert await request == leader.blobs[digest]
+
+
+async def test_fetch_skips_a_paused_coordinator(tmp_path):
+    async with run_aggregators(tmp_path, coordinator_count=3) as leader:
+        await leader.start_job()
+        leader.paused_node_ids.add("coordinator-1")
+        digest = leader.chain.manifests[0].blocks[0]
+        assert await leader.download(BLOB_PATH.format(digest=digest)) == leader.blobs[digest]
+
+
+async def test_corrupt_blob_of_a_coordinator_is_never_served(leader):
+    digest = leader.chain.manifests[0].blocks[0]
+    data, leader.blobs[digest] = leader.blobs[digest], b"corrupt"
+    with pytest.raises(UnavailableError):
+        await leader.download(BLOB_PATH.format(digest=digest))
+    leader.blobs[digest] = data
+    assert await leader.download(BLOB_PATH.format(digest=digest)) == data
+
+
+async def test_corrupt_cache_entry_is_replaced_when_a_build_detects_it(leader, tmp_path):
+    (first_digest, first_bits), (digest, bits) = await commit_rounds(leader, 2)
+    await leader.download(BLOB_PATH.format(digest=first_digest))
+    next(tmp_path.glob(f"nodes/aggregator-1/data/cache/{first_digest}*")).write_bytes(
+        bytes(first_bits.nbytes)
+    )
+    path = REVISION_PATH.format(digest=digest, source="raw")
+    with pytest.raises(UnavailableError, match="corrupt"):
+        await leader.download(path)
+    assert await leader.download(path) == bits.tobytes()
+
+
+async def test_cache_size_is_bounded_and_evicted_files_are_rebuilt(leader, tmp_path, monkeypatch):
+    monkeypatch.setattr(downloads, "_CACHE_MODEL_COUNT", 1)
+    history = await commit_rounds(leader, 24)
+    for digest, bits in history * 2:
+        assert await leader.download(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
+    paths = list(tmp_path.glob("nodes/aggregator-1/data/cache/*"))
+    assert sum(path.stat().st_size for path in paths) <= 8 * leader.blocks[0].nbytes

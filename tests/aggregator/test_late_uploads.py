@@ -1,0 +1,151 @@
+"""An upload of round 1 that lands around the seals of rounds 1 and 2 counts at most once, in round 1."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from fedlap.protocol import node_messages as messages
+from fedlap.protocol.errors import FencedError, UnavailableError
+from tests.support.aggregators import start_stalled_upload
+from tests.support.cluster import wait_until
+
+# Round 1 has base 0, so its ticket becomes stale when version 2 is announced.
+EXPECTED_STATUS_BY_MOMENT = {
+    "before seal 1": "received",
+    "frozen 1": "round_closed",
+    "selected 1": "round_closed",
+    "reduced 1": "round_closed",
+    "before seal 2": "round_closed",
+    "frozen 2": "round_closed",
+    "selected 2": "round_closed",
+    "reduced 2": "round_closed",
+    "after seal 2": "stale",
+}
+
+
+async def wait_for_update(leader, aggregator_index, client_id):
+    async def is_held():
+        return client_id in (await leader.get_status(leader.urls[aggregator_index])).rounds[0].new_client_ids
+
+    await wait_until(is_held)
+
+
+@pytest.mark.parametrize("has_leader_change", [False, True])
+@pytest.mark.parametrize("kind", ["first delivery", "retry at same aggregator", "retry at other aggregator"])
+async def test_failure_case_10_late_upload_counts_at_most_once(leader, kind, has_leader_change):
+    """One client per moment sends its round 1 update at that moment."""
+    is_retry = kind != "first delivery"
+    aggregator_index = int(kind == "retry at other aggregator")
+    payloads = {
+        moment: leader.create_payload(1, seed) for seed, moment in enumerate(EXPECTED_STATUS_BY_MOMENT)
+    }
+    client_ids = {moment: moment.replace(" ", "-") for moment in payloads}
+    punctual = {
+        number: [leader.create_payload(number, 100 * number + index) for index in (0, 1)] for number in (1, 2)
+    }
+    for number, round_payloads in punctual.items():
+        for index, payload in enumerate(round_payloads):
+            await leader.send_upload(f"punctual-{index}", number, payload, index)
+    if is_retry:
+        for moment, payload in payloads.items():
+            assert (await leader.send_upload(client_ids[moment], 1, payload)).status == "received"
+    requests = {}
+
+    async def send_late_upload(moment):
+        request = asyncio.create_task(
+            leader.send_upload(client_ids[moment], 1, payloads[moment], aggregator_index)
+        )
+        requests[moment] = request
+        if moment in ("frozen 1", "selected 1", "reduced 1"):
+            await wait_for_update(leader, aggregator_index, client_ids[moment])
+            assert not request.done()
+        else:
+            await request
+
+    means = {}
+    for number in (1, 2):
+        await send_late_upload(f"before seal {number}")
+        if has_leader_change:
+            abandoned_seal = await leader.freeze_round(number)
+            await leader.select_updates(abandoned_seal)
+            leader.epoch += 1
+            await leader.push_view()
+        seal = await leader.freeze_round(number)
+        await send_late_upload(f"frozen {number}")
+        await leader.select_updates(seal)
+        await send_late_upload(f"selected {number}")
+        if has_leader_change:
+            with pytest.raises(FencedError):
+                await leader.reduce_mean(abandoned_seal)
+        means[number] = await leader.reduce_mean(seal)
+        await send_late_upload(f"reduced {number}")
+        await leader.commit_version(seal, means[number])
+    await send_late_upload("after seal 2")
+
+    counted = list(payloads.values()) if is_retry else [payloads["before seal 1"]]
+    np.testing.assert_array_equal(means[1], leader.compute_expected_mean(punctual[1] + counted))
+    np.testing.assert_array_equal(means[2], leader.compute_expected_mean(punctual[2]))
+    expected_statuses = dict(EXPECTED_STATUS_BY_MOMENT)
+    if is_retry:
+        expected_statuses = dict.fromkeys(payloads, "counted") | {"before seal 1": "received"}
+    assert {moment: (await request).status for moment, request in requests.items()} == expected_statuses
+
+
+@pytest.mark.parametrize("ending", ["unfreeze", "higher epoch"])
+async def test_held_upload_counts_when_the_seal_is_abandoned(leader, ending):
+    payloads = [leader.create_payload(1, seed) for seed in (0, 1)]
+    await leader.send_upload("punctual", 1, payloads[0])
+    seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    await leader.reduce_mean(seal)
+    request = asyncio.create_task(leader.send_upload("late", 1, payloads[1]))
+    await wait_for_update(leader, 0, "late")
+    if ending == "unfreeze":
+        await leader.post(leader.urls[0], messages.UNFREEZE_PATH, seal.label)
+    else:
+        leader.epoch += 1
+        await leader.push_view()
+    assert (await request).status == "received"
+    _, mean = await leader.seal_round(1)
+    np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads))
+
+
+async def test_staleness_is_judged_when_the_request_arrives(leader):
+    await leader.send_upload("punctual", 1, leader.create_payload(1, 0))
+    await leader.send_upload("punctual", 2, leader.create_payload(2, 0))
+    payload = leader.create_payload(2, 1)
+    request, resume = await start_stalled_upload(leader, "slow", 2, payload, 1000)
+    await leader.seal_round(1)
+    await leader.seal_round(2)
+    resume.set()
+    assert (await request).status == "round_closed"
+    assert (await leader.send_upload("slow", 2, payload)).status == "stale"
+
+
+async def test_another_payload_of_a_counted_client_is_not_reported_as_counted(leader):
+    await leader.send_upload("client", 1, leader.create_payload(1, 0))
+    await leader.seal_round(1)
+    assert (await leader.send_upload("client", 1, leader.create_payload(1, 1))).status == "round_closed"
+
+
+async def test_ticket_ahead_of_the_view_is_retried(leader, monkeypatch):
+    monkeypatch.setattr("fedlap.aggregator.uploads.VIEW_WAIT_SECONDS", 0.01)
+    await leader.send_upload("client", 1, leader.create_payload(1, 0))
+    seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[:1])
+    payload = leader.create_payload(3, 0)
+    with pytest.raises(UnavailableError, match="not open here yet"):
+        await leader.send_upload("client", 3, payload, 1)
+    await leader.push_view()
+    assert (await leader.send_upload("client", 3, payload, 1)).status == "received"
+
+
+async def test_upload_of_the_previous_job_is_not_added_to_the_next(leader):
+    payload, ticket = leader.create_payload(1, 0), leader.sign_ticket("client", 1)
+    await leader.send_upload("client", 1, payload)
+    await leader.start_job(job_id="job-2")
+    reply = await leader.send_upload("client", 1, payload, headers={"Fedlap-Ticket": ticket})
+    assert reply.status == "round_closed"
+    assert (await leader.freeze_round(1)).contributions == []

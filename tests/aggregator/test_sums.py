@@ -1,0 +1,72 @@
+import asyncio
+import hashlib
+import random
+from unittest import mock
+
+import aiohttp
+import numpy as np
+import pytest
+
+from fedlap.aggregator.accumulator import FOLD_BATCH_SIZE, create_segments, plan_fold
+from fedlap.aggregator.partial_sums import add_tile, encode_tile
+from fedlap.aggregator.spool import SpooledUpload
+from fedlap.codec.fold import fold_updates, get_fraction_bits
+from fedlap.codec.update import UpdateValidator
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_width"),
+    [
+        ([0, 0], 4),
+        ([-(2**31), 2**31 - 1], 4),
+        ([2**31, 1], 8),
+        ([-(2**31) - 1, 1], 8),
+        ([3 << 40, -5 << 35], 4),
+        ([-(2**63), 0], 4),
+        ([-(2**63), 2**63 - 1], 8),
+    ],
+)
+async def test_tile_round_trips_at_the_narrowest_width(values, expected_width):
+    tile = encode_tile(np.array(values, np.int64))
+    assert tile[1] == expected_width
+    stream = aiohttp.StreamReader(mock.Mock(), 2**16, loop=asyncio.get_running_loop())
+    stream.feed_data(bytes(tile))
+    sums = np.zeros(2, np.int64)
+    await add_tile(sums, stream)
+    assert sums.tolist() == values
+
+
+async def test_sum_depends_only_on_the_selection(leader, tmp_path):
+    """Uploads arrive in random pieces while segments fold their prefixes and answer other selections."""
+    generator, parameter_count = random.Random(1), 600_001
+    await leader.start_job(parameter_count, "job-2")
+    fraction_bits = get_fraction_bits(leader.job)
+    payloads = {}
+    for seed in range(3 * FOLD_BATCH_SIZE):
+        payload = leader.create_payload(1, seed, bits=generator.choice([2, 4]))
+        validator = UpdateValidator(leader.job, parameter_count, leader.get_base_digest(1), len(payload))
+        digest = hashlib.sha256(payload).hexdigest()
+        payloads[SpooledUpload(tmp_path, f"client-{seed}", digest, len(payload), validator)] = payload
+    segments = create_segments(parameter_count, fraction_bits)
+    live_uploads, has_folded_prefix = list(payloads), False
+    for step in range(600):
+        upload, segment = generator.choice(live_uploads), generator.choice(segments)
+        offset = upload.received_bytes
+        upload.write(offset, memoryview(payloads[upload])[offset : offset + generator.randrange(70_000)])
+        if step % 100 == 99 and upload.contribution is None:
+            upload.is_discarded = True
+            live_uploads.remove(upload)
+        if (planned := plan_fold(segment, live_uploads)) is not None:
+            assert not any(each.is_discarded for each in planned)
+            has_folded_prefix |= any(each.contribution is None for each in planned)
+            segment.set_uploads(planned)
+        if step % 10 == 0:
+            selection = frozenset(
+                each for each in live_uploads if each.contribution and generator.random() < 0.9
+            )
+            expected = np.zeros(segment.stop - segment.start, np.int64)
+            fold_updates(expected, segment.start, [payloads[each] for each in selection], fraction_bits)
+            np.testing.assert_array_equal(segment.read_sums(selection, segment.start, segment.stop), expected)
+    assert has_folded_prefix
+    for upload in payloads:
+        upload.close()

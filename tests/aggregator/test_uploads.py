@@ -1,0 +1,260 @@
+import asyncio
+import errno
+import os
+
+import numpy as np
+import pytest
+
+from fedlap import failpoints
+from fedlap.aggregator.limits import MAX_REQUESTS_PER_CLIENT
+from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_LENGTH_HEADER
+from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
+from fedlap.transport.tls import transfers
+from tests.support.aggregators import list_spool_files, run_aggregators, start_stalled_upload
+from tests.support.cluster import create_http_client, wait_until
+
+
+@pytest.fixture(autouse=True)
+def shorten_check_interval(monkeypatch):
+    monkeypatch.setattr(transfers, "_CHECK_INTERVAL_SECONDS", 0.02)
+
+
+async def assert_round_counts(leader, payloads):
+    _, mean = await leader.seal_round(1)
+    np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads))
+
+
+async def wait_for_spool_size(leader, size_bytes):
+    async def has_size():
+        return (await leader.get_status(leader.urls[0])).spool_bytes == size_bytes
+
+    await wait_until(has_size)
+
+
+async def test_mean_is_exact_for_mixed_widths_over_several_segments(leader):
+    await leader.start_job(600_001, "job-2")
+    payloads = [leader.create_payload(1, seed, bits=(2, 4, 8, 16)[seed % 4]) for seed in range(37)]
+    await asyncio.gather(
+        *(
+            leader.send_upload(f"client-{index}", 1, payload, index % 5 // 4)
+            for index, payload in enumerate(payloads)
+        )
+    )
+    seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    for range_size in (2**20, 100_003):
+        np.testing.assert_array_equal(
+            await leader.reduce_mean(seal, range_size), leader.compute_expected_mean(payloads)
+        )
+
+
+async def test_folded_prefixes_of_unfinished_and_invalid_uploads_leave_the_sum(leader):
+    await leader.start_job(600_001, "job-2")
+    payloads = [leader.create_payload(1, seed) for seed in range(20)]
+    for index, payload in enumerate(payloads):
+        await leader.send_upload(f"client-{index}", 1, payload, body=payload[:-100])
+    await asyncio.sleep(0.2)
+    for index, payload in enumerate(payloads[:15]):
+        await leader.send_upload(f"client-{index}", 1, payload, offset=len(payload) - 100)
+    reply = await leader.send_upload(
+        "client-15", 1, payloads[15], offset=len(payloads[15]) - 100, body=bytes(100)
+    )
+    assert (reply.status, reply.reason) == ("invalid", "digest")
+    await assert_round_counts(leader, payloads[:15])
+
+
+@pytest.mark.parametrize("resume_offset", [0, 5000, 20_000])
+async def test_resumed_upload_takes_over_from_a_dead_connection(leader, resume_offset):
+    payload = leader.create_payload(1, 0)
+    request, _ = await start_stalled_upload(leader, "client", 1, payload, 20_000)
+    assert (await leader.send_upload("client", 1, payload, offset=resume_offset)).status == "received"
+    with pytest.raises(UnavailableError):
+        await request
+    await assert_round_counts(leader, [payload])
+
+
+async def test_offset_past_the_held_bytes_is_answered_with_the_held_offset(leader):
+    payload = leader.create_payload(1, 0)
+    assert (await leader.send_upload("client", 1, payload, offset=10)).offset == 0
+    await leader.send_upload("client", 1, payload, body=payload[:500])
+    reply = await leader.send_upload("client", 1, payload, offset=501)
+    assert (reply.status, reply.offset) == ("partial", 500)
+
+
+async def test_failure_case_03_retry_after_a_lost_acknowledgement_sends_no_payload(leader):
+    payload = leader.create_payload(1, 0)
+    validated = asyncio.Event()
+
+    async def hold_reply(step, round_number):
+        if (step, round_number) == ("upload.validated", 1):
+            validated.set()
+            await asyncio.Event().wait()
+
+    failpoints.install_handler(hold_reply)
+    try:
+        request = asyncio.create_task(leader.send_upload("client", 1, payload))
+        await validated.wait()
+        request.cancel()
+    finally:
+        failpoints.install_handler(None)
+    assert (await leader.send_upload("client", 1, payload, method="GET")).status == "received"
+    await assert_round_counts(leader, [payload])
+    assert (await leader.send_upload("client", 1, payload, method="GET")).status == "counted"
+
+
+async def test_second_payload_never_replaces_a_complete_one(leader):
+    first, second = leader.create_payload(1, 0), leader.create_payload(1, 1)
+    await leader.send_upload("client", 1, first)
+    assert "earlier update" in (await leader.send_upload("client", 1, second)).message
+    await assert_round_counts(leader, [first])
+
+
+@pytest.mark.parametrize("bits", [4, 16])
+async def test_failure_case_14_non_finite_or_huge_update_leaves_the_sum_unchanged(leader, bits):
+    honest = leader.create_payload(1, 0)
+    await leader.send_upload("honest", 1, honest)
+    for index, value in enumerate([np.nan, np.inf, -np.inf, 1e3]):
+        delta = np.zeros(70_001, np.float32)
+        delta[-1] = value
+        reply = await leader.send_upload(
+            f"client-{index}", 1, leader.create_payload(1, 1, delta=delta, bits=bits)
+        )
+        assert (reply.status, reply.reason) == ("invalid", "values")
+    assert (await leader.get_status(leader.urls[0])).rounds[0].refusal_counts == {"values": 4}
+    await assert_round_counts(leader, [honest])
+
+
+async def test_failure_case_15_weight_outside_the_cap_is_refused(leader):
+    for weight in (0, -1, leader.job.max_update_weight + 1, 2**62):
+        reply = await leader.send_upload(f"client{weight}", 1, leader.create_payload(1, 0, weight=weight))
+        assert (reply.status, reply.reason) == ("invalid", "weight")
+    assert (await leader.freeze_round(1)).contributions == []
+
+
+async def test_wrong_base_size_digest_and_format_are_named(leader):
+    payload = leader.create_payload(1, 0)
+    replies = [
+        await leader.send_upload("a", 1, leader.create_payload(1, 0, base_digest="0" * 64)),
+        await leader.send_upload("b", 1, payload[:-1]),
+        await leader.send_upload("c", 1, payload, headers={UPLOAD_LENGTH_HEADER: str(2**60)}),
+        await leader.send_upload("d", 1, payload, body=payload + b"x"),
+        await leader.send_upload("e", 1, payload, digest="0" * 64),
+        await leader.send_upload("f", 1, bytes(len(payload))),
+    ]
+    assert [reply.reason for reply in replies] == ["base", "size", "size", "size", "digest", "format"]
+    await wait_for_spool_size(leader, 0)
+    assert (await leader.send_upload("e", 1, payload)).status == "received"
+
+
+async def test_forged_borrowed_and_missing_tickets_are_refused(leader):
+    payload, ticket = leader.create_payload(1, 0), leader.sign_ticket("client", 1)
+    middle = len(ticket) // 2
+    forged = ticket[:middle] + ("B" if ticket[middle] == "A" else "A") + ticket[middle + 1 :]
+    for text in (forged, leader.sign_ticket("other", 1), ""):
+        with pytest.raises(ForbiddenError):
+            await leader.send_upload("client", 1, payload, headers={TICKET_HEADER: text})
+    assert (await leader.get_status(leader.urls[0])).spool_bytes == 0
+
+
+@pytest.mark.parametrize("offset", ["-1", "x", "9" * 30])
+async def test_malformed_offset_is_refused(leader, offset):
+    with pytest.raises(InvalidInputError):
+        await leader.send_upload("client", 1, leader.create_payload(1, 0), headers={"Upload-Offset": offset})
+
+
+async def test_endless_body_is_refused(leader):
+    payload = leader.create_payload(1, 0)
+
+    async def generate_body():
+        yield payload[:1000]
+        while True:
+            yield bytes(2**16)
+            await asyncio.sleep(0.001)
+
+    with pytest.raises(InvalidInputError, match="exceeds the limit"):
+        await leader.send_upload("client", 1, payload, body=generate_body())
+    assert (await leader.freeze_round(1)).contributions == []
+
+
+async def test_stalled_body_is_disconnected_and_can_be_resumed(leader, monkeypatch):
+    payload = leader.create_payload(1, 0)
+    request, _ = await start_stalled_upload(leader, "client", 1, payload, 20_000)
+    monkeypatch.setattr(transfers, "STALL_TIMEOUT_SECONDS", 0.1)
+    with pytest.raises(UnavailableError):
+        await request
+    monkeypatch.setattr(transfers, "STALL_TIMEOUT_SECONDS", 60)
+    assert (await leader.get_status(leader.urls[0])).rounds[0].active_upload_count == 0
+    assert (await leader.send_upload("client", 1, payload, offset=20_000)).status == "received"
+
+
+async def test_full_spool_sheds_load_and_reclaims_an_interrupted_upload(tmp_path):
+    async with run_aggregators(tmp_path, spool_limit_bytes=80_000) as leader:
+        await leader.start_job()
+        payloads = [leader.create_payload(1, seed) for seed in range(3)]
+        await leader.send_upload("complete", 1, payloads[0])
+        await leader.send_upload("interrupted", 1, payloads[1], body=payloads[1][:100])
+        with pytest.raises(UnavailableError, match="no room") as error:
+            await leader.send_upload("third", 1, payloads[2])
+        assert error.value.retry_after_seconds > 0
+        await wait_for_spool_size(leader, len(payloads[0]))
+        assert (await leader.send_upload("third", 1, payloads[2])).status == "received"
+        await assert_round_counts(leader, [payloads[0], payloads[2]])
+
+
+async def test_full_disk_sheds_load(leader, monkeypatch):
+    def fail_allocation(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    payload = leader.create_payload(1, 0)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="No space"):
+        patch.setattr(os, "posix_fallocate", fail_allocation)
+        await leader.send_upload("client", 1, payload)
+    assert (await leader.send_upload("client", 1, payload)).status == "received"
+
+
+async def test_one_client_cannot_fill_the_spool(leader):
+    payload = leader.create_payload(1, 0)
+    for index in range(30):
+        request = leader.send_upload("client", 1, payload, body=payload[:-1], digest=f"{index:064x}")
+        await asyncio.gather(request, return_exceptions=True)
+        assert (await leader.get_status(leader.urls[0])).spool_bytes <= 3 * len(payload)
+
+
+async def test_one_client_cannot_hold_many_requests(leader):
+    payload = leader.create_payload(1, 0)
+    await leader.send_upload("client", 1, payload)
+    await leader.freeze_round(1)
+    requests = [
+        asyncio.create_task(leader.send_upload("client", 1, payload, method="GET"))
+        for _ in range(MAX_REQUESTS_PER_CLIENT + 1)
+    ]
+    (refused,), held = await asyncio.wait(requests, return_when=asyncio.FIRST_COMPLETED)
+    assert "open requests" in str(refused.exception())
+    await leader.seal_round(1)
+    assert {reply.status for reply in await asyncio.gather(*held)} == {"counted"}
+
+
+async def test_no_update_outlives_its_round(leader, tmp_path):
+    payloads = [leader.create_payload(1, seed) for seed in range(3)]
+    await leader.send_upload("complete", 1, payloads[0])
+    await leader.send_upload("interrupted", 1, payloads[1], 1, body=payloads[1][:30_000])
+    request, resume = await start_stalled_upload(leader, "stalled", 1, payloads[2], 30_000)
+    assert len(list_spool_files(tmp_path)) == 3
+    await leader.seal_round(1)
+    await wait_until(lambda: not list_spool_files(tmp_path))
+    resume.set()
+    assert (await request).status == "round_closed"
+    assert not list_spool_files(tmp_path)
+    for path in filter(os.path.isfile, tmp_path.rglob("*")):
+        assert all(payload[5000:5100] not in path.read_bytes() for payload in payloads)
+
+
+async def test_metrics_count_replies(leader, tmp_path):
+    await leader.send_upload("client", 1, leader.create_payload(1, 0))
+    async with (
+        create_http_client(tmp_path, "operator", "operator") as http,
+        http.request("GET", leader.urls[0] + "/metrics") as response,
+    ):
+        text = await response.text()
+    assert 'fedlap_aggregator_upload_replies_total{status="received"} 1.0' in text
+    assert "fedlap_aggregator_updates 1.0" in text

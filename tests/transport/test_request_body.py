@@ -1,0 +1,64 @@
+import asyncio
+import hashlib
+import os
+
+import pytest
+from aiohttp import web
+
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.transport.request_body import receive_body
+
+
+async def hash_body(request):
+    body_hash = hashlib.sha256()
+    await receive_body(request, 2**25, body_hash.update)
+    return web.Response(text=body_hash.hexdigest())
+
+
+async def refuse_body(request):
+    sizes = []
+
+    def consume(data):
+        sizes.append(len(data))
+        if sum(sizes) > 300_000:
+            raise InvalidInputError("refused within the body")
+
+    await receive_body(request, 2**25, consume)
+
+
+ROUTES = [web.put("/v1/hash", hash_body), web.put("/v1/refuse", refuse_body)]
+
+
+async def read_reply(reader):
+    header = await reader.readuntil(b"\r\n\r\n")
+    return await reader.readexactly(int(header.partition(b"Content-Length: ")[2].split()[0]))
+
+
+@pytest.mark.parametrize("size_bytes", [1, 2**14 - 1, 2**14, 2**18 + 1, 2**19, 10_000_019])
+async def test_body_arrives_whole_and_a_pipelined_request_follows(servers, size_bytes):
+    node = await servers.start_node(ROUTES)
+    body = os.urandom(size_bytes)
+    reader, writer = await servers.send_header(node, "PUT /v1/hash", f"Content-Length: {size_bytes}", "")
+    await asyncio.sleep(0.02)
+    # The next request shares the body's last TLS record.
+    writer.write(body + b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    assert await read_reply(reader) == hashlib.sha256(body).hexdigest().encode()
+    assert await read_reply(reader) == b"ok\n"
+
+
+async def test_body_in_short_records_arrives_whole(servers):
+    node = await servers.start_node(ROUTES)
+    body = os.urandom(700_000)
+    reader, writer = await servers.send_header(node, "PUT /v1/hash", f"Content-Length: {len(body)}", "")
+    for offset in range(0, len(body), 1001):
+        writer.write(body[offset : offset + 1001])
+        await asyncio.sleep(0)
+    assert await read_reply(reader) == hashlib.sha256(body).hexdigest().encode()
+
+
+async def test_connection_is_reusable_after_the_consumer_refuses_a_body(servers):
+    node = await servers.start_node(ROUTES)
+    reader, writer = await servers.send_header(node, "PUT /v1/refuse", "Content-Length: 1000000", "")
+    writer.write(bytes(1_000_000) + b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    assert b"refused within the body" in await read_reply(reader)
+    assert await read_reply(reader) == b"ok\n"
