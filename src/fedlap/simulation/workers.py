@@ -17,6 +17,7 @@ from fedlap.transport.provisioning import load_authority
 
 _TOKEN_LIFETIME_SECONDS = 30 * 86_400
 _STOP_TIMEOUT_SECONDS = 30.0
+_ARRIVALS_PER_SECOND = 1000
 
 
 class Fleet:
@@ -118,6 +119,7 @@ class Fleet:
                 for phone in phones
             ),
             behaviour=msgspec.convert(fleet_keys, Behaviour),
+            arrival_seconds=len(plan.client_ids) / _ARRIVALS_PER_SECOND,
             history_directory=str(run.results_directory),
             initial_blob_directory=str(run.initial_blob_directory),
             scratch_directory=str(run.scratch_directory / "fleet"),

@@ -49,7 +49,8 @@ class WorkerSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Version 0's blocks and assets, each in a file named by its digest. Workers only read it."""
     scratch_directory: str
     """One directory for all workers of a host."""
-    thread_count: int = 1
+    arrival_seconds: float = 0.0
+    """The phones' first check-ins are spread over this time."""
 
 
 class ClientFault(msgspec.Struct, frozen=True, kw_only=True):

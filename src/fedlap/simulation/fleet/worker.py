@@ -19,6 +19,8 @@ from fedlap.transport.tasks import run_until_first_exit
 
 # A full collection over thousands of phones stops all of them for a long time.
 _COLLECTION_THRESHOLDS = (20_000, 20, 100)
+# Two, so that the generation of a large update does not hold up the decoding of a patch.
+_THREAD_COUNT = 2
 
 
 def create_phones(spec: WorkerSpec, writer: HistoryWriter) -> dict[str, Phone]:
@@ -40,8 +42,7 @@ def create_phones(spec: WorkerSpec, writer: HistoryWriter) -> dict[str, Phone]:
 
 
 async def run_worker(spec: WorkerSpec) -> None:
-    # One thread more than requested, so that a long generation does not hold up the decoding of a patch.
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(spec.thread_count + 1))
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     compile_kernels()
     with HistoryWriter(Path(spec.history_directory), "worker") as writer:
         phones = create_phones(spec, writer)
