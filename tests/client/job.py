@@ -10,7 +10,7 @@ from fedlap.protocol.manifest import Contribution, ContributorList, Manifest
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.operator_client import OperatorClient
 from tests.support.clients import Device
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, wait_until
 from tests.support.trainer import submit_tiny_job
 
 
@@ -28,6 +28,19 @@ class TinyJob:
         self.model = await submit_tiny_job(
             self.operator, self.blobs.directory, spec, self.job_id, parameter_count=parameter_count
         )
+        await self.wait_until_started()
+
+    async def wait_until_started(self) -> None:
+        """A client that checks in before the job runs would sleep for seconds."""
+
+        async def has_started() -> bool:
+            return (await self.operator.get_job(self.job_id)).reason_code not in (
+                "queued",
+                "running",
+                "starting",
+            )
+
+        await wait_until(has_started)
 
     def create_devices(self, count: int = 2, prefix: str = "phone") -> list[Device]:
         names = [f"{prefix}-{index}" for index in range(count)]

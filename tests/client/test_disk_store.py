@@ -1,4 +1,4 @@
-"""The store on disk: bad downloads, damaged files, the lock and seeding."""
+"""The store on disk: bad downloads, damaged files and the lock."""
 
 from pathlib import Path
 
@@ -8,7 +8,6 @@ import pytest
 from fedlap.client.disk_store import DiskStore
 from fedlap.client.interfaces import Download, PendingUpdate
 from fedlap.client.learner import MemoryPayload
-from fedlap.client.seed import seed_store
 from fedlap.codec.patch import encode_patch
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import ConflictError, IntegrityError
@@ -60,17 +59,3 @@ async def test_damaged_job_record_keeps_the_blobs(tmp_path: Path) -> None:
 def test_second_client_cannot_use_the_directory(tmp_path: Path) -> None:
     with DiskStore(tmp_path), pytest.raises(ConflictError, match="another client"):
         DiskStore(tmp_path).__enter__()
-
-
-async def test_seed_stores_every_blob_of_the_checkpoint(tmp_path: Path) -> None:
-    pytest.importorskip("transformers")
-    from tests.support.checkpoints import create_checkpoint
-
-    create_checkpoint(tmp_path / "checkpoint", "llama")
-    model = seed_store(tmp_path / "client", tmp_path / "checkpoint")
-    with DiskStore(tmp_path / "client") as store:
-        await store.load_job()
-        assert store.get_blob_digests() == {
-            *model.block_digests,
-            *(asset.digest for asset in model.layout.assets),
-        }

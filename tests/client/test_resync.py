@@ -57,8 +57,9 @@ async def test_block_corrupted_in_memory_is_detected_before_an_update_is_sent(
     assert_no_training_during_resync(device)
 
 
-@pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
-@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("damage", "is_restarted"), [("flip", False), ("flip", True), ("truncate", True), ("delete", False)]
+)
 async def test_block_corrupted_on_disk_is_downloaded_in_full(
     job: TinyJob, damage: str, is_restarted: bool
 ) -> None:

@@ -72,17 +72,15 @@ async def test_next_round_trains_while_the_previous_update_is_undelivered(job: T
 async def test_client_that_missed_versions_catches_up_with_jump_patches(job: TinyJob) -> None:
     await job.submit(rounds=14)
     device, *peers = job.create_devices(3)
-    async with run_devices(device):
-        await device.wait_for_event(events.VersionInstalled)
+    shutil.copytree(job.blobs.directory, device.directory / "blobs")
     async with run_devices(peers[0]):
         # Rounds after 12 wait for `device`, because one peer stops delivering.
         peers[1].client_options["upload_gate"] = lambda update: update.round <= 12
         async with run_devices(peers[1]):
             await peers[1].wait_for_event(events.VersionInstalled, lambda event: event.version == 12)
-        device.events.clear()
         async with run_devices(device):
             await job.verify_completion(device, peers[0])
-    assert list_download_kinds(device)[:3] == ["jump"] * 3
+    assert list_download_kinds(device)[:4] == ["blob", "jump", "jump", "jump"]
     assert device.client_id in await job.get_contributions(14)
 
 
@@ -190,6 +188,7 @@ async def test_seeded_and_continued_jobs_download_no_full_block(job: TinyJob) ->
     origin, job.job_id = VersionReference(job.job_id, 2), f"{job.job_id}-continued"
     spec = JobSpec(rounds=2, clients_per_round=2, local_steps=3)
     await job.operator.submit_job(JobSubmission(job.job_id, spec, origin=origin), None)
+    await job.wait_until_started()
     async with run_devices(*devices):
         await job.verify_completion(*devices)
     assert list_download_kinds(devices[0]) == ["blob", "patch", "patch"] * 2

@@ -16,15 +16,13 @@ from fedlap.client.disk_store import DiskStore
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.tensor_check import ModelCheck, compute_checksums, compute_fingerprint
 from fedlap.client.trainer import BlockBits, Trainer
-from fedlap.codec.floats import convert_to_float32, round_to_bits
+from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.update import UpdateHeader, encode_update
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 
 ResultT = TypeVar("ResultT")
-
-_CHUNK_PARAMETERS = 2**16
 
 
 @dataclass(frozen=True)
@@ -153,14 +151,11 @@ class TrainerLearner:
 
     def _write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         self._check_block(block)
-        dtype, learning_rate = self._job.layout.dtype, np.float32(self._job.spec.server_learning_rate)
-        provisional, offset = np.empty(delta.size, np.uint16), 0
-        for tensor in self._trainer.read_block(block):
-            for start in range(0, tensor.size, _CHUNK_PARAMETERS):
-                values = convert_to_float32(tensor[start : start + _CHUNK_PARAMETERS], dtype)
-                chunk = slice(offset, offset + values.size)
-                values += learning_rate * delta[chunk]
-                provisional[chunk], offset = round_to_bits(values, dtype), chunk.stop
+        dtype, scale = self._job.layout.dtype, self._job.spec.server_learning_rate
+        provisional, part = np.empty(delta.size, np.uint16), slice(0, 0)
+        for bits in self._trainer.read_block(block):
+            part = slice(part.stop, part.stop + bits.size)
+            add_scaled_delta(bits, delta[part], scale, dtype, provisional[part])
         self._trainer.write_block(block, provisional)
         self._fingerprints[block] = compute_fingerprint(self._trainer.read_block(block))
 

@@ -12,6 +12,7 @@ _BFLOAT16_MAX = 0x7F7F
 _BFLOAT16_NAN = 0x7FC0
 _FLOAT16_MAX_VALUE = 65504.0
 _FLOAT16_NAN = 0x7E00
+_CHUNK_PARAMETERS = 2**16
 
 
 @compile_inline
@@ -19,14 +20,25 @@ def widen_bfloat16(bits: Any) -> Any:
     return np.uint32(np.uint32(bits) << 16).view(np.float32)
 
 
+@compile_inline
+def _narrow_to_bfloat16(word: Any) -> Any:
+    magnitude = np.int32(word & 0x7FFFFFFF)
+    rounded = np.uint32(magnitude + 0x7FFF + ((magnitude >> 16) & 1)) >> 16
+    saturated = min(np.int32(rounded), np.int32(_BFLOAT16_MAX)) | ((word >> 16) & 0x8000)
+    return _BFLOAT16_NAN if magnitude > _FLOAT32_INFINITY else saturated
+
+
 @compile_kernel
 def _round_to_bfloat16(words: Any, output: Bits) -> None:
     for index in range(words.size):
-        word = words[index]
-        magnitude = np.int32(word & 0x7FFFFFFF)
-        rounded = np.uint32(magnitude + 0x7FFF + ((magnitude >> 16) & 1)) >> 16
-        saturated = min(np.int32(rounded), np.int32(_BFLOAT16_MAX)) | ((word >> 16) & 0x8000)
-        output[index] = _BFLOAT16_NAN if magnitude > _FLOAT32_INFINITY else saturated
+        output[index] = _narrow_to_bfloat16(words[index])
+
+
+@compile_kernel
+def _add_to_bfloat16(bits: Bits, delta: Floats, scale: Any, output: Bits) -> None:
+    for index in range(bits.size):
+        value = np.float32(widen_bfloat16(bits[index]) + scale * delta[index])
+        output[index] = _narrow_to_bfloat16(value.view(np.uint32))
 
 
 def convert_to_float32(bits: Bits, dtype: BlockDtype) -> Floats:
@@ -47,3 +59,17 @@ def round_to_bits(values: Floats, dtype: BlockDtype) -> Bits:
     else:
         _round_to_bfloat16(values.view(np.uint32), output)
     return output
+
+
+def add_scaled_delta(bits: Bits, delta: Floats, scale: float, dtype: BlockDtype, output: Bits) -> None:
+    """Set `output` to round_to_bits(float32(bits) + scale * delta), without a large temporary array."""
+    if not bits.size == delta.size == output.size:
+        raise ValueError(f"bits, delta and output have {bits.size}, {delta.size} and {output.size} values")
+    bits, delta = view_read_only(bits, np.uint16), view_read_only(delta, np.float32)
+    if dtype == "bfloat16":
+        _add_to_bfloat16(bits, delta, np.float32(scale), output)
+        return
+    for start in range(0, bits.size, _CHUNK_PARAMETERS):
+        chunk = slice(start, start + _CHUNK_PARAMETERS)
+        values = convert_to_float32(bits[chunk], dtype) + np.float32(scale) * delta[chunk]
+        output[chunk] = round_to_bits(values, dtype)

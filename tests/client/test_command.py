@@ -1,0 +1,56 @@
+"""`fedlap client seed` and `fedlap client` with a real, tiny checkpoint."""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+
+from typer.testing import CliRunner
+
+from fedlap.cli.main import app
+from fedlap.client.disk_store import DiskStore
+from fedlap.client.seed import seed_store
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission
+from fedlap.transport.config import write_access_profile
+from tests.client.job import TinyJob
+from tests.support.checkpoints import create_checkpoint, write_chats
+
+
+async def test_seeded_and_unseeded_commands_finish_a_job(job: TinyJob) -> None:
+    checkpoint = job.directory / "checkpoint"
+    create_checkpoint(checkpoint, "llama")
+    chat_path = write_chats(job.directory / "chats.jsonl")
+    model = seed_store(job.directory / "source", checkpoint)
+    spec = JobSpec(rounds=3, clients_per_round=2, local_steps=2, max_length=64)
+    get_blob_path = DiskStore(job.directory / "source").blobs.get_path
+    await job.operator.submit_job(JobSubmission(job.job_id, spec, model), get_blob_path)
+    devices = job.create_devices()
+    result = CliRunner().invoke(
+        app, ["client", "seed", str(checkpoint), "--directory", str(devices[0].directory)]
+    )
+    assert result.exit_code == 0, result.output
+    asset_path = devices[0].directory / "blobs" / model.layout.assets[-1].digest
+    seeded_at = asset_path.stat().st_mtime_ns
+
+    with contextlib.ExitStack() as stack:
+        processes = []
+        for device in devices:
+            write_access_profile(profile_path := device.directory.with_suffix(".toml"), device.profile)
+            options = ["--profile", profile_path, "--data", chat_path, "--directory", device.directory]
+            command = [sys.executable, "-m", "fedlap", "client", *options, "--stop-after-job"]
+            processes.append(stack.enter_context(subprocess.Popen(command)))
+            stack.callback(processes[-1].kill)
+        assert [await asyncio.to_thread(process.wait, 240) for process in processes] == [0, 0]
+
+    assert asset_path.stat().st_mtime_ns == seeded_at
+    final_digests = (await job.get_manifests())[3].blocks
+    assert final_digests != model.block_digests
+    for device in devices:
+        assert all(map(DiskStore(device.directory).blobs.verify_blob, final_digests))
+
+
+def test_missing_options_are_named() -> None:
+    result = CliRunner().invoke(app, ["client"])
+    assert result.exit_code == 2
+    assert "--profile and --data are required" in result.output
