@@ -18,6 +18,8 @@ from tests.support.cluster import create_http_client, provision_cluster, wait_un
 
 
 class ProcessCluster:
+    module_name = "tests.replication.replica_process"
+
     def __init__(self, directory, replica_count):
         self.node_ids = [f"coordinator-{index + 1}" for index in range(replica_count)]
         self.configs = {
@@ -30,7 +32,7 @@ class ProcessCluster:
         directory = self.configs[node_id].directory
         with (directory / "output.log").open("ab") as log_file:
             self.processes[node_id] = subprocess.Popen(
-                [sys.executable, "-m", "tests.replication.replica_process", directory],
+                [sys.executable, "-m", self.module_name, directory],
                 cwd=Path(__file__).parents[2],
                 stdout=log_file,
                 stderr=log_file,

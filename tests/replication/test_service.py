@@ -122,6 +122,7 @@ async def test_garbage_collection_spares_referenced_pinned_and_new_blobs(tmp_pat
         live, released, pinned, new, orphaned = (
             leader.blobs.write_blob(bytes([index])) for index in range(5)
         )
+        leader.pin_blob(released, 3600.0)
         await leadership.write(b"first", [live, released])
         leader.pin_blob(pinned, 3600.0)
         for digest in (live, pinned, orphaned):
@@ -133,6 +134,23 @@ async def test_garbage_collection_spares_referenced_pinned_and_new_blobs(tmp_pat
 
         await wait_until(lambda: not leader.blobs.list_digests() & {released, orphaned})
         assert leader.blobs.list_digests() == {live, pinned, new}
+
+
+async def test_prefetched_blobs_reach_a_majority_and_outlast_the_grace_period(tmp_path):
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digest = leader.blobs.write_blob(b"staged")
+
+        await leadership.prefetch_blobs([digest])
+
+        holder, *_ = (
+            service for service in services if service is not leader and service.blobs.has_blob(digest)
+        )
+        os.utime(holder.blobs.get_path(digest), (0, 0))
+        orphaned = holder.blobs.write_blob(b"orphaned")
+        os.utime(holder.blobs.get_path(orphaned), (0, 0))
+        await wait_until(lambda: not holder.blobs.has_blob(orphaned))
+        assert holder.blobs.has_blob(digest)
 
 
 async def test_running_replicas_repair_damaged_files(tmp_path, monkeypatch):

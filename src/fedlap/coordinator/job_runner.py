@@ -20,9 +20,9 @@ from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import SealLabel
 from fedlap.protocol.operator_messages import RoundSummary
-from fedlap.replication.tasks import run_until_first_exit
 from fedlap.transport.http_client import HttpClient
 from fedlap.transport.signal import ChangeSignal
+from fedlap.transport.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 

@@ -16,8 +16,8 @@ from fedlap.protocol.device_messages import CheckIn, CheckInReply
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
 from fedlap.replication.service import Leadership
-from fedlap.replication.tasks import run_until_first_exit
 from fedlap.transport.node import NodeContext
+from fedlap.transport.tasks import run_until_first_exit
 
 
 class Leader:

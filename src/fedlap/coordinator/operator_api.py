@@ -41,6 +41,7 @@ class OperatorApi:
         leader = self._require_leader()
         submission = await read_message(request, api.JobSubmission, _MAX_SUBMISSION_SIZE_BYTES)
         job = await create_job_record(submission, leader.store.state, leader.blobs)
+        await leader.store.prefetch_blobs(job.permanent_blobs)
         await leader.store.update_state(lambda state: add_job(state, job, self._retained_job_count))
         return create_response(leader.describe_job(leader.store.state.get_job(job.job_id)))
 

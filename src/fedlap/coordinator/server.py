@@ -19,10 +19,10 @@ from fedlap.protocol.errors import FedlapError, UnavailableError
 from fedlap.protocol.node_messages import REGISTER_PATH
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
 from fedlap.replication.service import ReplicationService
-from fedlap.replication.tasks import run_until_first_exit
 from fedlap.transport.node import NodeContext, open_node
 from fedlap.transport.server import create_response, get_identity, read_message, serve_routes
 from fedlap.transport.signal import ChangeSignal
+from fedlap.transport.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 

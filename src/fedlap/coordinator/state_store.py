@@ -32,6 +32,10 @@ class StateStore:
         self.sequence = 1
         self.changed = ChangeSignal()
 
+    async def prefetch_blobs(self, digests: tuple[str, ...]) -> None:
+        """Replicate large blobs ahead of their transition, which would delay every other one."""
+        await self._leadership.prefetch_blobs(digests)
+
     async def update_state(self, transition: Callable[[ServiceState], ServiceState]) -> None:
         # A cancelled caller must not leave `state` behind a record that the replicas accepted.
         await asyncio.shield(self._apply_transition(transition))

@@ -15,11 +15,11 @@ from contextlib import suppress
 from fedlap.protocol.errors import FedlapError, UnavailableError
 from fedlap.replication.etcd_election import EtcdElection
 from fedlap.replication.messages import ETCD_GENERATION_PATH, EtcdGeneration
-from fedlap.replication.tasks import run_until_first_exit
 from fedlap.transport.config import NodeConfig, PeerConfig
 from fedlap.transport.node import NodeContext
 from fedlap.transport.retry import Backoff
 from fedlap.transport.signal import ChangeSignal
+from fedlap.transport.tasks import run_until_first_exit
 
 REQUIRED_FREE_BYTES = 160 * 2**20
 """etcd preallocates two log segments of 64 MB."""

@@ -5,6 +5,7 @@ import logging
 import time
 from contextlib import suppress
 
+from fedlap.replication.messages import Record
 from fedlap.replication.replica import Replica
 from fedlap.storage.blobs import BlobStore
 
@@ -23,7 +24,7 @@ class GarbageCollector:
         self._pin_expiry_times: dict[str, float] = {}
         self._released_times: dict[str, float] = {}
         """Unix time at which a record stopped referencing a blob. Such a blob needs no grace."""
-        replica.release_blobs = self._release_blobs
+        replica.observe_record = self._observe_record
 
     def pin_blob(self, digest: str, seconds: float) -> None:
         expiry_time = time.monotonic() + seconds
@@ -47,8 +48,10 @@ class GarbageCollector:
         for digest in await asyncio.to_thread(lambda: list(filter(self._is_expired, candidates))):
             await self._delete_blob(digest)
 
-    def _release_blobs(self, digests: set[str]) -> None:
-        self._released_times.update(dict.fromkeys(digests, time.time()))
+    def _observe_record(self, previous: Record, record: Record) -> None:
+        self._released_times.update(dict.fromkeys(set(previous.blobs).difference(record.blobs), time.time()))
+        for digest in set(record.blobs).difference(previous.blobs):
+            self._pin_expiry_times.pop(digest, None)
 
     def _is_expired(self, digest: str) -> bool:
         with suppress(FileNotFoundError):
@@ -65,9 +68,7 @@ class GarbageCollector:
                 self.deleted_count += 1
 
         async def delete_if_unreferenced() -> None:
-            replica = self._replica
-            # Until recovery ends, the local record says nothing about which blobs are live.
-            if replica.is_recovered and digest not in (*replica.record.blobs, *replica.incoming_blobs):
+            if not self._replica.is_blob_needed(digest):
                 await asyncio.to_thread(delete_if_expired)
 
         await self._replica.run_exclusively(delete_if_unreferenced)

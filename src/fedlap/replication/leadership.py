@@ -6,11 +6,11 @@ from collections.abc import Callable, Collection
 
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
-from fedlap.replication.messages import Accept, Heartbeat, Prepare, Record, ReplicaState, Request
-from fedlap.replication.quorum import Broadcaster, Replies, try_request
+from fedlap.replication.messages import Accept, Heartbeat, Prefetch, Prepare, Record, ReplicaState, Request
+from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
 from fedlap.replication.recovery import find_highest_record
 from fedlap.replication.replica import Replica
-from fedlap.replication.tasks import run_until_first_exit
+from fedlap.transport.tasks import run_until_first_exit
 
 HEARTBEAT_SECONDS = 0.2
 MAX_SILENT_HEARTBEATS = 15
@@ -61,6 +61,17 @@ class Leadership:
                     self._check_not_lost()
                 raise
             self._observe_commit(asyncio.get_running_loop().time() - start_time)
+
+    async def prefetch_blobs(self, blobs: Collection[str]) -> None:
+        """Copy local `blobs` to a majority while other writes proceed, so that their own write is short."""
+
+        def is_sufficient(replies: Replies) -> bool:
+            self._check_not_lost()
+            return len(replies) >= self._required_peer_count
+
+        async with open_broadcaster(self._replica.network, self._replica.membership.peer_ids) as broadcaster:
+            request = Prefetch(self.epoch, tuple(blobs))
+            await broadcaster.collect_replies(request, is_sufficient, needs_confirmation=False)
 
     async def wait_until_lost(self) -> None:
         await self._lost.wait()

@@ -40,6 +40,13 @@ class Accept(Message, frozen=True, tag="accept"):
     record: Record
 
 
+class Prefetch(Message, frozen=True, tag="prefetch"):
+    """Fetch `blobs` from the leader of `epoch`, ahead of the record that will reference them."""
+
+    epoch: Count
+    blobs: tuple[Digest, ...]
+
+
 class Heartbeat(Message, frozen=True, tag="heartbeat"):
     epoch: Count
 
@@ -56,7 +63,7 @@ class VerifyBlob(Message, frozen=True, tag="verify_blob"):
     digest: Digest
 
 
-Request = Query | Prepare | Accept | Heartbeat | Resign | VerifyBlob
+Request = Query | Prepare | Accept | Prefetch | Heartbeat | Resign | VerifyBlob
 
 
 class Envelope(Message, frozen=True):

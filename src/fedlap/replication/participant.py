@@ -12,7 +12,7 @@ from fedlap.replication.messages import Query, Resign
 from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
 from fedlap.replication.recovery import backfill_blobs, recover_replica
 from fedlap.replication.replica import Replica
-from fedlap.replication.tasks import run_until_first_exit
+from fedlap.transport.tasks import run_until_first_exit
 
 TICK_SECONDS = 0.1
 PROBE_TICK_COUNT = 4

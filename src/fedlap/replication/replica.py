@@ -12,6 +12,7 @@ from fedlap.replication.messages import (
     EMPTY_RECORD,
     Accept,
     Heartbeat,
+    Prefetch,
     Prepare,
     Query,
     Record,
@@ -38,12 +39,11 @@ class Replica:
         self.record = EMPTY_RECORD
         self.missing_blobs: set[str] = set()
         """Blobs of `record` that are absent from the disk."""
-        self.incoming_blobs: Collection[str] = ()
-        """Blobs of the record that was offered last. Garbage collection spares them."""
-        self.release_blobs: Callable[[set[str]], None] = lambda digests: None
-        """Called with the blobs that a new record no longer references."""
+        self.observe_record: Callable[[Record, Record], None] = lambda previous, record: None
         self.leader_epoch: int | None = None
         self.heartbeat_count = 0
+        self._incoming_blobs: Collection[str] = ()
+        self._prefetched_blobs: set[str] = set()
         self._disk = disk
         self._incarnation: str | None = None
         self._lock = asyncio.Lock()
@@ -56,7 +56,9 @@ class Replica:
 
     async def handle_request(self, request: Request) -> ReplicaState:
         """Raise UnavailableError if the request cannot take effect now; the sender retries."""
-        if self._incarnation is None or (isinstance(request, Prepare | Accept) and not self.is_recovered):
+        if self._incarnation is None or (
+            isinstance(request, Prepare | Accept | Prefetch) and not self.is_recovered
+        ):
             raise UnavailableError(f"{self.membership.own_id} is recovering")
         includes_record = False
         try:
@@ -69,6 +71,8 @@ class Replica:
                     await self.store_promise(epoch)
                 case Accept(record) if record.epoch >= self.promised_epoch:
                     await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
+                case Prefetch(epoch, blobs):
+                    await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
                 case Heartbeat(epoch):
                     self._observe_leader(epoch)
                 case Resign(epoch):
@@ -121,7 +125,7 @@ class Replica:
         if record.position < self.record.position:
             return
         incarnation, is_fenced = self._incarnation, self.is_recovered
-        self.incoming_blobs = record.blobs
+        self._incoming_blobs = record.blobs
         lost_blobs = await self.fetcher.fetch_blobs(await self._find_missing_blobs(record), source_id)
 
         async def write_record() -> None:
@@ -134,7 +138,8 @@ class Replica:
             if absent_blobs := missing_blobs - lost_blobs.intersection(self.record.blobs):
                 raise UnavailableError(f"{self.membership.own_id} cannot obtain blob {min(absent_blobs)}")
             await self._disk.write_record(record)
-            self.release_blobs(set(self.record.blobs).difference(record.blobs))
+            self.observe_record(self.record, record)
+            self._prefetched_blobs.difference_update(record.blobs)
             self.record = record
             self.missing_blobs = missing_blobs
             self.promised_epoch = max(self.promised_epoch, record.epoch)
@@ -146,6 +151,18 @@ class Replica:
         blobs = set(record.blobs)
         unchecked = blobs.difference(self.record.blobs) | (blobs & self.missing_blobs)
         return await self._disk.find_missing_blobs(unchecked) if unchecked else set()
+
+    async def _prefetch_blobs(self, digests: tuple[str, ...], source_id: str) -> None:
+        self._prefetched_blobs = set(digests).difference(self.record.blobs)
+        # One at a time, so that the blobs of a commit do not queue behind these.
+        for digest in sorted(await self._disk.find_missing_blobs(digests)):
+            await self.fetcher.fetch_blobs([digest], source_id)
+
+    def is_blob_needed(self, digest: str) -> bool:
+        """Until recovery ends, the local record says nothing about which blobs are live."""
+        return not self.is_recovered or any(
+            digest in blobs for blobs in (self.record.blobs, self._incoming_blobs, self._prefetched_blobs)
+        )
 
     async def verify_blob(self, digest: str) -> None:
         """Hash the local copy of `digest`, and queue it for backfill if it is corrupt or absent."""

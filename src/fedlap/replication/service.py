@@ -22,10 +22,10 @@ from fedlap.replication.network import HttpNetwork
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
 from fedlap.replication.scrub import Scrubber
-from fedlap.replication.tasks import run_until_first_exit
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.node import NodeContext
 from fedlap.transport.server import create_response, read_message, send_file
+from fedlap.transport.tasks import run_until_first_exit
 
 __all__ = ["Leadership", "LeadershipLostError", "ReplicationService"]
 
@@ -89,7 +89,7 @@ class ReplicationService:
         return self._replica.record.payload
 
     def pin_blob(self, digest: str, seconds: float) -> None:
-        """Protect `digest` from garbage collection for `seconds`, whether or not it exists yet."""
+        """Protect `digest` from garbage collection for `seconds`, or until a record first references it."""
         self._garbage.pin_blob(digest, seconds)
 
     async def repair_blob(self, digest: str) -> None:

@@ -84,10 +84,10 @@ class Machine:
 
         async def delete_released_blobs():
             nonlocal previous_blobs
-            if replica.is_recovered:
-                for digest in set(previous_blobs).difference(replica.record.blobs, replica.incoming_blobs):
+            for digest in previous_blobs:
+                if not replica.is_blob_needed(digest):
                     self.image.blobs.pop(digest, None)
-                previous_blobs = replica.record.blobs
+            previous_blobs = replica.record.blobs
 
         while True:
             await asyncio.sleep(self.cluster.random.uniform(0.1, 3.0))
