@@ -46,10 +46,15 @@ class Fleet:
         for contribution in counted:
             self.contributions[contribution.client_id] += 1
         summary = create_summary(
-            open_round.number, assigned_count=len(open_round.client_ids), counted_steps=20 * len(counted)
+            open_round.number,
+            committed_unix_seconds=self.now,
+            assigned_count=len(open_round.client_ids),
+            counted_steps=20 * len(counted),
         )
         history = (*self.job.history, summary)
-        self.open_rounds(self.scheduler.plan_next_cohort(history, counted, len(self.contributions), self.now))
+        cohorts = self.scheduler.plan_next_cohort(history, counted, len(self.contributions), self.now)
+        self.cohorts += [set(cohort.client_ids) for cohort in cohorts]
+        self.job = record_cohorts(self.job, cohorts)
         self.job = record_version(self.job, "manifest", create_change(open_round.number, 0), history)
         self.scheduler.apply_record(self.job, self.now)
 

@@ -140,6 +140,10 @@ class Scheduler:
         number = history[-1].round + self.descriptor.open_round_count
         if number > self.descriptor.spec.rounds:
             return []
+        for contribution in counted:
+            self.roster.record_work(
+                contribution.client_id, min(contribution.step_count / self.descriptor.spec.local_steps, 1.0)
+            )
         missed_ids = self.open_rounds[0].client_ids - {contribution.client_id for contribution in counted}
         return [Cohort(number, self.selector.select_cohort(history, missed_ids, population, now))]
 

@@ -25,6 +25,8 @@ _STANDBY_SHARE = 0.5
 _MIN_DEFAULT_TENURE_ROUNDS = 7
 # An absent client keeps its position in the rotation for this long.
 _ABSENCE_ROUNDS = 8
+# A client that delivers a share s of its steps loses this times (1 - s) of a tenure.
+_TENURE_PENALTY = 2.0
 _CANDIDATE_WINDOW = 32
 _START_SETTLE_SECONDS = 3.0
 _START_CATCH_UP_SECONDS = 60.0
@@ -55,7 +57,7 @@ class Selector:
         )
 
     def list_ready_clients(self, latest_version: int, now: float) -> list[InvitedClient]:
-        """Return the present, caught-up clients, latest invitation first, and refresh the counts."""
+        """Return the present, caught-up clients, in order of preference, and refresh the counts."""
         present_clients = self._roster.list_present_clients(now)
         patch_size_bytes = self._timing.predict_download_size(self._descriptor.get_block(latest_version or 1))
         ready_clients = [
@@ -67,7 +69,7 @@ class Selector:
             self._peak_ready_count, self._last_ready_at = len(ready_clients), now
         self._ready_count = len(ready_clients)
         self.prefetching_count = len(present_clients) - len(ready_clients)
-        return sorted(ready_clients, key=lambda client: -client.invitation_number)
+        return sorted(ready_clients, key=self._rank_client)
 
     def consider_invitation(self, contributed_rounds: int) -> bool:
         """Decide on an uninvited client that checks in. Clients that have contributed least come first."""
@@ -122,7 +124,7 @@ class Selector:
         self._add_rotation_credit(
             history[-1].round, population, max(self.cohort_size - len(ready_clients), 0)
         )
-        return _enrol_clients(sorted(cohort, key=lambda client: -client.invitation_number))
+        return _enrol_clients(sorted(cohort, key=self._rank_client))
 
     def select_additions(
         self, assigned_ids: Collection[str], count: int, latest_version: int, now: float
@@ -132,6 +134,10 @@ class Selector:
         return _enrol_clients(
             [client for client in ready_clients if client.client_id not in assigned_ids][:count]
         )
+
+    def _rank_client(self, client: InvitedClient) -> float:
+        """Return a key that sorts late invitations first, and shortens the tenure of a client with few steps."""
+        return _TENURE_PENALTY * (1 - client.work_share) * self.cohort_size - client.invitation_number
 
     def _adapt_cohort_size(self, summaries: tuple[RoundSummary, ...]) -> None:
         assigned_steps = (
