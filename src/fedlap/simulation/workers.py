@@ -119,7 +119,7 @@ class Fleet:
                 for phone in phones
             ),
             behaviour=msgspec.convert(fleet_keys, Behaviour),
-            arrival_seconds=len(plan.client_ids) / _ARRIVALS_PER_SECOND,
+            arrival_seconds=scenario.fleet.population / _ARRIVALS_PER_SECOND,
             history_directory=str(run.results_directory),
             initial_blob_directory=str(run.initial_blob_directory),
             scratch_directory=str(run.scratch_directory / "fleet"),
