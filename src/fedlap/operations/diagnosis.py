@@ -85,7 +85,7 @@ def _find_coordinator_problems(
                 node_id,
                 f"{node_id} does not answer: {coordinator.error}",
                 f"Start it. If its machine or disk is lost, run `fedlap cluster replace {node_id}`. "
-                "Restart no other coordinator until it is back.",
+                "Stop no other coordinator until it is back.",
             )
         elif replica.role == "recovering" and replica.awaited_peer_ids:
             awaited_ids = [peer_id for peer_id in replica.awaited_peer_ids if peer_id in missing_ids]

@@ -44,7 +44,7 @@ class EtcdElection:
         cluster_id = compute_digest(" ".join(peer.url for peer in config.coordinators).encode())[:16]
         self._key = f"/fedlap/v1/{cluster_id}/leader".encode()
         self._endpoints = deque(endpoint.rstrip("/") for endpoint in endpoints)
-        self._ssl_context = ssl.create_default_context(cafile=config.ca_path)
+        self._ssl_context = ssl.create_default_context(cafile=config.directory / config.etcd_ca_file)
         self._ssl_context.load_cert_chain(config.certificate_path, config.key_path)
         self._session: aiohttp.ClientSession | None = None
         self._lease_id: str | None = None

@@ -50,6 +50,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Directory of all mutable state, absolute or relative to node.toml."""
     etcd_endpoints: tuple[str, ...] = ()
     """Client URLs of the operator's own etcd. Empty: each coordinator runs a member."""
+    etcd_ca_file: str = "ca.pem"
+    """The authorities that sign the certificates of `etcd_endpoints`, relative to node.toml."""
     download_urls: tuple[_HttpsUrl, ...] = ()
     """Caches that clients prefer to the aggregators for downloads."""
     retained_job_count: Annotated[int, msgspec.Meta(ge=1)] = 10

@@ -24,7 +24,6 @@ from fedlap.protocol.errors import (
 )
 from fedlap.transport.config import NodeConfig
 from fedlap.transport.file_response import send_file
-from fedlap.transport.http_client import KEY_EXCHANGE_CURVE
 from fedlap.transport.node import NodeContext
 from fedlap.transport.streams import read_limited
 from fedlap.transport.tls.listener import listen_tls
@@ -114,7 +113,6 @@ def create_response(message: object = None) -> web.Response:
 def _create_server_context(config: NodeConfig) -> ssl.SSLContext:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.load_cert_chain(config.certificate_path, config.key_path)
-    context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     # Session tickets add CPU time to every handshake, and a client's connections are long-lived.
     context.num_tickets = 0
     return context
