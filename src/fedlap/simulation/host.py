@@ -126,10 +126,10 @@ class HostRunner:
             await self._fleet.follow_history()
         _print_progress(Progress("waiting for the phones to verify the last version"))
         await self._wait_for_phones()
-        if not plan.scenario.is_synthetic and self.result.status is not None:
+        if not plan.scenario.is_synthetic:
             _print_progress(Progress("exporting the model"))
             await self._fleet.stop_workers()
-            await real_training.export_models(operator, self.result.status, self._run)
+            await real_training.export_models(operator, self._run)
 
     async def _start_relay(self, router: Router) -> None:
         endpoints = [(socket.gethostbyname(server.address), server.port) for server in self._plan.servers]
@@ -142,7 +142,9 @@ class HostRunner:
         plan = self._plan
         raw_block_seconds = plan.scenario.fleet.transfer_ratio * plan.train_seconds
         is_raw = plan.scenario.create_job_spec().download == "raw"
-        deadline = time.monotonic() + 15 + raw_block_seconds * (1.5 if is_raw else 0.5)
+        deadline = (
+            time.monotonic() + min(15, 5 + plan.train_seconds) + raw_block_seconds * (1.5 if is_raw else 0.5)
+        )
         while time.monotonic() < deadline:
             await self._fleet.follow_history()
             if self._fleet.profiles and self._fleet.has_final_version():
@@ -210,6 +212,8 @@ def main() -> None:
         asyncio.run(runner.run_host())
     _compress_history(results_directory)
     write_host_result(results_directory, runner.result)
+    if runner.result.errors:
+        _print_progress(Progress(f"failed: {'; '.join(runner.result.errors)}"))
 
 
 if __name__ == "__main__":

@@ -24,9 +24,11 @@ _TIMELINE_ROW_PIXELS = 30
 _TIMELINE_ROUND_PIXELS = 70
 _HEADLINE_KEYS = ("effective_ratio", "time_ratio", "counted_work", "training_duty", "coverage")
 _STYLE = """
-body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 1080px; margin: 2em auto; padding: 0 1em }
-h2 { margin: 1.6em 0 0.2em } p { margin: 0.3em 0; color: #4a5565 } .failed { color: #b3261e; font-weight: 600 }
-.headline { display: flex; flex-wrap: wrap; gap: 1em 3em; margin-top: 1em } .headline b { display: block; font-size: 1.7em }
+body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 1080px; margin: 2em auto }
+h2 { margin: 1.6em 0 0.2em } p { margin: 0.3em 0; color: #4a5565 }
+.failed { color: #b3261e; font-weight: 600 }
+.headline { display: flex; flex-wrap: wrap; gap: 1em 3em; margin-top: 1em }
+.headline b { display: block; font-size: 1.7em }
 .chart { overflow-x: auto } svg text { font-size: 11px; fill: #4a5565 } .grid { stroke: #e2e6ec }
 table { border-collapse: collapse } td, th { padding: 2px 1.5em 2px 0; text-align: left; vertical-align: top }
 tr { border-bottom: 1px solid #e2e6ec } .columns { columns: 2 22em } .columns tr { break-inside: avoid }
@@ -56,7 +58,8 @@ def render_report(report: Report, plan: RunPlan, history: History, summaries: Se
     ]
     return (
         '<!doctype html><html lang="en"><meta charset="utf-8"><title>fedlap simulation</title>'
-        f'<meta name="viewport" content="width=device-width"><style>{_STYLE}</style>{"".join(sections)}</html>\n'
+        f'<meta name="viewport" content="width=device-width"><style>{_STYLE}</style>'
+        f"{''.join(sections)}</html>\n"
     )
 
 
@@ -141,7 +144,7 @@ def _render_loss(report: Report, summaries: Sequence[RoundSummary]) -> str:
         chart.draw_series(name, points, is_connected=name != "download")
     return (
         '<h2>Loss</h2><p>Phones\' <span class="training">training loss</span> and <span class="upload">'
-        'held-out loss</span>, and the <span class="download">exported model on the evaluation file</span>.</p>'
+        'held-out loss</span>, and the <span class="download">loss of the exported models</span>.</p>'
         + chart.render_svg()
     )
 

@@ -1,15 +1,15 @@
 """Version 0 of a scenario's model. A synthetic one depends on the seed alone, so each host generates it."""
 
-import hashlib
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import ml_dtypes
 import numpy as np
 
-from fedlap.model.importer import import_checkpoint
+from fedlap.model.importer import WriteBlob, import_checkpoint
+from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.operator_messages import ImportedModel
@@ -20,24 +20,12 @@ from fedlap.storage.blobs import BlobStore
 _WEIGHT_DEVIATION = 0.02
 _CHUNK_PARAMETERS = 2**20
 
-_Chunks = Iterable[bytes | memoryview]
-
 
 def create_initial_model(scenario: Scenario, blob_directory: Path | None) -> ImportedModel:
     """Import or generate version 0 into `blob_directory`. With None, compute only its digests."""
-    store = BlobStore(blob_directory, is_durable=False) if blob_directory else None
-
-    def write_blob(chunks: _Chunks) -> str:
-        if store is None:
-            checksum = hashlib.sha256()
-            for chunk in chunks:
-                checksum.update(chunk)
-            return checksum.hexdigest()
-        with store.open_writer() as writer:
-            for chunk in chunks:
-                writer.write(chunk)
-            return writer.finish()
-
+    write_blob: WriteBlob = compute_chunks_digest
+    if blob_directory is not None:
+        write_blob = BlobStore(blob_directory, is_durable=False).write_chunks
     if scenario.model.name is not None:
         return import_checkpoint(scenario.model.name, write_blob)
     return _generate_model(scenario, write_blob)
@@ -51,7 +39,7 @@ def require_initial_blobs(plan: RunPlan, blob_directory: Path) -> None:
         raise IntegrityError("version 0 differs from the plan's; every host needs the same NumPy release")
 
 
-def _generate_model(scenario: Scenario, write_blob: Callable[[_Chunks], str]) -> ImportedModel:
+def _generate_model(scenario: Scenario, write_blob: WriteBlob) -> ImportedModel:
     parameter_count, block_indices = scenario.model.block_parameters, range(scenario.model.block_count)
 
     def generate_block(block: int) -> Iterator[memoryview]:

@@ -22,6 +22,8 @@ _ROUTER_ADDRESS = _LINK_NETWORK[1]
 _TOOL_PATH = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
 # The host's default may be BBR, whose pacing timers would be charged to the servers.
 _ROUTE_OPTIONS = "onlink congctl reno"
+# Both ends share one MAC address and need no ARP, whose settings a namespace inherits from the host.
+_LINK_OPTIONS = "mtu 1500 arp off address 02:00:00:00:00:01"
 
 
 def get_link_address(link_index: int) -> str:
@@ -108,9 +110,9 @@ class Router:
         self._exit_stack.callback(namespace.close)
         address, device = get_link_address(link_index), f"link{link_index}"
         # Toward phones, one segment per packet: a shaper would pass a 64 kB GSO packet as one burst.
-        limit = "gso_max_segs 1" if subnet else ""
+        options = _LINK_OPTIONS + (" gso_max_segs 1" if subnet else "")
         router_commands = [
-            f"link add name {device} {limit} type veth peer name {DEVICE} {limit} netns {namespace.pid}",
+            f"link add name {device} {options} type veth peer name {DEVICE} {options} netns {namespace.pid}",
             f"link set {device} up",
             f"route add {address} dev {device} metric 1",
         ]

@@ -1,6 +1,7 @@
 """Creation of a run directory: the placement of servers and workers, the cluster's keys and the plan."""
 
 import contextlib
+import importlib.util
 import itertools
 import math
 import os
@@ -87,8 +88,11 @@ def prepare_run(
 def _check_requirements(scenario: Scenario, hosts: Hosts | None, is_isolated: bool) -> None:
     if scenario.cluster.coordinators > 1 and hosts is None and shutil.which("etcd") is None:
         raise InvalidInputError("cluster.coordinators above 1 needs etcd; install it or set the key to 1")
-    if scenario.data.eval is not None:
-        os.stat(scenario.data.eval)
+    for key, path in (("train", scenario.data.train), ("eval", scenario.data.eval)):
+        if path is not None and not os.path.isfile(path):
+            raise InvalidInputError(f"data.{key} ({path}) is not a file")
+    if not scenario.is_synthetic and importlib.util.find_spec("torch") is None:
+        raise InvalidInputError("model.name needs PyTorch: install fedlap with the extra [train]")
     if hosts is not None and not scenario.is_synthetic:
         raise InvalidInputError("a run on several hosts needs a synthetic model")
     if hosts is not None and not {*hosts.coordinators, *hosts.aggregators}.isdisjoint(hosts.fleet):

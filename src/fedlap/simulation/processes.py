@@ -18,7 +18,7 @@ _ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS
 
 
 class ChildProcess:
-    """A Python module that runs in `namespace`. Signals reach its descendants too."""
+    """A Python module that runs in `namespace`, as a process group that includes its own children."""
 
     def __init__(self, name: str, log_directory: Path, namespace: Namespace | None = None) -> None:
         self.name = name
@@ -60,26 +60,24 @@ class ChildProcess:
             self._process.stdin.write(line + b"\n")
 
     def list_processes(self) -> list[psutil.Process]:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if self.pid is not None:
-                root = psutil.Process(self.pid)
-                return [root, *root.children(recursive=True)]
-        return []
-
-    def send_signal(self, signal_number: signal.Signals) -> list[psutil.Process]:
-        processes = self.list_processes()
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(signal_number)
+        """Return the members of the process group."""
+        root, processes = self._process, []
+        for pid in psutil.pids():
+            with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
+                if root is not None and os.getpgid(pid) == root.pid:
+                    processes.append(psutil.Process(pid))
         return processes
 
-    async def kill_processes(self) -> None:
-        """Kill the process and its descendants, and wait until they have released their files."""
-        processes = self.send_signal(signal.SIGKILL)
-        root, self._process = self._process, None
-        if root is not None:
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        if self._process is not None:
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(root.pid, signal.SIGKILL)
+                os.killpg(self._process.pid, signal_number)
+
+    async def kill_processes(self) -> None:
+        """Kill the process group, and wait until its members have released their files."""
+        self.send_signal(signal.SIGKILL)
+        processes, root, self._process = self.list_processes(), self._process, None
+        if root is not None:
             await root.wait()
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):

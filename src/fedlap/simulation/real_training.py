@@ -1,6 +1,5 @@
 """What a run with a real model adds: chats per phone, the measurement of T, export and evaluation."""
 
-import asyncio
 import statistics
 import time
 from collections import defaultdict
@@ -9,15 +8,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedlap.model.exporter import export_version
-from fedlap.model.history import list_history_blobs
+from fedlap.operations.jobs import export_job
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import create_descriptor
-from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.operator_messages import ImportedModel, JobStatus
+from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.simulation.plan import JOB_ID, RunDirectory, get_client_id
 from fedlap.simulation.scenario import Scenario
-from fedlap.storage.blobs import BlobStore
 from fedlap.training.chats import read_chats
 from fedlap.transport.operator_client import OperatorClient
 
@@ -73,19 +69,10 @@ def measure_train_seconds(scenario: Scenario, model: ImportedModel, run: RunDire
     return tuple(seconds.get(block, statistics.mean(seconds.values())) for block in range(len(block_paths)))
 
 
-async def export_models(operator: OperatorClient, status: JobStatus, run: RunDirectory) -> None:
-    """Export the first and the latest version through the operator API."""
-    store = BlobStore(run.initial_blob_directory, is_durable=False)
-    for digest in (status.descriptor_digest, *status.manifest_digests):
-        await operator.download_blob(digest, store)
-    chain = ManifestChain(store.read_blob(status.descriptor_digest))
-    for digest in status.manifest_digests:
-        chain.append_manifest(store.read_blob(digest))
-    for digest in list_history_blobs(chain, chain.latest_version):
-        if not store.has_blob(digest):
-            await operator.download_blob(digest, store)
-    for version, directory in ((0, _get_initial_directory(run)), (chain.latest_version, run.model_directory)):
-        await asyncio.to_thread(export_version, chain, version, store.get_path, directory)
+async def export_models(operator: OperatorClient, run: RunDirectory) -> None:
+    """Export the first and the latest version, as `fedlap job export` does."""
+    for reference, directory in ((f"{JOB_ID}@0", _get_initial_directory(run)), (JOB_ID, run.model_directory)):
+        await export_job(operator, reference, directory, lambda *_: None)
 
 
 def evaluate_models(scenario: Scenario, run: RunDirectory) -> tuple[float | None, float | None]:

@@ -17,8 +17,6 @@ FaultAction = Literal[
 ]
 FaultTarget = Literal["leader", "follower", "aggregator", "all_coordinators", "all_servers", "clients"]
 
-_SYNTHETIC_MAX_UPDATE_RMS = 2e-3
-
 _Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
 _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=1e7)]
@@ -109,11 +107,7 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
 
     def create_job_spec(self) -> JobSpec:
         sizes = {"rounds": self.rounds, "clients_per_round": self.fleet.clients_per_round}
-        spec = msgspec.convert({"seed": self.seed, **self.job, **sizes}, JobSpec)
-        if self.is_synthetic and spec.max_update_rms is None and (spec.learning_rate or spec.local_steps < 4):
-            # A synthetic update does not shrink with these settings, unlike the default limit.
-            return msgspec.structs.replace(spec, max_update_rms=_SYNTHETIC_MAX_UPDATE_RMS)
-        return spec
+        return msgspec.convert({"seed": self.seed, **self.job, **sizes}, JobSpec)
 
     def _check_fault(self, index: int, fault: Fault) -> None:
         if fault.round > self.rounds:

@@ -1,0 +1,75 @@
+"""Shaped links. Run as a script inside a private namespace, this file prints what it measured."""
+
+import contextlib
+import json
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+import pytest
+
+from fedlap.simulation.network import Router, get_isolation_command, is_isolation_permitted
+from fedlap.simulation.plan import get_worker_network
+from fedlap.simulation.shaping import shape_links
+
+SIZE_BYTES = 60_000
+SERVER = ("198.18.0.1", 9000)
+# The two addresses share a bucket of the u32 hash.
+UPLINKS = {"240.0.0.1": 100_000, "240.0.1.1": 400_000}
+DOWNLINKS = {"240.0.0.1": 400_000, "240.0.1.1": 100_000}
+
+
+@pytest.mark.skipif(not is_isolation_permitted(), reason="needs namespaces")
+def test_no_transfer_exceeds_its_link_and_a_partition_drops_packets():
+    output = subprocess.check_output([*get_isolation_command(), sys.executable, __file__, "router"])
+    shaped, partitioned, healed = map(json.loads, output.splitlines())
+    for address, durations in shaped.items():
+        for seconds, rate in zip(durations, (UPLINKS[address], DOWNLINKS[address]), strict=True):
+            burst_bytes = max(0.02 * rate, 2 * 1514)
+            assert seconds >= (SIZE_BYTES - burst_bytes) / rate
+    assert (list(partitioned), list(healed)) == (["240.0.1.1"], list(UPLINKS))
+
+
+def serve_transfers(listener):
+    while True:
+        with listener.accept()[0] as connection:
+            connection.recv(SIZE_BYTES, socket.MSG_WAITALL)
+            connection.sendall(b"\0")
+            connection.recv(1)
+            connection.sendall(bytes(SIZE_BYTES))
+
+
+def time_transfers(unreachable_address=None):
+    durations = {}
+    for address in UPLINKS:
+        timeout_seconds = 0.3 if address == unreachable_address else 60
+        with (
+            contextlib.suppress(TimeoutError),
+            socket.create_connection(SERVER, timeout_seconds, (address, 0)) as link,
+        ):
+            link.settimeout(None)
+            for sent_bytes, received_bytes in ((SIZE_BYTES, 1), (1, SIZE_BYTES)):
+                start_time = time.monotonic()
+                link.sendall(bytes(sent_bytes))
+                link.recv(received_bytes, socket.MSG_WAITALL)
+                durations.setdefault(address, []).append(time.monotonic() - start_time)
+    print(json.dumps(durations))
+
+
+def run_router():
+    with contextlib.ExitStack() as stack:
+        router = Router(stack)
+        namespace = router.create_namespace(0, get_worker_network(0))
+        shape_links(namespace, UPLINKS, DOWNLINKS)
+        threading.Thread(target=serve_transfers, args=[socket.create_server(SERVER)], daemon=True).start()
+        command = [*namespace.command_prefix, sys.executable, __file__, "phones"]
+        subprocess.run(command, check=True)
+        with router.drop_packets(["240.0.0.1"]):
+            subprocess.run([*command, "240.0.0.1"], check=True)
+        subprocess.run(command, check=True)
+
+
+if __name__ == "__main__":
+    run_router() if sys.argv[1] == "router" else time_transfers(*sys.argv[2:])

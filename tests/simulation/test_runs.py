@@ -1,0 +1,120 @@
+"""Whole runs with real server and worker processes."""
+
+import json
+import shutil
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from fedlap.simulation import prepare
+from fedlap.simulation.network import is_isolation_permitted
+from fedlap.simulation.run import run_simulation
+from fedlap.simulation.scenario import load_scenario
+from tests.support.checkpoints import create_checkpoint, write_chats
+from tests.support.scenarios import format_fault, write_scenario
+
+
+def list_run_processes(directory):
+    processes = psutil.process_iter(["cmdline"])
+    return [process for process in processes if str(directory) in " ".join(process.info["cmdline"] or ())]
+
+
+@pytest.mark.skipif(
+    not (shutil.which("etcd") and is_isolation_permitted()), reason="needs etcd and namespaces"
+)
+def test_faulty_scenario_passes_the_audit_on_shaped_links(tmp_path):
+    faults = [
+        (1, "upload", "kill", "aggregator"),
+        (2, "seal", "pause", "aggregator"),
+        (2, "download", "kill", "clients"),
+        (3, "upload", "partition", "leader"),
+        (3, "commit", "fill_disk", "follower"),
+        (4, "download", "partition", "clients"),
+        (5, "commit", "restore_old_disk", "leader"),
+        (6, "seal", "corrupt_disk", "aggregator"),
+        (6, "seal", "wipe_disk", "follower"),
+    ]
+    scenario_path = write_scenario(tmp_path, "".join(format_fault(*fault) for fault in faults))
+    output_directory = tmp_path / "run"
+    command = [sys.executable, "-m", "fedlap", "simulate", scenario_path, "--output-dir", output_directory]
+    subprocess.run([*command, "--set", "rounds=7", "--set", "fleet.reconnect_fraction=0.2"], check=True)
+
+    report = json.loads((output_directory / "report.json").read_text())
+    assert (report["rounds_committed"], report["faults_injected"], report["shaping"]) == (7, 9, "tc")
+    assert report["violations"] == report["errors"] == []
+    assert report["effective_ratio"] == pytest.approx(report["time_ratio"] / report["counted_work"])
+    assert report["max_selection_factor"] <= 1.3
+    assert report["upload_bytes_per_update"] > 20_001 * 2 / 8
+    assert report["server_cpu_seconds_per_update"] > 0 < min(report["peak_rss_bytes"].values())
+    page = (output_directory / "report.html").read_text()
+    assert page.count("<svg") == 2 and "restore_old_disk leader" in page and "http" not in page
+    assert not (output_directory / "scratch").exists()
+    assert list_run_processes(output_directory) == []
+
+
+def test_real_training_runs_on_loopback_where_namespaces_are_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(prepare, "is_isolation_permitted", lambda: False)
+    create_checkpoint(tmp_path / "checkpoint")
+    write_chats(tmp_path / "chats.jsonl", client_count=3)
+    overrides = [
+        "model={name='checkpoint'}",
+        "data={train='chats.jsonl',eval='chats.jsonl'}",
+        "fleet={population=2,clients_per_round=2}",
+        "cluster={coordinators=1,aggregators=1}",
+        "job={local_steps=4,max_length=64,learning_rate=1e-3}",
+    ]
+    report = run_simulation(load_scenario(write_scenario(tmp_path), overrides), tmp_path / "run")
+    assert (report.errors, report.shaping, report.rounds_committed) == ([], "none", 3)
+    assert report.eval_loss_final < report.eval_loss_initial
+    assert report.upload_bytes_per_update > 0 < report.download_bytes_per_update
+    assert (tmp_path / "run" / "model" / "config.json").exists()
+
+
+def test_hosts_run_apart_and_merge(tmp_path):
+    faults = format_fault(1, "upload", "kill", "aggregator")
+    fedlap = [sys.executable, "-m", "fedlap", "simulate-hosts"]
+    # Addresses of its own keep this run's fixed ports apart from those of a concurrent test run.
+    prefix = f"127.{psutil.Process().pid // 256 % 254 + 1}.{psutil.Process().pid % 256}"
+    hosts = {
+        role: f"{prefix}.{index + 2}" for index, role in enumerate(("coordinator", "aggregator", "fleet"))
+    }
+    options = [f"--{role}-hosts={address}" for role, address in hosts.items()]
+    options += [
+        "--set=cluster={coordinators=1,aggregators=1}",
+        "--set=fleet.transfer_ratio=0",
+        "--workers-per-host=1",
+    ]
+    run_directory = tmp_path / "run"
+    subprocess.run(
+        [*fedlap, "prepare", write_scenario(tmp_path, faults), "--output-dir", run_directory, *options],
+        check=True,
+    )
+    runners = [
+        subprocess.Popen(
+            [
+                *fedlap,
+                "run",
+                shutil.copytree(run_directory, tmp_path / role),
+                "--host",
+                address,
+                "--submit-delay-seconds=0",
+            ]
+        )
+        for role, address in hosts.items()
+    ]
+    assert [runner.wait() for runner in runners] == [0, 0, 0]
+
+    for role in ("coordinator", "fleet"):
+        shutil.copytree(tmp_path / role / "results", run_directory / "results" / role)
+    incomplete = subprocess.run([*fedlap, "merge", run_directory], capture_output=True, text=True)
+    assert incomplete.returncode == 1
+    assert f"host {hosts['aggregator']} are missing" in incomplete.stderr
+    assert "faults[0] (kill aggregator, round 1) did not fire" in incomplete.stderr
+
+    shutil.copytree(tmp_path / "aggregator" / "results", run_directory / "results" / "aggregator")
+    subprocess.run([*fedlap, "merge", run_directory], check=True)
+    report = json.loads((run_directory / "report.json").read_text())
+    assert (report["rounds_committed"], report["faults_injected"], report["violations"]) == (3, 1, [])
+    assert set(report["usage"]) == {"coordinator", "aggregator", "fleet"}

@@ -1,0 +1,107 @@
+import statistics
+from pathlib import Path
+
+import pytest
+
+from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.simulation.fault_schedule import choose_targets, create_fault_groups
+from fedlap.simulation.plan import RunDirectory
+from fedlap.simulation.prepare import prepare_run
+from fedlap.simulation.scenario import load_scenario
+from tests.support.scenarios import create_hosts, create_plan, format_fault, write_scenario
+
+SHIPPED_SCENARIOS = sorted((Path(__file__).parents[2] / "benchmarks" / "scenarios").glob("*.toml"))
+
+
+@pytest.mark.parametrize("path", SHIPPED_SCENARIOS, ids=lambda path: path.stem)
+def test_shipped_scenario_loads(path):
+    scenario = load_scenario(path)
+    assert scenario.create_job_spec().clients_per_round == scenario.fleet.clients_per_round
+
+
+def test_overrides_take_toml_values_and_bare_strings(tmp_path):
+    overrides = ["seed=7", "job.overlap=false", "job.download=raw", "job.upload_bits=16", "faults=[]"]
+    scenario = load_scenario(write_scenario(tmp_path, format_fault(1, "seal", "kill", "leader")), overrides)
+    spec = scenario.create_job_spec()
+    assert (spec.seed, spec.overlap, spec.download, spec.upload_bits) == (7, False, "raw", 16)
+    assert scenario.faults == ()
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_text"),
+    [
+        ("colour=1", "colour"),
+        ("fleet.populaton=5", "populaton"),
+        ("job.local_step=5", "local_step"),
+        ("job.rounds=5", "job.rounds"),
+        ("fleet.dropout_fraction=1.5", "dropout_fraction"),
+        ("cluster.coordinators=2", "coordinators"),
+        ("model.name=gpt2", "either name"),
+        ("data.train=chats.jsonl", "model.name"),
+        ("seed", "table.key=value"),
+        ("rounds.count=1", "not a table"),
+        ("faults=[{round=99}]", r"faults\[0\].round"),
+        ("faults=[{round=1,target='aggregator',count=3}]", r"faults\[0\].count"),
+    ],
+)
+def test_invalid_key_is_named(tmp_path, override, expected_text):
+    with pytest.raises(InvalidInputError, match=expected_text):
+        load_scenario(write_scenario(tmp_path), [override])
+
+
+def test_data_paths_are_relative_to_the_file(tmp_path):
+    overrides = ["model={name='model'}", "data.train=../chats.jsonl"]
+    (tmp_path / "model").mkdir()
+    scenario = load_scenario(write_scenario(tmp_path), overrides)
+    assert scenario.model.name == str(tmp_path / "model")
+    assert scenario.data.train == str(tmp_path.parent / "chats.jsonl")
+
+
+def test_phone_profiles_follow_the_fleet_table(tmp_path):
+    overrides = ["fleet.population=1001", "fleet.link_sigma=0.5", "fleet.uplink_factor=0.5"]
+    plan = create_plan(tmp_path, overrides=[*overrides, "fleet.transfer_ratio=2", "fleet.examples_zipf=1"])
+    phones = plan.create_phone_profiles()
+    assert phones == RunDirectory(tmp_path / "run").load_plan().create_phone_profiles()
+    assert len({phone.source_address for phone in phones}) == 1001
+    median_rate = statistics.median(phone.downlink_bytes_per_second for phone in phones)
+    assert plan.model.layout.blocks[0].size_bytes / median_rate == pytest.approx(2 * plan.train_seconds)
+    assert all(phone.uplink_bytes_per_second == phone.downlink_bytes_per_second / 2 for phone in phones)
+    example_counts = sorted((phone.example_count for phone in phones), reverse=True)
+    assert example_counts[0] / example_counts[9] == pytest.approx(10, rel=0.01)
+
+
+def test_faults_of_one_round_and_phase_share_a_trigger(tmp_path):
+    faults = [
+        (2, "seal", "kill", "leader"),
+        (3, "upload", "kill", "aggregator"),
+        (2, "seal", "pause", "follower"),
+    ]
+    seal, upload = create_fault_groups(
+        create_plan(tmp_path, "".join(format_fault(*fault) for fault in faults))
+    )
+    assert (seal.fault_indices, upload.fault_indices) == ((0, 2), (1,))
+    assert seal.trigger.step.startswith("seal.") and upload.trigger.step.startswith("upload.")
+    # On several hosts, only a fault on the server that reaches the step can fire at that step.
+    assert (len(seal.reporter_ids), len(upload.reporter_ids)) == (0, 1)
+
+
+def test_targets_prefer_healthy_servers_and_the_reporter(tmp_path):
+    plan = create_plan(
+        tmp_path,
+        format_fault(2, "seal", "kill", "follower") + format_fault(2, "upload", "kill", "aggregator"),
+    )
+    assert choose_targets(plan, 0, "coordinator-2", "coordinator-2", {"coordinator-1"}) == ["coordinator-3"]
+    for node_id in ("aggregator-1", "aggregator-2"):
+        assert choose_targets(plan, 1, None, node_id, set()) == [node_id]
+
+
+def test_fault_that_the_hosts_cannot_inject_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError, match="partition needs Linux namespaces"):
+        create_plan(tmp_path, format_fault(2, "seal", "partition", "leader"))
+
+
+def test_foreign_files_in_the_output_directory_are_kept(tmp_path):
+    (tmp_path / "model").mkdir()
+    with pytest.raises(ConflictError, match="model"):
+        prepare_run(load_scenario(write_scenario(tmp_path)), RunDirectory(tmp_path), print, create_hosts())
+    assert (tmp_path / "model").exists()
