@@ -376,7 +376,6 @@ components:
           default: null
         divergence_factor: {type: number, exclusiveMinimum: 1, default: 1.5}
       required: [rounds, clients_per_round]
-      additionalProperties: false
     ModelLayout:
       type: object
       properties:

@@ -28,6 +28,8 @@ def test_openapi_matches_the_message_types_and_paths() -> None:
     _, expected_schemas = msgspec.json.schema_components(
         (*WIRE_TYPES, JobDescriptor, Manifest), ref_template="#/components/schemas/{name}"
     )
+    # A job file refuses unknown keys, but a device must accept those of a later release.
+    expected_schemas["JobSpec"].pop("additionalProperties", None)
     assert remove_prose(document["components"]["schemas"]) == remove_prose(expected_schemas)
     constants = vars(device_messages)
     assert set(document["paths"]) == {value for name, value in constants.items() if name.endswith("_PATH")}

@@ -1,0 +1,232 @@
+// A device (docs/protocol.md): one loop keeps a check-in open, and another downloads, trains and uploads.
+
+import { EventEmitter, once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { computeDigest, ManifestChain } from "./chain.mjs";
+import { decodeBlock } from "./floats.mjs";
+import { Model } from "./model.mjs";
+import { RequestError, Transport } from "./transport.mjs";
+import { encodeUpdate } from "./update.mjs";
+import { Upload } from "./upload.mjs";
+
+const MAX_DESCRIPTOR_BYTES = 2 ** 26;
+const MAX_BACKOFF_SECONDS = 10;
+const MAX_SEAL_HOLD_SECONDS = 25;
+
+const getSeconds = () => performance.now() / 1000;
+
+/** Events: manifest, downloaded, installed, trained, answered and retry. */
+export class Client extends EventEmitter {
+  #coordinatorUrls;
+  #transport;
+  #trainer;
+  #abortController = new AbortController();
+  #leaderUrl;
+  #reply = {};
+  #replyTime = 0;
+  #aggregators = [];
+  #job = null;
+  #uploadSeconds = 0;
+
+  /** `trainer` has `exampleCount` and `async trainStep(weights, { blocks, assignment, descriptor })`. */
+  constructor(profile, trainer, transport = new Transport(profile)) {
+    super();
+    this.clientId = JSON.parse(Buffer.from(profile.token.split(".")[1], "base64url")).sub;
+    this.#coordinatorUrls = profile.coordinator_urls;
+    this.#leaderUrl = profile.coordinator_urls[0];
+    this.#trainer = trainer;
+    this.#transport = transport;
+  }
+
+  /** Take part until a job finishes. Return its final manifest, whose blocks are installed and verified. */
+  async runJob() {
+    try {
+      return await Promise.race([
+        this.#repeatStep(() => this.#checkIn()),
+        this.#repeatStep(() => this.#doWork()),
+      ]);
+    } finally {
+      this.#abortController.abort();
+      this.#transport.closeConnections();
+    }
+  }
+
+  /** Call `runStep` until it returns a value, with backoff after each retryable error. */
+  async #repeatStep(runStep) {
+    for (let failureCount = 0; !this.#abortController.signal.aborted;) {
+      try {
+        const result = await runStep();
+        if (result) return result;
+        failureCount = 0;
+      } catch (error) {
+        if (!error.isRetryable || this.#abortController.signal.aborted) throw error;
+        this.emit("retry", error);
+        const backoffSeconds = Math.min(0.05 * 2 ** failureCount++, MAX_BACKOFF_SECONDS);
+        const seconds = error.leaderUrl ? 0.05 : (error.retryAfterSeconds ?? backoffSeconds);
+        await this.#sleepSeconds(seconds * (1 + Math.random() / 2));
+      }
+    }
+  }
+
+  #sleepSeconds(seconds) {
+    return sleep(1000 * seconds, undefined, { signal: this.#abortController.signal });
+  }
+
+  get #stallSeconds() {
+    return this.#reply.stall_timeout_seconds ?? 10;
+  }
+
+  async #checkIn() {
+    const request = this.#createCheckIn();
+    let reply;
+    try {
+      reply = await this.#transport.requestJson("POST", `${this.#leaderUrl}/v1/check-in`, {
+        headers: { "Content-Type": "application/json" },
+        body: JSON.stringify(request),
+        timeoutSeconds: request.wait_seconds + this.#stallSeconds,
+      });
+      const job = this.#job;
+      if (job && reply.job?.job_id === job.id && reply.job.latest_version < job.chain.latestVersion) {
+        throw new RequestError(`${this.#leaderUrl} is a former leader`);
+      }
+    } catch (error) {
+      const urls = this.#coordinatorUrls;
+      this.#leaderUrl = error.leaderUrl ?? urls[(urls.indexOf(this.#leaderUrl) + 1) % urls.length];
+      throw error;
+    }
+    await this.#applyReply(reply);
+    const isChainBehind = this.#job && reply.job?.latest_version > this.#job.chain.latestVersion;
+    if (!reply.is_invited && !isChainBehind) await this.#sleepSeconds(reply.retry_after_seconds ?? 0);
+  }
+
+  #createCheckIn() {
+    const [job, reply] = [this.#job, this.#reply];
+    return {
+      job_id: job?.id,
+      manifest_version: job?.chain.latestVersion,
+      pending_bytes: job?.model.computePendingBytes(),
+      is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished),
+      contributed_rounds: job?.contributedRounds.size,
+      pace: job?.pace,
+      state_tag: reply.state_tag,
+      wait_seconds: (reply.next_announcement_seconds ?? this.#stallSeconds) + this.#stallSeconds / 4,
+    };
+  }
+
+  async #applyReply(reply) {
+    const replyTime = getSeconds();
+    if (reply.aggregators?.length) this.#aggregators = reply.aggregators;
+    if (reply.job && reply.job.job_id !== this.#job?.id) {
+      this.#job = reply.is_invited ? await this.#openJob(reply) : null;
+    }
+    const job = this.#job;
+    if (job && reply.job) {
+      for (const text of reply.job.manifests ?? []) this.emit("manifest", job.chain.appendManifest(text));
+      if (reply.job.latest_version === job.chain.latestVersion) {
+        job.chain.requireDigest(reply.job.latest_version, reply.job.latest_digest);
+      }
+      for (const upload of job.uploads) {
+        if (upload.assignment.round <= reply.job.latest_version) job.uploads.delete(upload);
+        if (!this.#aggregators.some((item) => item.incarnation === upload.incarnation))
+          upload.incarnation = null;
+      }
+    }
+    [this.#reply, this.#replyTime] = [reply, replyTime];
+    this.emit("reply");
+  }
+
+  async #openJob(reply) {
+    const digest = reply.job.descriptor_digest;
+    const descriptorBytes = await this.#downloadFile(`/v1/blobs/${digest}`, MAX_DESCRIPTOR_BYTES);
+    if (computeDigest(descriptorBytes) !== digest) throw new RequestError(`the descriptor is not ${digest}`);
+    const chain = new ManifestChain(descriptorBytes);
+    const model = new Model(chain, (path, maxBytes) => this.#downloadFile(path, maxBytes), this);
+    const [trainedRounds, contributedRounds, uploads] = [new Set(), new Set(), new Set()];
+    return { id: reply.job.job_id, chain, model, trainedRounds, contributedRounds, uploads, pace: null };
+  }
+
+  #downloadFile(path, maxBytes) {
+    const baseUrls = [...(this.#reply.download_urls ?? []), ...this.#aggregators.map((item) => item.url)];
+    return this.#transport.downloadFile(baseUrls, path, maxBytes, this.#stallSeconds + MAX_SEAL_HOLD_SECONDS);
+  }
+
+  /** Do the most urgent task, or wait for a reply. Return the final manifest when the job has finished. */
+  async #doWork() {
+    const [job, reply] = [this.#job, this.#reply];
+    const upload = [...(job?.uploads ?? [])].find((item) => item.incarnation === null);
+    if (upload) return this.#deliverUpdate(job, upload);
+    if (job && reply.job?.latest_version === job.chain.latestVersion) {
+      const assignment = reply.assignments?.find((item) => !job.trainedRounds.has(item.round));
+      const isBehind = job.model.version < job.chain.latestVersion;
+      if (assignment) return this.#trainRound(job, assignment);
+      if (isBehind && (reply.is_invited || reply.job.is_finished)) {
+        await job.model.loadVersion(job.chain.latestVersion);
+        return null;
+      }
+      if (reply.job.is_finished) return job.chain.manifests.at(-1);
+    }
+    await once(this, "reply");
+  }
+
+  async #trainRound(job, assignment) {
+    const { descriptor } = job.chain;
+    const { local_steps: maxStepCount = 20, upload_bits: uploadBits = "auto" } = descriptor.spec;
+    job.chain.requireDigest(assignment.base_version, assignment.base_digest);
+    const blocks = await job.model.loadVersion(assignment.base_version);
+    const startTime = getSeconds();
+    const base = decodeBlock(blocks[assignment.block], descriptor.layout.dtype);
+    const weights = base.slice();
+    let stepCount = 0;
+    let stepSeconds = 0;
+    // The first step runs even after the deadline, which moves if the round has too few updates.
+    do {
+      await this.#trainer.trainStep(weights, { blocks, assignment, descriptor });
+      stepSeconds = (getSeconds() - startTime) / ++stepCount;
+      job.pace = { round: assignment.round, train_seconds: stepSeconds * maxStepCount };
+    } while (
+      stepCount < maxStepCount &&
+      stepSeconds + 1.1 * this.#uploadSeconds < this.#getSecondsLeft(assignment)
+    );
+    job.trainedRounds.add(assignment.round);
+    const delta = weights.map((value, index) => value - base[index]);
+    if (!delta.every(Number.isFinite)) return;
+    const header = {
+      bits: uploadBits === "auto" ? 4 : uploadBits,
+      stepCount,
+      weight: Math.min(this.#trainer.exampleCount, stepCount * (descriptor.spec.batch_size ?? 1)),
+      baseDigest: assignment.base_digest,
+    };
+    const upload = new Upload(assignment, encodeUpdate(delta, header));
+    if (assignment.round > job.chain.latestVersion) job.uploads.add(upload);
+    this.emit("trained", { upload, header, blocks, seconds: getSeconds() - startTime });
+  }
+
+  #getSecondsLeft({ round }) {
+    const assignment = this.#reply.assignments?.find((item) => item.round === round);
+    return assignment ? this.#replyTime + (assignment.deadline_seconds ?? Infinity) - getSeconds() : 0;
+  }
+
+  async #deliverUpdate(job, upload) {
+    const startTime = getSeconds();
+    const timeoutSeconds = this.#stallSeconds + MAX_SEAL_HOLD_SECONDS;
+    let answer;
+    try {
+      answer = await upload.sendUpdate(this.#transport, this.clientId, this.#aggregators, timeoutSeconds);
+    } catch (error) {
+      if (error.status !== 403) throw error;
+      answer = { status: "forbidden" };
+    }
+    if (answer.status === "partial")
+      throw new RequestError(`the upload stopped at offset ${answer.offset ?? 0}`);
+    if (answer.status === "received") {
+      this.#uploadSeconds = getSeconds() - startTime;
+      job.contributedRounds.add(upload.assignment.round);
+    } else {
+      // "invalid" needs nothing more, because every round starts by verifying all blocks.
+      job.uploads.delete(upload);
+      if (answer.status === "stale") job.model.discardBlock(upload.assignment.block);
+    }
+    this.emit("answered", { upload, answer });
+  }
+}

@@ -1,0 +1,87 @@
+// The blocks that the client holds, in memory, and their downloads (docs/protocol.md, "Downloads").
+
+import { computeDigest } from "./chain.mjs";
+import { applyPatch, computeMaxPatchSize, PatchError } from "./patch.mjs";
+import { RequestError } from "./transport.mjs";
+
+export class Model {
+  /** The highest version whose blocks were all verified. */
+  version = -1;
+  #revisions = new Map();
+  #chain;
+  #downloadFile;
+  #events;
+
+  /** `downloadFile(path, maxBytes)` resolves to a Buffer. */
+  constructor(chain, downloadFile, events) {
+    [this.#chain, this.#downloadFile, this.#events] = [chain, downloadFile, events];
+  }
+
+  /** Estimate the bytes to download for the latest version. Null until a version is complete. */
+  computePendingBytes() {
+    if (this.version < 0) return null;
+    return this.#chain.manifests
+      .slice(this.version + 1)
+      .reduce((sum, { change }) => sum + change.patch_size_bytes, 0);
+  }
+
+  /** Return the bytes of every block of `version`. Each call verifies every checksum. */
+  async loadVersion(version) {
+    const blocks = [];
+    for (const [block, digest] of this.#chain.manifests[version].blocks.entries()) {
+      const revision = this.#revisions.get(digest);
+      if (!revision || computeDigest(revision) !== digest) {
+        this.#revisions.set(digest, await this.#downloadRevision(version, block));
+      }
+      blocks.push(this.#revisions.get(digest));
+    }
+    if (version > this.version) {
+      this.version = version;
+      // A later assignment's base may be the version before this one.
+      const retained = new Set(
+        this.#chain.manifests.slice(Math.max(version - 1, 0)).flatMap((item) => item.blocks),
+      );
+      for (const digest of this.#revisions.keys()) if (!retained.has(digest)) this.#revisions.delete(digest);
+      this.#events.emit("installed", { version, blocks });
+    }
+    return blocks;
+  }
+
+  /** Drop every revision of `block`, so that the next loadVersion downloads it in full. */
+  discardBlock(block) {
+    for (const manifest of this.#chain.manifests) this.#revisions.delete(manifest.blocks[block]);
+  }
+
+  async #downloadRevision(version, block) {
+    const { layout } = this.#chain.descriptor;
+    const parameterCount = layout.blocks[block].parameter_count;
+    const digest = this.#chain.manifests[version].blocks[block];
+    const { path, source, isRaw } = this.#chooseDownload(version, block, digest);
+    const body = await this.#downloadFile(path, computeMaxPatchSize(parameterCount));
+    try {
+      const revision = isRaw ? body : applyPatch(body, source, parameterCount, layout.dtype);
+      if (computeDigest(revision) === digest) {
+        this.#events.emit("downloaded", { path, block, sizeBytes: body.length, isFull: !source });
+        return revision;
+      }
+    } catch (error) {
+      if (!(error instanceof PatchError)) throw error;
+    }
+    this.discardBlock(block);
+    throw new RequestError(`${path} did not produce the revision ${digest}`);
+  }
+
+  #chooseDownload(version, block, digest) {
+    const prefix = `/v1/revisions/${digest}`;
+    if (this.#chain.descriptor.spec.download === "raw") return { path: `${prefix}/raw`, isRaw: true };
+    const manifests = this.#chain.manifests.slice(0, version + 1);
+    const isSource = ({ blocks }) => blocks[block] !== digest && this.#revisions.has(blocks[block]);
+    const sourceManifest = manifests.findLast(isSource);
+    if (!sourceManifest) return { path: `${prefix}/full`, source: null };
+    const sourceDigest = sourceManifest.blocks[block];
+    const next = manifests[sourceManifest.version + 1];
+    const path =
+      next.blocks[block] === digest ? `/v1/blobs/${next.change.patch}` : `${prefix}/${sourceDigest}`;
+    return { path, source: this.#revisions.get(sourceDigest) };
+  }
+}

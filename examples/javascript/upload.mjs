@@ -1,0 +1,47 @@
+// One update's delivery (docs/protocol.md, "Uploads").
+
+import { computeDigest } from "./chain.mjs";
+import { RequestError } from "./transport.mjs";
+
+export class Upload {
+  /** That of the aggregator which answered "received". Null while the update has to be sent. */
+  incarnation = null;
+  #attemptCount = 0;
+
+  constructor(assignment, payload) {
+    this.assignment = assignment;
+    this.payload = payload;
+    this.digest = computeDigest(payload);
+  }
+
+  /** Make one attempt, and return the answer with the aggregator's `nodeId`. Each aggregator gets two. */
+  async sendUpdate(transport, clientId, aggregators, timeoutSeconds) {
+    const computeRank = (aggregator) => computeDigest(`${clientId}/${aggregator.node_id}`);
+    const candidates = aggregators
+      .filter((aggregator) => !aggregator.is_draining)
+      .sort((first, second) => (computeRank(first) < computeRank(second) ? -1 : 1));
+    if (!candidates.length) throw new RequestError("every aggregator is draining");
+    const isRetry = this.#attemptCount > 0;
+    const aggregator = candidates[(this.#attemptCount++ >> 1) % candidates.length];
+    const url = `${aggregator.url}/v1/uploads/${this.digest}`;
+    const headers = { "Fedlap-Ticket": this.assignment.ticket };
+    let answer = isRetry
+      ? await transport.requestJson("GET", url, { headers, timeoutSeconds })
+      : { status: "partial" };
+    if (answer.status === "partial") {
+      const offset = answer.offset ?? 0;
+      answer = await transport.requestJson("PUT", url, {
+        headers: {
+          ...headers,
+          "Content-Type": "application/octet-stream",
+          "Upload-Length": this.payload.length,
+          "Upload-Offset": offset,
+        },
+        body: this.payload.subarray(offset),
+        timeoutSeconds,
+      });
+    }
+    if (answer.status === "received") this.incarnation = answer.incarnation;
+    return { ...answer, nodeId: aggregator.node_id };
+  }
+}

@@ -1,0 +1,119 @@
+"""examples/javascript against the golden vectors and real servers."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission
+from fedlap.simulation import history
+from fedlap.simulation.audit.ledger import load_ledger
+from fedlap.simulation.fleet.spec import Behaviour
+from fedlap.transport.config import write_access_profile
+from fedlap.transport.provisioning import create_access_profile
+from tests.coordinator.fleet import wait_for_status
+from tests.javascript.openapi import Exchange, validate_request, validate_response
+from tests.support.cluster import run_cluster
+from tests.support.fleet import audit_run, open_model_store, run_fleet
+from tests.support.trainer import create_tiny_model
+
+pytestmark = pytest.mark.skipif(shutil.which("node") is None, reason="needs Node.js")
+
+TEST_DIRECTORY = Path(__file__).parent
+MAIN_SCRIPT = TEST_DIRECTORY.parents[1] / "examples" / "javascript" / "main.mjs"
+
+
+@contextlib.asynccontextmanager
+async def start_script(script_path, cluster_directory, client_id, *arguments):
+    profile_path = cluster_directory / f"{client_id}.toml"
+    write_access_profile(profile_path, create_access_profile(cluster_directory, "device", client_id))
+    process = await asyncio.create_subprocess_exec(
+        "node", script_path, profile_path, *arguments, stdout=subprocess.PIPE
+    )
+    try:
+        yield process
+    finally:
+        if process.returncode is None:
+            process.kill()
+            await process.communicate()
+
+
+async def read_output_lines(process):
+    output, _ = await asyncio.wait_for(process.communicate(), 200)
+    assert process.returncode == 0
+    return output.decode().splitlines()
+
+
+def test_golden_vectors():
+    result = subprocess.run(["node", TEST_DIRECTORY / "vectors.test.mjs"], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{}, {"upload_bits": 2}, {"upload_bits": 16, "download": "raw", "overlap": False}],
+    ids=["defaults", "2 bits", "no compression or overlap"],
+)
+async def test_client_is_counted_beside_python_clients_and_passes_the_audit(tmp_path, settings):
+    model = create_tiny_model(open_model_store(tmp_path), parameter_count=70_001)
+    spec = JobSpec(rounds=6, clients_per_round=3, min_updates=3, local_steps=4, **settings)
+    payload_directory = history.get_payload_directory(tmp_path / "history")
+    payload_directory.mkdir(parents=True)
+    script_path = TEST_DIRECTORY / "recorded_client.mjs"
+    # With one Python phone too few, no round commits without the JavaScript client.
+    async with (
+        run_fleet(tmp_path, model, spec, Behaviour(train_seconds=0.1), spare_phone_count=-1) as run,
+        start_script(script_path, tmp_path / "cluster", "javascript", payload_directory) as process,
+    ):
+        lines = await read_output_lines(process)
+
+    exchanges = []
+    with history.HistoryWriter(tmp_path / "history", "javascript") as writer:
+        for fields in map(json.loads, lines):
+            type_name = fields.pop("type")
+            if type_name == "Exchange":
+                exchanges.append(msgspec.convert(fields, Exchange))
+            else:
+                writer.write_record(getattr(history, type_name)(**fields))
+    installs = {(item.client_id, item.version) for item in run.list_records(history.VersionInstalled)}
+    assert ("javascript", spec.rounds) in installs
+    contributor_ids = [
+        {item.client_id for item in contributors.contributions}
+        for _, contributors in load_ledger(run.history).list_rounds()
+    ]
+    assert contributor_ids == [{"javascript", "phone-0", "phone-1"}] * spec.rounds
+    assert audit_run(tmp_path) == []
+
+    for exchange in exchanges:
+        validate_request(exchange)
+    outcomes = {(validate_response(exchange), exchange.status) for exchange in exchanges}
+    assert outcomes >= {("checkIn", 200), ("downloadBlob", 200), ("downloadRevision", 206)}
+    assert outcomes >= {("sendUpdate", 200), ("getUpdateStatus", 200)}
+
+
+@pytest.mark.skipif(shutil.which("etcd") is None, reason="needs etcd")
+async def test_command_finishes_a_job_after_losing_the_leader_and_an_aggregator(tmp_path):
+    blobs = open_model_store(tmp_path)
+    spec = JobSpec(rounds=60, clients_per_round=2, min_updates=2, local_steps=4, upload_bits=8)
+    submission = JobSubmission("example", spec, create_tiny_model(blobs))
+    async with (
+        run_cluster(tmp_path / "cluster", 3, 2) as cluster,
+        start_script(MAIN_SCRIPT, cluster.directory, "first") as first,
+        start_script(MAIN_SCRIPT, cluster.directory, "second") as second,
+    ):
+        leader_id = await cluster.find_leader_id()
+        await cluster.operator.submit_job(submission, blobs.get_path)
+        await wait_for_status(cluster.operator, "example", lambda status: status.latest_version >= 2)
+        cluster.kill_node(leader_id)
+        cluster.kill_node("aggregator-1")
+        outputs = await asyncio.gather(read_output_lines(first), read_output_lines(second))
+        status = await cluster.operator.get_job("example")
+
+    expected_line = f"job example finished at version {spec.rounds}, manifest {status.manifest_digests[-1]}"
+    assert [lines[-1] for lines in outputs] == [expected_line] * 2

@@ -1,0 +1,136 @@
+// The example client against docs/vectors. The decoder and the fold here also follow docs/formats.md alone.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import test from "node:test";
+
+import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
+import { decodeBlock, decodeFloat, encodeFloat, roundHalfToEven } from "../../examples/javascript/floats.mjs";
+import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
+import { encodeUpdate } from "../../examples/javascript/update.mjs";
+
+const readVectors = (name) =>
+  JSON.parse(readFileSync(new URL(`../../docs/vectors/${name}.json`, import.meta.url)));
+const parseHex = (text) => Buffer.from(text, "hex");
+const formatHex = (array) => Buffer.from(array.buffer).toString("hex");
+
+/** Return each value as [level, scale]. A 16-bit value has level 1. */
+function decodeTerms(payload) {
+  const [bits, count] = [payload[5], payload.readUInt32LE(8)];
+  const readFloat = (offset) => decodeFloat(payload.readUInt16LE(offset), "bfloat16");
+  const [maxLevel, groupBytes] = [2 ** bits - 1, 16 * bits];
+  return Array.from({ length: count }, (_, index) => {
+    if (bits === 16) return [1, readFloat(64 + 2 * index)];
+    const chunk = index >> 16;
+    const start = 64 + chunk * 512 * (2 + groupBytes);
+    const groupCount = Math.min(Math.ceil(count / 128) - 512 * chunk, 512);
+    const [group, position] = [(index >> 7) % 512, index % 128];
+    const byte = payload[start + 2 * groupCount + group * groupBytes + (position % groupBytes)];
+    const code = (byte >> (bits * Math.floor(position / groupBytes))) & maxLevel;
+    return [2 * code - maxLevel, readFloat(start + 2 * group)];
+  });
+}
+
+const decodeValues = (payload) => Float32Array.from(decodeTerms(payload), ([level, scale]) => level * scale);
+
+for (const dtype of ["bfloat16", "float16"]) {
+  test(`${dtype}: every finite pattern round-trips, and ties round to even`, () => {
+    for (let bits = 0; bits < 0x10000; bits++) {
+      const [value, nextValue] = [decodeFloat(bits, dtype), decodeFloat(bits + 1, dtype)];
+      if (Number.isFinite(value)) assert.equal(encodeFloat(value, dtype), bits);
+      if (Number.isFinite(value + nextValue))
+        assert.equal(encodeFloat((value + nextValue) / 2, dtype), bits + (bits & 1));
+    }
+  });
+}
+
+const { updates, fold } = readVectors("update");
+for (const vector of updates) {
+  test(`update: ${vector.name}`, () => {
+    const payload = parseHex(vector.payload);
+    const values = decodeValues(payload);
+    assert.equal(computeDigest(payload), vector.digest);
+    assert.equal(computeDigest(values), vector.values_sha256);
+    const header = { ...vector, stepCount: vector.step_count, baseDigest: vector.base_digest };
+    const encoded = encodeUpdate(values, header, () => 0.5);
+    assert.equal(encoded.length, payload.length);
+    assert.deepEqual(encoded.subarray(0, 64), payload.subarray(0, 64));
+    decodeTerms(encoded).forEach(([level, scale], index) => {
+      assert.ok(Math.abs(level * scale - values[index]) <= (vector.bits === 16 ? 0 : scale));
+    });
+  });
+}
+
+for (const bits of [2, 4, 8]) {
+  test(`${bits} bits: the encoder is unbiased in every chunk`, () => {
+    const delta = Float32Array.from({ length: 65536 + 131 }, (_, index) => 1e-3 * Math.sin(index));
+    const header = { bits, stepCount: 1, weight: 1, baseDigest: "00".repeat(32) };
+    const drawCount = 8;
+    const samples = Array.from({ length: drawCount }, (_, draw) =>
+      decodeTerms(encodeUpdate(delta, header, () => (draw + 0.5) / drawCount)),
+    );
+    delta.forEach((value, index) => {
+      const mean = samples.reduce((sum, terms) => sum + terms[index][0] * terms[index][1], 0) / drawCount;
+      assert.ok(Math.abs(mean - value) <= (1.001 * samples[0][index][1]) / drawCount);
+    });
+  });
+}
+
+test("fold", () => {
+  const payloads = updates.slice(0, fold.update_count).map((vector) => parseHex(vector.payload));
+  const exponent = Math.floor(Math.log2(fold.max_update_magnitude)) + 1;
+  const fractionBits = Math.min(46 - fold.max_update_weight.toString(2).length - exponent, 100);
+  assert.equal(fractionBits, fold.fraction_bits);
+  const old = decodeBlock(parseHex(fold.old), fold.dtype);
+  const sums = new BigInt64Array(old.length);
+  let totalWeight = 0n;
+  for (const payload of payloads) {
+    const weight = payload.readBigInt64LE(16);
+    totalWeight += weight;
+    decodeTerms(payload).forEach(([level, scale], index) => {
+      sums[index] += weight * BigInt(level) * BigInt(roundHalfToEven(scale * 2 ** fractionBits));
+    });
+  }
+  const mean = Float32Array.from(sums, (sum) => (Number(sum) / Number(totalWeight)) * 2 ** -fractionBits);
+  const master = old.map(
+    (value, index) => value + Math.fround(Math.fround(fold.server_learning_rate) * mean[index]),
+  );
+  const revision = Uint16Array.from(master, (value) => encodeFloat(value, fold.dtype));
+  assert.deepEqual([sums, mean, master, revision].map(formatHex), [
+    fold.sums,
+    fold.mean,
+    fold.master,
+    fold.new,
+  ]);
+});
+
+const { patches, invalid_for_first_patch: invalidPatches } = readVectors("patch");
+function applyVector({ patch, old, parameter_count: parameterCount, dtype }) {
+  const source = old && Buffer.alloc(2 * parameterCount, parseHex(old));
+  return applyPatch(parseHex(patch), source, parameterCount, dtype);
+}
+for (const vector of patches) {
+  test(`patch: ${vector.name}`, () => {
+    assert.equal(computeDigest(applyVector(vector)), vector.new_sha256);
+    assert.ok(vector.patch.length / 2 <= computeMaxPatchSize(vector.parameter_count));
+  });
+}
+for (const { name, patch } of invalidPatches) {
+  test(`invalid patch: ${name}`, () =>
+    assert.throws(() => applyVector({ ...patches[0], patch }), PatchError));
+}
+
+const chainVectors = readVectors("manifest");
+test("manifest chain", () => {
+  const chain = new ManifestChain(Buffer.from(chainVectors.descriptor));
+  assert.equal(chain.descriptorDigest, chainVectors.descriptor_digest);
+  for (const { text, digest } of chainVectors.manifests)
+    assert.equal(chain.appendManifest(text).digest, digest);
+});
+for (const { name, text } of chainVectors.invalid_successors_of_version_0) {
+  test(`invalid manifest: ${name}`, () => {
+    const chain = new ManifestChain(Buffer.from(chainVectors.descriptor));
+    chain.appendManifest(chainVectors.manifests[0].text);
+    assert.throws(() => chain.appendManifest(text), /has an invalid/);
+  });
+}
