@@ -71,8 +71,8 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
 
         with run_nginx(tmp_path / "nginx", cluster, port):
             await wait_until(lambda: is_refused("/metrics", profile.token, NotFoundError))
+            await job.submit(4, 200_000, clients_per_round=DEVICE_COUNT, min_updates=DEVICE_COUNT)
             async with job.operator, run_devices(*devices):
-                await job.submit(4, 200_000, clients_per_round=DEVICE_COUNT, min_updates=DEVICE_COUNT)
                 await job.verify_completion(*devices)
                 log_lines = (tmp_path / "nginx" / "access.log").read_text().splitlines()
 
