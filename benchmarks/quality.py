@@ -37,6 +37,8 @@ from fedlap.training.trainer import TransformersTrainer
 
 SCENARIO = tomllib.loads((Path(__file__).parent / "scenarios" / "real_training.toml").read_text())
 BASE_DIGEST = "0" * 64
+# About what the client library's time budget for held-out evaluation allows at 8 steps a round.
+EVALUATION_INTERVAL_ROUNDS = 5
 
 
 class Settings(msgspec.Struct, frozen=True):
@@ -82,7 +84,7 @@ class Experiment:
         for dataset in self.datasets:
             dataset.guard = MemorisationGuard(*settings.guard)
             self.trainer.dataset = dataset
-            self.trainer.measure_held_out_loss()
+            self.trainer.evaluate_held_out()
         self.provisional_blocks: dict[int, np.ndarray] = {}
         self.base_bits: np.ndarray | None = None
         """The previous round's block as it was before that round."""
@@ -104,7 +106,8 @@ class Experiment:
         self.trainer.start_round(self.job.get_block(round_number), seed)
         step_count = sum(self.trainer.train_step() for _ in range(step_limit))
         result = self.trainer.finish_round()
-        self.trainer.evaluate_held_out()
+        if (round_number + client) % EVALUATION_INTERVAL_ROUNDS == 0:
+            self.trainer.evaluate_held_out()
         is_normalised = self.settings.weighting == "normalised"
         return result.delta * (self.spec.local_steps / step_count if is_normalised else 1), UpdateHeader(
             bits=4 if self.spec.upload_bits == "auto" else self.spec.upload_bits,

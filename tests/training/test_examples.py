@@ -86,17 +86,6 @@ def test_rounds_continue_the_pass_and_never_train_on_held_out_chats():
     assert len({tuple(example.token_ids.tolist()) for example in [*drawn, dataset.held_out_example]}) == 19
 
 
-def test_held_out_evaluation_is_a_small_share_of_the_tokens():
-    dataset = create_dataset(20)
-    evaluation_count = 0
-    for seed in range(500):
-        dataset.start_round(seed)
-        dataset.draw_batch(8)
-        evaluation_count += dataset.claim_evaluation()
-
-    assert 0.015 < evaluation_count / (500 * 8) < 0.03
-
-
 def test_steps_shrink_on_memorised_examples_but_not_when_the_model_improves_in_general():
     first, second = create_dataset(2).examples
     guard = MemorisationGuard()

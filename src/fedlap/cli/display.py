@@ -11,6 +11,8 @@ from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 
 ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB"
 _RECENT_ROUND_COUNT = 10
+# A held-out loss is measured after its version is installed, so a round's line is complete this much later.
+_LOSS_DELAY_ROUNDS = 2
 
 
 def escape_text(text: str) -> str:
@@ -106,8 +108,7 @@ class ProgressDisplay:
 
     def show_job(self, status: JobStatus) -> None:
         self.show_stage(status.reason, status.latest_version, status.spec.rounds)
-        # Losses arrive after their round has committed, so the latest round's line is held back.
-        last_round = status.latest_version - (status.phase == "running")
+        last_round = status.latest_version - (_LOSS_DELAY_ROUNDS if status.phase == "running" else 0)
         for summary in status.history:
             if self._printed_round < summary.round <= last_round:
                 if not self._printed_round:

@@ -16,7 +16,7 @@ from fedlap.transport.retry import Backoff
 
 logger = logging.getLogger(__name__)
 
-_EVALUATION_TIME_SHARE = 0.003
+_EVALUATION_TIME_SHARE = 0.01
 """Share of the training time by which held-out evaluation may delay rounds. Idle time is free."""
 
 

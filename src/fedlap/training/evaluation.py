@@ -1,5 +1,6 @@
 """Evaluation of model directories on a local chat file."""
 
+import itertools
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -66,10 +67,9 @@ def evaluate_model(
     examples = create_examples(tokenizer, chats, limit_max_length(model, max_length))
     if not examples:
         raise InvalidInputError(f"{chat_path} has no chat with an assistant reply")
-    candidates = (
-        [chat for chat in chats if create_examples(tokenizer, [chat], max_length)] if sample_count else []
-    )
-    sample_chats = candidates[:: max(len(candidates) // max(sample_count, 1), 1)][:sample_count]
+    spread_chats = chats[:: max(len(chats) // max(sample_count, 1), 1)]
+    usable_chats = (chat for chat in spread_chats if create_examples(tokenizer, [chat], max_length))
+    sample_chats = itertools.islice(usable_chats, sample_count)
     return Evaluation(
         loss=compute_mean_loss(model, examples),
         token_count=sum(len(example.target_positions) for example in examples),

@@ -77,7 +77,7 @@ class TransformersTrainer:
 
         max_length = limit_max_length(self.model, job.spec.max_length)
         self.dataset = ClientDataset(load_tokenizer(asset_directory), self._chats, max_length)
-        self.measure_held_out_loss()  # The guard's first reference.
+        self.evaluate_held_out()  # The guard's first reference.
         return len(self.dataset.examples)
 
     def write_block(self, block: int, bits: BlockBits) -> None:
@@ -126,10 +126,6 @@ class TransformersTrainer:
         return RoundResult(delta.numpy(), current.example_count, train_loss)
 
     def evaluate_held_out(self) -> float | None:
-        """Return None in most rounds, which keeps evaluation at about 1% of the training time."""
-        return self.measure_held_out_loss() if self.dataset.claim_evaluation() else None
-
-    def measure_held_out_loss(self) -> float | None:
         if self.dataset.held_out_example is None:
             return None
         loss = compute_mean_loss(self.model, [self.dataset.held_out_example])
