@@ -21,8 +21,19 @@ _RECEIVE_BUFFER_SECONDS = 0.125
 _RECEIVE_BUFFER_RANGE_BYTES = (32 * 2**10, 4 * 2**20)
 _SOURCE_OFFSET, _DESTINATION_OFFSET = 12, 16
 
+MAX_PRIORITISED_PHONES = 3000
+"""Above this many phones on a host, a link is one class and not three, so small packets get no priority.
 
-def shape_links(namespace: Namespace, uplinks: Mapping[str, float], downlinks: Mapping[str, float]) -> None:
+For each new class the kernel walks a list of all classes of the machine (flow_indr_dev_setup_offload).
+"""
+
+
+def shape_links(
+    namespace: Namespace,
+    uplinks: Mapping[str, float],
+    downlinks: Mapping[str, float],
+    has_priority: bool = True,
+) -> None:
     """Limit each address to its rate in bytes per second, headers included."""
     smallest, largest = _RECEIVE_BUFFER_RANGE_BYTES
     buffer_bytes = round(statistics.median(downlinks.values()) * _RECEIVE_BUFFER_SECONDS)
@@ -39,10 +50,10 @@ def shape_links(namespace: Namespace, uplinks: Mapping[str, float], downlinks: M
         "tc",
         [
             # Classes come before filters: the kernel walks all filters of the device for each new class.
-            *_list_class_commands(DEVICE, uplinks),
-            *_list_filter_commands(DEVICE, uplinks, _SOURCE_OFFSET),
-            *_list_class_commands(_DOWNLINK_DEVICE, downlinks),
-            *_list_filter_commands(_DOWNLINK_DEVICE, downlinks, _DESTINATION_OFFSET),
+            *_list_class_commands(DEVICE, uplinks, has_priority),
+            *_list_filter_commands(DEVICE, uplinks, _SOURCE_OFFSET, has_priority),
+            *_list_class_commands(_DOWNLINK_DEVICE, downlinks, has_priority),
+            *_list_filter_commands(_DOWNLINK_DEVICE, downlinks, _DESTINATION_OFFSET, has_priority),
             f"qdisc add dev {DEVICE} ingress",
             f"filter add dev {DEVICE} ingress protocol ip u32 match u32 0 0"
             f" action mirred egress redirect dev {_DOWNLINK_DEVICE}",
@@ -55,7 +66,7 @@ def _get_class_ids(phone_index: int) -> list[str]:
     return [f"1:{3 * phone_index + offset:x}" for offset in (1, 2, 3)]
 
 
-def _list_class_commands(device: str, rates: Mapping[str, float]) -> Iterator[str]:
+def _list_class_commands(device: str, rates: Mapping[str, float], has_priority: bool) -> Iterator[str]:
     yield f"qdisc add dev {device} root handle 1: htb"
     for index, rate in enumerate(rates.values()):
         link, *queues = _get_class_ids(index)
@@ -66,17 +77,20 @@ def _list_class_commands(device: str, rates: Mapping[str, float]) -> Iterator[st
         yield f"{add_class} parent 1: classid {link} htb rate {rate:.0f}bps burst {bucket_bytes} {limit}"
         # Both queues borrow their whole rate from the link. Small packets go first, so that the
         # acknowledgements of one transfer do not wait behind the data of the opposite one.
-        for priority, queue in enumerate(queues):
+        for priority, queue in enumerate(queues if has_priority else ()):
             yield f"{add_class} parent {link} classid {queue} htb rate 1bps burst 1 prio {priority} {limit}"
 
 
-def _list_filter_commands(device: str, rates: Mapping[str, float], address_offset: int) -> Iterator[str]:
+def _list_filter_commands(
+    device: str, rates: Mapping[str, float], address_offset: int, has_priority: bool
+) -> Iterator[str]:
     add_filter = f"filter add dev {device} parent 1: protocol ip prio 1"
     yield f"{add_filter} handle 2: u32 divisor 256"
     yield f"{add_filter} u32 match u32 0 0 hashkey mask 0xff at {address_offset} link 2:"
     for index, address in enumerate(rates):
-        _, small_queue, large_queue = _get_class_ids(index)
+        link, small_queue, large_queue = _get_class_ids(index)
         value = int(ipaddress.IPv4Address(address))
         match = f"{add_filter} u32 ht 2:{value & 0xFF:x}: match u32 {value:#x} 0xffffffff at {address_offset}"
-        yield f"{match} match u16 0 0xff80 at 2 flowid {small_queue}"  # IP total length below 128
-        yield f"{match} flowid {large_queue}"
+        if has_priority:
+            yield f"{match} match u16 0 0xff80 at 2 flowid {small_queue}"  # IP total length below 128
+        yield f"{match} flowid {large_queue if has_priority else link}"

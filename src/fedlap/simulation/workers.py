@@ -12,7 +12,7 @@ from fedlap.simulation.history import AssignmentReceived, History, PresenceChang
 from fedlap.simulation.network import DEVICE, Router
 from fedlap.simulation.plan import PhoneProfile, RunDirectory, RunPlan, get_worker_network
 from fedlap.simulation.processes import ChildProcess
-from fedlap.simulation.shaping import shape_links
+from fedlap.simulation.shaping import MAX_PRIORITISED_PHONES, shape_links
 from fedlap.transport.provisioning import load_authority
 
 _TOKEN_LIFETIME_SECONDS = 30 * 86_400
@@ -83,6 +83,7 @@ class Fleet:
                     namespace,
                     {str(phone.source_address): phone.uplink_bytes_per_second for phone in phones},
                     {str(phone.source_address): phone.downlink_bytes_per_second for phone in phones},
+                    has_priority=len(self.profiles) <= MAX_PRIORITISED_PHONES,
                 )
         return ChildProcess(f"worker-{index + 1}", self._run.log_directory, namespace)
 
