@@ -159,7 +159,7 @@ async def measure_round(
     )
     status_seconds, update_count = [], 0
     while update_count < len(clients) and not (transfers.done() and transfers.exception()):
-        await asyncio.sleep(0.02)
+        await asyncio.sleep(0.05)
         request_time = time.monotonic()
         statuses = await asyncio.gather(*map(leader.get_status, leader.urls))
         status_seconds.append(time.monotonic() - request_time)

@@ -42,7 +42,7 @@ async def test_sum_depends_only_on_the_selection(leader, tmp_path):
     await leader.start_job(parameter_count, "job-2")
     fraction_bits = get_fraction_bits(leader.job)
     payloads = {}
-    for seed in range(3 * FOLD_BATCH_SIZE):
+    for seed in range(2 * FOLD_BATCH_SIZE):
         payload = leader.create_payload(1, seed, bits=generator.choice([2, 4]))
         validator = UpdateValidator(leader.job, parameter_count, leader.get_base_digest(1), len(payload))
         digest = hashlib.sha256(payload).hexdigest()

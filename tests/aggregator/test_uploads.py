@@ -50,17 +50,17 @@ async def test_mean_is_exact_for_mixed_widths_over_several_segments(leader):
 
 async def test_folded_prefixes_of_unfinished_and_invalid_uploads_leave_the_sum(leader):
     await leader.start_job(600_001, "job-2")
-    payloads = [leader.create_payload(1, seed) for seed in range(20)]
+    payloads = [leader.create_payload(1, seed) for seed in range(40)]
     for index, payload in enumerate(payloads):
         await leader.send_upload(f"client-{index}", 1, payload, body=payload[:-100])
     await asyncio.sleep(0.2)
-    for index, payload in enumerate(payloads[:15]):
+    for index, payload in enumerate(payloads[:35]):
         await leader.send_upload(f"client-{index}", 1, payload, offset=len(payload) - 100)
     reply = await leader.send_upload(
-        "client-15", 1, payloads[15], offset=len(payloads[15]) - 100, body=bytes(100)
+        "client-35", 1, payloads[35], offset=len(payloads[35]) - 100, body=bytes(100)
     )
     assert (reply.status, reply.reason) == ("invalid", "digest")
-    await assert_round_counts(leader, payloads[:15])
+    await assert_round_counts(leader, payloads[:35])
 
 
 @pytest.mark.parametrize("resume_offset", [0, 5000, 20_000])

@@ -16,6 +16,7 @@ from fedlap.transport.node import open_node
 from fedlap.transport.provisioning import load_token_issuer
 from fedlap.transport.server import create_response, get_identity, read_message
 from fedlap.transport.tls import connection
+from fedlap.transport.tls import transfers
 from tests.support.cluster import wait_until
 
 PATHS_BY_ROLE = {"device": "/v1/identity", "node": "/node/v1/identity", "operator": "/operator/v1/identity"}
@@ -194,6 +195,17 @@ async def test_stalled_body_is_answered_and_disconnected(servers, monkeypatch):
     )
     reply = await reader.read()
     assert b"Retry-After: 1" in reply and b"did not arrive" in reply
+
+
+async def test_client_that_never_reads_its_replies_is_disconnected(servers, monkeypatch):
+    async def send_large_reply(request):
+        return web.Response(body=bytes(2**26))
+
+    monkeypatch.setattr(transfers, "STALL_TIMEOUT_SECONDS", 0.3)
+    node = await servers.start_node([web.get("/v1/large", send_large_reply)])
+    reader, _ = await servers.send_header(node, "GET /v1/large", "")
+    assert b" 200 " in await reader.readline()
+    await wait_until(lambda: node.metrics.get_sample_value("fedlap_http_connections") == 0)
 
 
 async def test_timeout_is_unavailable_and_cancels_the_handler(servers):

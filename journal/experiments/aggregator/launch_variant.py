@@ -61,7 +61,7 @@ def use_aiohttp(has_low_water_mark):
 
 def fold_complete_uploads(batch_size):
     """Fold an upload only once it is whole, in passes of `batch_size`."""
-    accumulator.FOLD_BATCH_SIZE = batch_size
+    accumulator.FOLD_BATCH_SIZE = accumulator._MIN_BATCH_SIZE = batch_size
     rounds.plan_fold = lambda segment, candidates: accumulator.plan_fold(
         segment, [upload for upload in candidates if upload.contribution is not None]
     )
@@ -88,7 +88,7 @@ VARIANTS = {
     "no-low-water-mark": lambda: setattr(transfers.Reception, "_set_low_water_mark", lambda *_: None),
     "no-record-lock": lambda: setattr(transfers, "_record_lock", contextlib.nullcontext()),
     "fold-on-arrival": lambda: fold_complete_uploads(1),
-    "fold-complete-batches": lambda: fold_complete_uploads(16),
+    "fold-complete-batches": lambda: fold_complete_uploads(32),
     "blake3": hash_with_blake3,
 }
 

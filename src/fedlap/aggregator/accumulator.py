@@ -18,8 +18,9 @@ from fedlap.codec.fold import fold_updates
 # Small segments let a small block fold in parallel and before its uploads end; large ones cost fewer mmaps.
 _SEGMENT_SIZES = (2**18, 2**19, 2**20, 2**21)
 _MAX_SEGMENT_COUNT = 32
-FOLD_BATCH_SIZE = 16
+FOLD_BATCH_SIZE = 32
 """Uploads per pass over a segment. It also bounds the mapped spool pages per thread."""
+_MIN_BATCH_SIZE = 4
 
 UploadSet = frozenset[SpooledUpload]
 
@@ -52,7 +53,8 @@ class Segment:
         missing, surplus = uploads - self.uploads, self.uploads - uploads
         try:
             if sums is None or len(missing) + len(surplus) > len(uploads):
-                sums = np.zeros(self.stop - self.start, np.int64)
+                # np.zeros would fault twice per page, because the fold reads before it writes.
+                sums = np.full(self.stop - self.start, 0, np.int64)
                 missing, surplus = uploads, frozenset()
             self._fold_uploads(sums, surplus, -1)
             self._fold_uploads(sums, missing, +1)
@@ -88,6 +90,8 @@ def plan_fold(segment: Segment, uploads: Collection[SpooledUpload]) -> UploadSet
         for upload in uploads
         if upload.validated_parameter_count >= segment.stop and upload not in retained
     ]
-    if batched_count := len(pending) - len(pending) % FOLD_BATCH_SIZE:
+    # With few uploads, waiting for a full batch would leave all the work to the seal.
+    batch_size = min(max(len(uploads) // 2 // _MIN_BATCH_SIZE, 1) * _MIN_BATCH_SIZE, FOLD_BATCH_SIZE)
+    if batched_count := len(pending) - len(pending) % batch_size:
         return retained.union(pending[:batched_count])
     return retained if len(retained) < len(segment.uploads) else None

@@ -24,6 +24,7 @@ class FileCache:
         shutil.rmtree(directory, ignore_errors=True)
         self.store = BlobStore(directory, is_durable=False)
         self.limit_bytes = 0
+        self.initial_free_bytes = shutil.disk_usage(directory).free
         self.size_bytes = 0
         self._entries: dict[str, tuple[str, int]] = {}
         """Digest and size by key, least recently used first."""
@@ -31,8 +32,7 @@ class FileCache:
         self._user_counts: collections.Counter[str] = collections.Counter()
 
     def has_entry(self, key: str) -> bool:
-        """Return whether `key` is cached or being produced."""
-        return key in self._entries or key in self._productions
+        return key in self._entries
 
     @contextlib.asynccontextmanager
     async def open_entry(self, key: str, produce: Producer) -> AsyncIterator[tuple[Path, str]]:

@@ -15,9 +15,9 @@ from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.transport.server import get_identity, send_file
 
-# The cache holds this many times the model's size, up to the cap, and always enough for one build.
+# The cache holds a multiple of the model's size, leaves most of the disk to the spool, and fits a build.
 _CACHE_MODEL_COUNT = 8
-_CACHE_CAP_BYTES = 8 * 2**30
+_CACHE_DISK_SHARE = 0.3
 _CACHE_MIN_BLOCK_COUNT = 8
 
 
@@ -41,7 +41,7 @@ class DownloadService:
                 await self._state.changed.wait_for_change()
                 continue
             prefetched_digest = catalog.chain.head_digest
-            self._cache.limit_bytes = _compute_cache_limit(catalog)
+            self._cache.limit_bytes = _compute_cache_limit(catalog, self._cache.initial_free_bytes)
             manifest = catalog.chain.manifests[-1]
             if manifest.change is None:
                 continue
@@ -106,10 +106,11 @@ class DownloadService:
             return await send_file(request, path, content_digest)
 
 
-def _compute_cache_limit(catalog: JobCatalog) -> int:
+def _compute_cache_limit(catalog: JobCatalog, free_bytes: int) -> int:
     layout = catalog.job.layout
     block_sizes = [block.size_bytes for block in layout.blocks]
     model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.assets)
     return max(
-        min(_CACHE_MODEL_COUNT * model_bytes, _CACHE_CAP_BYTES), _CACHE_MIN_BLOCK_COUNT * max(block_sizes)
+        min(_CACHE_MODEL_COUNT * model_bytes, int(_CACHE_DISK_SHARE * free_bytes)),
+        _CACHE_MIN_BLOCK_COUNT * max(block_sizes),
     )

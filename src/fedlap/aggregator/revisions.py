@@ -20,17 +20,34 @@ from fedlap.protocol.layout import BlockDtype
 Entry = AbstractAsyncContextManager[tuple[Path, str]]
 
 _ENCODE_RANGE_PARAMETERS = 2**20
-_MAX_PENDING_PATCHES = 64
+_MAX_PENDING_BUILDS = 64
+
+
+class _BuildQueue:
+    """Runs one build at a time, which bounds the memory, cores and pinned cache files of builds."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._pending_count = 0
+
+    @contextlib.asynccontextmanager
+    async def start_build(self) -> AsyncIterator[contextlib.AsyncExitStack]:
+        if self._pending_count >= _MAX_PENDING_BUILDS:
+            raise UnavailableError(f"{_MAX_PENDING_BUILDS} revisions are waiting to be built", 1.0)
+        self._pending_count += 1
+        try:
+            async with self._lock, contextlib.AsyncExitStack() as stack:
+                yield stack
+        finally:
+            self._pending_count -= 1
 
 
 class RevisionBuilder:
-    """Runs one build at a time, which bounds the memory and the cores that builds take from uploads."""
-
     def __init__(self, cache: FileCache, coordinators: CoordinatorClient) -> None:
         self._cache = cache
         self._coordinators = coordinators
-        self._build_lock = asyncio.Lock()
-        self._pending_patch_count = 0
+        self._raw_builds = _BuildQueue()
+        self._patch_builds = _BuildQueue()
 
     def open_blob(self, digest: str) -> Entry:
         return self._cache.open_entry(digest, functools.partial(self._download_blob, digest))
@@ -54,42 +71,31 @@ class RevisionBuilder:
 
     async def _build_raw(self, catalog: JobCatalog, revision: Revision) -> str:
         """Apply the patches that follow the nearest cached ancestor."""
-        patch_digests: list[str] = []
-        ancestor = revision
-        while parent := catalog.get_parent(ancestor):
-            ancestor = parent[0]
-            patch_digests.insert(0, parent[1])
-            if self._cache.has_entry(ancestor.digest):
-                break
-        entries = [self.open_raw(catalog, ancestor), *map(self.open_blob, patch_digests)]
-        async with self._open_inputs(entries) as paths:
+        async with self._raw_builds.start_build() as stack:
+            patch_digests: list[str] = []
+            ancestor = revision
+            while parent := catalog.get_parent(ancestor):
+                ancestor = parent[0]
+                patch_digests.insert(0, parent[1])
+                if self._cache.has_entry(ancestor.digest):
+                    break
+            # The ancestor is cached or is a blob of version 0, so opening it starts no other build.
+            digests = [ancestor.digest, *patch_digests]
+            paths = [(await stack.enter_async_context(self.open_blob(digest)))[0] for digest in digests]
             chunks = _apply_patches(paths[0], paths[1:], catalog.job.layout.dtype)
             try:
                 return await asyncio.to_thread(self._write_blob, chunks, revision.digest)
             except (IntegrityError, InvalidInputError) as error:
-                for key in (ancestor.digest, *patch_digests):
-                    self._cache.delete_entry(key)
+                for digest in digests:
+                    self._cache.delete_entry(digest)
                 raise UnavailableError(f"a cached input of {revision.digest} was corrupt") from error
 
     async def _build_patch(self, catalog: JobCatalog, source: Revision | None, target: Revision) -> str:
-        if self._pending_patch_count >= _MAX_PENDING_PATCHES:
-            raise UnavailableError(f"{_MAX_PENDING_PATCHES} patches are waiting to be built", 1.0)
-        entries = [self.open_raw(catalog, revision) for revision in (source, target) if revision]
-        self._pending_patch_count += 1
-        try:
-            async with self._open_inputs(entries) as paths:
-                chunks = _encode_patch(paths[0] if source else None, paths[-1], catalog.job.layout.dtype)
-                return await asyncio.to_thread(self._write_blob, chunks, None)
-        finally:
-            self._pending_patch_count -= 1
-
-    @contextlib.asynccontextmanager
-    async def _open_inputs(self, entries: Iterable[Entry]) -> AsyncIterator[list[Path]]:
-        """Open `entries`, which may need builds of their own, and then take the build lock."""
-        async with contextlib.AsyncExitStack() as stack:
+        async with self._patch_builds.start_build() as stack:
+            entries = [self.open_raw(catalog, revision) for revision in (source, target) if revision]
             paths = [(await stack.enter_async_context(entry))[0] for entry in entries]
-            async with self._build_lock:
-                yield paths
+            chunks = _encode_patch(paths[0] if source else None, paths[-1], catalog.job.layout.dtype)
+            return await asyncio.to_thread(self._write_blob, chunks, None)
 
     def _write_blob(self, chunks: Iterable[bytes | memoryview], expected_digest: str | None) -> str:
         with self._cache.store.open_writer() as writer:

@@ -17,7 +17,8 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.manifest import Contribution, ManifestChain
 from fedlap.protocol.node_messages import RoundProgress
 
-_FOLD_INTERVAL_SECONDS = 0.05
+# Planning a pass takes time in proportion to the segment count, so the interval grows with it.
+_FOLD_INTERVAL_SECONDS_PER_SEGMENT = 0.01
 
 _logger = logging.getLogger(__name__)
 
@@ -84,7 +85,7 @@ class OpenRound:
         """Fold arriving data while it is in the page cache, and delete discarded uploads."""
         loop = asyncio.get_running_loop()
         while True:
-            await asyncio.sleep(_FOLD_INTERVAL_SECONDS)
+            await asyncio.sleep(_FOLD_INTERVAL_SECONDS_PER_SEGMENT * max(len(self._segments), 4))
             if is_frozen() or not (self.uploads or self._discarded):
                 continue
             discarded = self._discarded.copy()

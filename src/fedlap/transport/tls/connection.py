@@ -24,6 +24,7 @@ _FAILURE_EVENTS = select.EPOLLERR | select.EPOLLHUP
 
 class ConnectionOwner(Protocol):
     epoll: select.epoll
+    handshake_epoll: select.epoll
     connections: dict[int, "TlsConnection"]
     receivers: TransferWorkers
     senders: TransferWorkers
@@ -64,6 +65,7 @@ class TlsConnection(asyncio.Transport):
         self._unsent: collections.deque[memoryview] = collections.deque()
         self._flushed: asyncio.Future[None] | None = None
         self._transfer: asyncio.Future[BaseException | None] | None = None
+        self._epoll = owner.handshake_epoll
         self._event_mask: int | None = None
         self._is_reading_paused = False
         self._is_lent = False
@@ -189,6 +191,8 @@ class TlsConnection(asyncio.Transport):
             )
             return
         self._timer.cancel()
+        self._set_event_mask(None)
+        self._epoll = self.owner.epoll
         self._protocol = self.owner.create_protocol()
         self._update_event_mask()
         self._protocol.connection_made(self)
@@ -252,11 +256,11 @@ class TlsConnection(asyncio.Transport):
         if event_mask == self._event_mask:
             return
         if event_mask is None:
-            self.owner.epoll.unregister(self._descriptor)
+            self._epoll.unregister(self._descriptor)
         elif self._event_mask is None:
-            self.owner.epoll.register(self._descriptor, event_mask)
+            self._epoll.register(self._descriptor, event_mask)
         else:
-            self.owner.epoll.modify(self._descriptor, event_mask)
+            self._epoll.modify(self._descriptor, event_mask)
         self._event_mask = event_mask
 
     def _release_socket(self) -> None:

@@ -8,12 +8,14 @@ import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
 
+from fedlap.transport.tls import transfers
 from fedlap.transport.tls.connection import TlsConnection
 from fedlap.transport.tls.workers import TransferWorkers
 
 _LISTEN_BACKLOG = 65_535  # The kernel caps it at net.core.somaxconn.
-# A handshake takes about 0.3 ms, so these bound the time until timers and other callbacks run.
 _EVENTS_PER_CALLBACK = 64
+# Handshakes queue separately, so that a burst of them does not delay established connections.
+_HANDSHAKES_PER_CALLBACK = 8
 _ACCEPTS_PER_CALLBACK = 16
 _ACCEPT_RETRY_SECONDS = 0.5
 # Each TLS record passes through the interpreter lock, so more threads only contend for it.
@@ -23,7 +25,7 @@ _logger = logging.getLogger(__name__)
 
 
 class TlsListener:
-    """Polls all connections through one epoll descriptor, which the event loop watches."""
+    """Polls all connections through epoll descriptors that the event loop watches."""
 
     def __init__(
         self, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext, thread_count: int
@@ -31,13 +33,18 @@ class TlsListener:
         self.create_protocol = create_protocol
         self.connections: dict[int, TlsConnection] = {}
         self.epoll = select.epoll()
+        self.handshake_epoll = select.epoll()
         # Separate threads, so that a slow disk under uploads does not stall downloads.
         self.receivers = TransferWorkers(min(thread_count, _MAX_WORKER_COUNT), select.EPOLLIN)
         self.senders = TransferWorkers(min(thread_count, _MAX_WORKER_COUNT), select.EPOLLOUT)
         self._context = context
         self._sockets: list[socket.socket] = []
         self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(self.epoll.fileno(), self._dispatch_events)
+        for epoll, limit in (
+            (self.epoll, _EVENTS_PER_CALLBACK),
+            (self.handshake_epoll, _HANDSHAKES_PER_CALLBACK),
+        ):
+            self._loop.add_reader(epoll.fileno(), self._dispatch_events, epoll, limit)
 
     async def bind_addresses(self, host: str, port: int) -> None:
         infos = await self._loop.getaddrinfo(
@@ -48,6 +55,9 @@ class TlsListener:
             self._sockets.append(listening_socket)
             listening_socket.setblocking(False)
             listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # Accepted sockets inherit it. It drops a peer that leaves a reply unread or unacknowledged.
+            stall_milliseconds = int(1000 * transfers.STALL_TIMEOUT_SECONDS)
+            listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, stall_milliseconds)
             self._resume_accepting(listening_socket)
 
     async def aclose(self) -> None:
@@ -59,13 +69,14 @@ class TlsListener:
             connection.abort()
         for connection in connections:
             await connection.closed.wait()
-        self._loop.remove_reader(self.epoll.fileno())
-        self.epoll.close()
+        for epoll in (self.epoll, self.handshake_epoll):
+            self._loop.remove_reader(epoll.fileno())
+            epoll.close()
         self.receivers.close()
         self.senders.close()
 
-    def _dispatch_events(self) -> None:
-        for descriptor, events in self.epoll.poll(0, _EVENTS_PER_CALLBACK):
+    def _dispatch_events(self, epoll: select.epoll, max_event_count: int) -> None:
+        for descriptor, events in epoll.poll(0, max_event_count):
             self.connections[descriptor].handle_events(events)
 
     def _resume_accepting(self, listening_socket: socket.socket) -> None:

@@ -15,10 +15,10 @@ STALL_TIMEOUT_SECONDS = 60.0
 """A peer that moves no byte for this long is disconnected."""
 
 _CHECK_INTERVAL_SECONDS = 2.0
-_BUFFERS_PER_STEP = 8
+_BUFFERS_PER_STEP = 4
 _MAX_LOW_WATER_BYTES = 2**19
 _TAIL_BYTES = 2**17
-_FILE_READ_BYTES = 2**17
+_FILE_READ_BYTES = 2**18
 
 # Every TLS record releases and takes the interpreter lock, which costs a context switch if another
 # thread does the same. Under this lock a thread moves a whole buffer of records without that contention.

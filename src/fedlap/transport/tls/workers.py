@@ -11,7 +11,7 @@ from collections.abc import Callable
 Step = Callable[[memoryview], bool]
 """Moves the bytes that are ready, using the thread's buffer. Returns True when the transfer is complete."""
 
-BUFFER_SIZE_BYTES = 2**18
+BUFFER_SIZE_BYTES = 2**19
 
 
 @dataclasses.dataclass(frozen=True)
