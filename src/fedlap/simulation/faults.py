@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import random
 import signal
 import time
@@ -58,10 +59,20 @@ class FaultInjector:
                 for server in self._list_local_candidates([fault]):
                     copy_path = server.data_directory.with_name(f"{server.name}.old-{index}")
                     await asyncio.to_thread(disks.copy_directory, server.data_directory, copy_path)
-        for group in [group for group in self._pending_groups if not group.reporter_ids]:
-            if group.is_due(status):
+        for group in list(self._pending_groups):
+            if not group.reporter_ids and group.is_due(status):
                 self._pending_groups.remove(group)
                 self._tasks.create_task(self._fire_group(group, None))
+            elif self._is_shared_with_other_hosts(group) and status.latest_version == group.round - 1:
+                # The fault belongs to the round's first leader. Its successor repeats the step.
+                leader_id = await self._find_leader()
+                if group in self._pending_groups:
+                    self._pending_groups.remove(group)
+                    if leader_id in self._servers:
+                        self._pending_groups.append(dataclasses.replace(group, reporter_ids=(leader_id,)))
+
+    def _is_shared_with_other_hosts(self, group: FaultGroup) -> bool:
+        return 0 < len(self._servers.keys() & group.reporter_ids) < len(group.reporter_ids)
 
     def _list_local_candidates(self, faults: Sequence[Fault]) -> list[Server]:
         node_ids = {server.node_id for fault in faults for server in list_candidates(self._plan, fault)}

@@ -119,6 +119,9 @@ class HostRunner:
             await asyncio.sleep(self._options.submit_delay_seconds)
             _print_progress(Progress("submitting the job"))
             await monitor.submit_job(self._run)
+            if plan.host_addresses:
+                # Only phones and the audit read these, and this host has neither.
+                shutil.rmtree(self._run.initial_blob_directory)
         async for status in monitor.follow_job():
             self.result.status = status
             _print_progress(Progress("training", status))

@@ -1,0 +1,71 @@
+# Shaping thousands of links
+
+## Problem
+
+Every phone needs its own rate in both directions, with MTU 1500 and a burst of at most 20 ms. Scaled-down
+rounds last 2-4 s, so a transfer lasts about 0.5 s. One retransmission timeout (200 ms) then costs a tenth of
+a round, where a real 160 s round would not notice it. The emulator must not add costs of its own. The kernel
+has HTB, u32 and ifb, but no netem, fq_codel, sfq or prio.
+
+All figures come from `experiments/link_shaping.py` or its first draft, one run each on a busy 32-core
+machine. They are the worst / median goodput of eight 0.55 s transfers as a share of the link rate. Headers
+limit that share to 0.956, and the initial burst adds a little.
+
+## Queue and congestion control
+
+First attempt: one HTB class per phone with a short FIFO. At 1 MB/s:
+
+| Sender | Queue, packets | Small packets first | Down | Up, both ways at once | Down, both ways at once |
+|---|---|---|---|---|---|
+| BBR | 16 | no | 0.80 / 0.96 | 0.78 / 0.93 | 0.43 / 0.81 |
+| BBR | 64 | no | 0.95 / 0.97 | 0.79 / 0.84 | 0.71 / 0.85 |
+| CUBIC | 64 | no | 0.95 / 0.97 | 0.45 / 0.87 | 0.91 / 0.94 |
+| Reno | 64 | no | 0.63 / 0.97 | 0.46 / 0.92 | 0.91 / 0.94 |
+| BBR | 64 | yes | 0.63 / 0.97 | 0.91 / 0.93 | 0.94 / 0.94 |
+| CUBIC | 64 | yes | 0.96 / 0.97 | 0.93 / 0.94 | 0.94 / 0.94 |
+| Reno | 64 | yes | 0.96 / 0.97 | 0.91 / 0.94 | 0.93 / 0.94 |
+
+Two effects are mixed here. Acknowledgements wait behind the opposite transfer, which a second class for
+packets under 128 bytes removes. Overflow of the queue ends in timeouts with every sender: at 150 kB/s and 16
+packets the worst download got 0.55 with CUBIC and BBR, and a small reply beside a download took up to 370 ms.
+
+So the queue must never overflow, and something else must bound its delay:
+
+| Bound, with a 1,000-packet queue or longer | Delay of a 1 kB reply during a download at 1 MB/s |
+|---|---|
+| `cwnd lock` on the route | 160 ms, the rest of the download: no effect on these connections |
+| `window 20000` on the route, no receive autotuning | 71 ms, more than the 20 ms that the window implies |
+| Fixed receive buffer of 125 ms at the median rate (chosen) | 84 ms |
+
+Reno is the sender because every namespace may select it and it has no pacing timers. The chosen design:
+
+| Rate | Up | Down | Up, both ways | Down, both ways | Reply |
+|---|---|---|---|---|---|
+| 83 kB/s | 0.96 / 0.98 | 0.95 / 0.95 | 0.92 / 0.94 | 0.90 / 0.94 | 178 ms |
+| 250 kB/s | 0.96 / 0.97 | 0.95 / 0.96 | 0.93 / 0.95 | 0.93 / 0.94 | 89 ms |
+| 1 MB/s | 0.96 / 0.97 | 0.95 / 0.97 | 0.94 / 0.95 | 0.93 / 0.94 | 84 ms |
+| 3.3 MB/s | 0.95 / 0.96 | 0.91 / 0.96 | 0.92 / 0.97 | 0.90 / 0.94 | 88 ms |
+| 1 MB/s, one queue | 0.96 / 0.97 | 0.95 / 0.97 | 0.90 / 0.92 | 0.91 / 0.92 | 83 ms |
+
+Without loss, the second queue alone gains only 2-3 points in two-way transfers. It stays, because a phone
+uploads and downloads at once whenever it catches up. An earlier variant did not keep up with sixteen
+transfers at 20 MB/s in one worker (median 0.38-0.69); the cause was not investigated.
+
+## Set-up time
+
+Adding classes and filters phone by phone took 52-57 s for four concurrent workers of 1,000 phones. Adding
+all classes first takes 1.9 s for one such worker. It is still superlinear: 8,000 phones in one namespace did
+not finish in 60 s. A worker therefore has at most 2,046 phones.
+
+## GSO
+
+HTB passes a 64 kB GSO packet as one burst. Limiting the servers' devices to one segment would make their TCP
+stack pay per packet, which a real network card does not. Instead the router's device toward a worker
+segments, and the downlink is shaped one hop later, on an ifb device. In a profile of an aggregator during
+`uniform.toml`, 19% of the samples were in softirqs, most of them the emulated network's.
+
+## Several hosts
+
+The test hosts route only their own addresses and are slow with 1500-byte packets, so each link ends at a
+relay on its fleet host. The first run there connected no phone: a new namespace inherits `arp_ignore = 1`
+from the host, and the router's address is on its loopback device. The links now use no ARP.
