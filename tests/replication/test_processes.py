@@ -105,7 +105,7 @@ async def test_corrupt_blob_record_and_promise_are_repaired(cluster):
 
     cluster.start_node(node_id)
 
-    await cluster.wait_for_states(lambda state: state.metrics["fetched_blobs_total"] == 1, [node_id])
+    await cluster.wait_for_states(lambda state: state.status.role != "recovering", [node_id])
     assert BlobStore(data_directory / "blobs").verify_blob(digest)
     assert state_files.read_record(data_directory).payload == b"first second"
     assert state_files.read_promise(data_directory) > 0

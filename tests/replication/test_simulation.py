@@ -107,7 +107,18 @@ async def corrupt_the_only_copy_of_an_uncommitted_blob():
     return await finish_schedule(cluster)
 
 
+async def leave_a_corrupt_blob_that_no_record_references():
+    cluster, _, (follower, _) = await start_cluster(3)
+    replace_disk(follower, DiskImage(blobs=dict.fromkeys(follower.image.blobs, False)))
+    while not follower.participant.replica.is_recovered:
+        await asyncio.sleep(0.001)
+    if not follower.image.has_intact_blobs():
+        cluster.violations.append("recovered with a corrupt blob")
+    return await finish_schedule(cluster)
+
+
 SCHEDULES_BY_MUTATION = {
+    "trusts_inherited_blobs": leave_a_corrupt_blob_that_no_record_references,
     "no_locally_first": wipe_follower_before_the_leader_has_written,
     "no_commit_confirmation": wipe_one_of_five_before_the_second_acknowledgement,
     "no_discard_of_lost_record": corrupt_the_only_copy_of_an_uncommitted_blob,

@@ -3,8 +3,11 @@
 import asyncio
 import errno
 import logging
+import threading
+import time
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,6 +25,10 @@ logger = logging.getLogger(__name__)
 class FileDisk:
     def __init__(self, data_directory: Path, blobs: BlobStore, *, has_peers: bool) -> None:
         self.corrupt_file_count = 0
+        self.start_time_ns = time.time_ns()
+        """This process hashed every newer blob while writing it."""
+        self._verified_blobs: set[str] = set()
+        self._verification_lock = threading.Lock()
         self._directory = data_directory
         self._blobs = blobs
         self._has_peers = has_peers
@@ -61,6 +68,17 @@ class FileDisk:
             return missing_blobs
 
         return await self._run_blocking(find_missing)
+
+    async def verify_inherited_blobs(self, digests: Collection[str]) -> None:
+        def verify_blobs() -> None:
+            for digest in digests:
+                with self._verification_lock, suppress(FileNotFoundError):
+                    is_inherited = self._blobs.get_path(digest).stat().st_ctime_ns < self.start_time_ns
+                    if is_inherited and digest not in self._verified_blobs:
+                        self._discard_if_corrupt(digest)
+                        self._verified_blobs.add(digest)
+
+        await asyncio.to_thread(verify_blobs)
 
     async def discard_if_corrupt(self, digest: str) -> bool:
         return await asyncio.to_thread(self._discard_if_corrupt, digest)

@@ -49,6 +49,9 @@ class Disk(Protocol):
     async def find_missing_blobs(self, digests: Collection[str]) -> set[str]:
         """Return the absent `digests`. The others are durable."""
 
+    async def verify_inherited_blobs(self, digests: Collection[str]) -> None:
+        """Delete the corrupt ones among the `digests` that an earlier process stored."""
+
     async def discard_if_corrupt(self, digest: str) -> bool:
         """Delete the blob if it does not match `digest`. Return whether it is absent now."""
 

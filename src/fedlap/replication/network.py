@@ -12,8 +12,6 @@ from fedlap.transport.node import NodeContext
 
 _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
 _STALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=3.0, sock_read=5.0)
-# The event loop keeps receiving into this buffer while a worker thread hashes and writes.
-_READ_BUFFER_BYTES = 2**20
 
 
 class HttpNetwork:
@@ -41,9 +39,7 @@ class HttpNetwork:
         while True:
             start_offset = writer.size_bytes
             try:
-                return await self._http.append_download(
-                    url, writer, timeout=_STALL_TIMEOUT, read_bufsize=_READ_BUFFER_BYTES
-                )
+                return await self._http.append_download(url, writer, timeout=_STALL_TIMEOUT)
             except (NotFoundError, IntegrityError):
                 raise
             except FedlapError as error:

@@ -126,6 +126,8 @@ class Replica:
             return
         incarnation, is_fenced = self._incarnation, self.is_recovered
         self._incoming_blobs = record.blobs
+        if added_blobs := set(record.blobs).difference(self.record.blobs):
+            await self._disk.verify_inherited_blobs(added_blobs)
         lost_blobs = await self.fetcher.fetch_blobs(await self._find_missing_blobs(record), source_id)
 
         async def write_record() -> None:

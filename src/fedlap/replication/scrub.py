@@ -26,7 +26,6 @@ class Scrubber:
         self._disk = disk
         self._blobs = blobs
         self._verified: dict[str, tuple[_Fingerprint, float]] = {}
-        self._start_time_ns = time.time_ns()
 
     async def run(self) -> None:
         while True:
@@ -64,8 +63,7 @@ class Scrubber:
         for digest, fingerprint in fingerprints.items():
             if digest in self._verified:
                 verified[digest] = self._verified[digest]
-            elif fingerprint[0] > self._start_time_ns:
-                # This process hashed the blob while writing it.
+            elif fingerprint[0] > self._disk.start_time_ns:
                 verified[digest] = fingerprint, now
         self._verified = verified
         current = {

@@ -27,6 +27,7 @@ class SimulatedDisk:
         self._machine = machine
         self._process = process
         self._cluster = machine.cluster
+        self._inherited_blobs = set(machine.image.blobs)
 
     async def read_state(self):
         await self._wait_for_device()
@@ -47,6 +48,11 @@ class SimulatedDisk:
     async def find_missing_blobs(self, digests):
         await asyncio.sleep(0.001)
         return {digest for digest in digests if digest not in self._machine.image.blobs}
+
+    async def verify_inherited_blobs(self, digests):
+        for digest in sorted(self._inherited_blobs.intersection(digests)):
+            await self.discard_if_corrupt(digest)
+            self._inherited_blobs.discard(digest)
 
     async def discard_if_corrupt(self, digest):
         await self._wait_for_device()

@@ -51,6 +51,9 @@ MUTATIONS = {
     "acknowledges_without_blobs": Mutation(
         3, Replica, "store_record", "await self._find_missing_blobs(record)", "set()"
     ),
+    "trusts_inherited_blobs": Mutation(
+        3, Replica, "store_record", "await self._disk.verify_inherited_blobs(added_blobs)", "pass"
+    ),
     "no_discard_of_lost_record": Mutation(
         3, participant, "backfill_blobs", "if lost_blobs and", "if False and"
     ),

@@ -1,0 +1,43 @@
+# Election and the managed etcd members
+
+## Problem
+
+Losing one server may delay a round by 4 s, of which the election should take under 3 s. A fault hits a
+coordinator together with its etcd member. A new etcd leader renews all leases, so waiting for the lease
+can cost a raft election and then a full lease. A shorter lease expires under load. The members must also
+heal without an operator, even after etcd has lost its quorum.
+
+## Who detects the failure
+
+Time until the next commit with three replica processes on loopback: median and range of six faults each, on a
+busy machine (load average 30 to 35 on 32 cores). etcd ran with a 100 ms heartbeat, a 500 ms election timeout
+and a 3 s lease. `journal/experiments/replication/election_variants.py` runs the first and the last row.
+
+| Design | SIGKILL | SIGSTOP | SIGTERM | Start of all processes |
+|---|---|---|---|---|
+| Wait until the lease expires | 2.7 s (2.6-4.6) | 3.4 s (2.6-4.7) | 0.12 s | 1.1 s |
+| **Heartbeats detect; the candidate replaces the lease** | 0.57 s (0.46-0.71) | 1.6 s (1.57-1.67) | 0.09 s | 1.2 s |
+| Heartbeats detect; no etcd | 0.50 s (0.34-0.69) | 1.6 s (1.53-1.76) | 0.16 s | 0.77 s |
+
+The 4.6 s cases fit a raft election followed by a full lease. Replacing the lease makes it irrelevant where
+etcd's own leader is, so nothing moves it. A killed leader is quicker than a paused one because one probe
+finds its port closed.
+
+The last row shows that etcd gains no time at three replicas. It stays as the arbiter between candidates,
+where the fallback has only a fixed stagger, and because operators can bring their own. It costs 2% of a
+core and 34 MB per coordinator. It is no longer a dependency: a candidate waits 0.8 s for it and a leader not at all.
+
+## Load
+
+Timeouts count ticks of the local event loop, so a follower that was starved does not blame the leader. With
+three replicas, their members and four busy loops on two cores, six commits of 450 MB and one of 6 GB
+needed no second epoch. Members run with `--unsafe-no-fsync` (in 3.4 through etcd pull request 11977, though
+its `--help` omits it), so they never queue behind the fsync of a blob.
+
+## Repairing members
+
+Remove, add as learner and promote needs a quorum, so a second mechanism would still be necessary. It was
+not built. Instead, any start or failure of a member raises a generation number, which coordinators push to
+each other and use as the cluster token of a new, empty etcd cluster. One path covers wiped, old, corrupt
+and full disks, replaced machines and a lost quorum. The price is that one restart restarts all members. The
+leader does not notice, and an election in that moment waits at most 0.8 s.
