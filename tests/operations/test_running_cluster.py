@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import re
 import shutil
@@ -28,7 +29,8 @@ from tests.support.cluster import create_http_client, provision_cluster, reserve
 from tests.support.trainer import submit_tiny_job
 
 REPOSITORY = Path(__file__).parents[2]
-CLIENT_COUNT = 4
+# A cohort of 3 has no spare clients, so a job starts without waiting for more to arrive.
+CLIENT_COUNT = 3
 ENDLESS_JOB = JobSpec(rounds=10_000, clients_per_round=CLIENT_COUNT, local_steps=10)
 SHORT_JOB = JobSpec(rounds=2, clients_per_round=CLIENT_COUNT, local_steps=2)
 
@@ -45,6 +47,11 @@ async def run_endless_job(directory, coordinator_count, aggregator_count):
         async with run_clients(cluster, CLIENT_COUNT) as clients:
             await clients.wait_for_progress("tiny")
             yield cluster, clients
+
+
+async def is_job_loaded(cluster, job_id):
+    status = await cluster.operator.get_job(job_id)
+    return status.phase != "queued" and status.reason_code != "running"
 
 
 async def scrape_metrics(directory, client):
@@ -201,14 +208,16 @@ async def test_alerts_use_exported_metrics_and_a_revocation_reaches_every_node(t
 
 
 async def test_disk_use_stays_bounded_over_many_jobs(tmp_path):
-    job_count, parameter_count = 16, 200_000
-    model_size_bytes = 3 * parameter_count * 2
+    job_count, block_count, parameter_count = 14, 12, 50_000
+    model_size_bytes = block_count * parameter_count * 2
 
     def is_bounded():
         directories = [*tmp_path.glob("nodes/*/data"), *tmp_path.glob("clients/*")]
         with contextlib.suppress(FileNotFoundError):
             sizes = [sum(path.stat().st_size for path in directory.rglob("*")) for directory in directories]
-            return max(sizes) < 5 * model_size_bytes
+            # An aggregator caches 8 models. A coordinator keeps 2, and each job's last master copy of
+            # one block until the garbage collector's grace ends.
+            return max(sizes) < 9 * model_size_bytes
 
     async with (
         run_cluster(tmp_path, 1, 1, retained_job_count=1) as cluster,
@@ -218,13 +227,14 @@ async def test_disk_use_stays_bounded_over_many_jobs(tmp_path):
             # A different size gives each job its own blobs.
             job_id = f"job-{index}"
             await submit_tiny_job(
-                cluster.operator, tmp_path / "model", SHORT_JOB, job_id, 3, parameter_count + index
+                cluster.operator, tmp_path / "model", SHORT_JOB, job_id, block_count, parameter_count + index
             )
+            await wait_until(functools.partial(is_job_loaded, cluster, job_id))
             await clients.restart_clients()
             await clients.wait_for_version(job_id, SHORT_JOB.rounds)
         await wait_until(is_bounded, timeout_seconds=60)
-        assert [job.job_id for job in (await cluster.operator.list_jobs()).jobs] == ["job-14", "job-15"]
-        await download_history(cluster, await cluster.operator.get_job("job-14"))
+        assert [job.job_id for job in (await cluster.operator.list_jobs()).jobs] == ["job-12", "job-13"]
+        await download_history(cluster, await cluster.operator.get_job("job-12"))
 
 
 def test_cluster_up_restarts_a_killed_node_and_stops_all_processes(tmp_path):

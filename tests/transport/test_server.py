@@ -15,8 +15,7 @@ from fedlap.transport.logs import JsonFormatter
 from fedlap.transport.node import open_node
 from fedlap.transport.provisioning import load_token_issuer
 from fedlap.transport.server import create_response, get_identity, read_message
-from fedlap.transport.tls import connection
-from fedlap.transport.tls import transfers
+from fedlap.transport.tls import connection, transfers
 from tests.support.cluster import wait_until
 
 PATHS_BY_ROLE = {"device": "/v1/identity", "node": "/node/v1/identity", "operator": "/operator/v1/identity"}
