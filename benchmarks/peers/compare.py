@@ -105,7 +105,7 @@ def compare_periods(options: argparse.Namespace) -> list[str]:
 
 
 def compare_costs(options: argparse.Namespace) -> list[str]:
-    cpu_slopes, memory_slopes = [], []
+    cpu_slopes, fixed_cpu_seconds, memory_slopes = [], [], []
     for system, cohort_sizes in zip(SYSTEMS, (options.flower_cohorts, options.fedlap_cohorts), strict=True):
         small, large = (
             measure_system(
@@ -119,9 +119,11 @@ def compare_costs(options: argparse.Namespace) -> list[str]:
         )
         added_updates = large.updates_per_round - small.updates_per_round
         cpu_slopes.append((large.cpu_seconds_per_round - small.cpu_seconds_per_round) / added_updates)
+        fixed_cpu_seconds.append(small.cpu_seconds_per_round - cpu_slopes[-1] * small.updates_per_round)
         memory_slopes.append((large.total_rss_bytes - small.total_rss_bytes) / added_updates / 1e6)
     return [
         format_comparison("server CPU seconds per added update", *cpu_slopes, COST_GOAL),
+        "fixed server CPU seconds per round: Flower {:.1f}, fedlap {:.1f}".format(*fixed_cpu_seconds),
         "server memory per added update: Flower {:.0f} MB, fedlap {:.0f} MB".format(*memory_slopes),
     ]
 
@@ -139,7 +141,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--flower-python", type=Path, required=True, help="Python of Flower's environment")
     parser.add_argument("--only", choices=comparisons, help="run one of the two comparisons")
-    parser.add_argument("--flower-cohorts", type=int, nargs=2, default=(2, 6), metavar="SIZE")
+    parser.add_argument("--flower-cohorts", type=int, nargs=2, default=(2, 4), metavar="SIZE")
     parser.add_argument("--fedlap-cohorts", type=int, nargs=2, default=(8, 40), metavar="SIZE")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="for both")
     parser.add_argument("--output-dir", type=Path, help="for logs and reports; default: a new temporary one")
@@ -152,7 +154,10 @@ def main() -> None:
     print(f"Logs and reports: {options.output_dir}")
     print("system   block MB  clients  counted  period/T  CPU s/round  largest RSS MB  total RSS MB")
     names = [options.only] if options.only else comparisons
-    print(*(line for name in names for line in comparisons[name](options)), sep="\n")
+    # The light period runs overlap Flower's cost runs, which come first and use a few cores.
+    with ThreadPoolExecutor() as pool:
+        summaries = list(pool.map(lambda name: comparisons[name](options), names))
+    print(*itertools.chain(*summaries), sep="\n")
 
 
 if __name__ == "__main__":
