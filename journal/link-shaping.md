@@ -53,9 +53,12 @@ transfers at 20 MB/s in one worker (median 0.38-0.69); the cause was not investi
 
 ## Set-up time
 
-Adding classes and filters phone by phone took 52-57 s for four concurrent workers of 1,000 phones. Adding
-all classes first takes 1.9 s for one such worker. It is still superlinear: 8,000 phones in one namespace did
-not finish in 60 s. A worker therefore has at most 2,046 phones.
+One worker of 1,000 phones (6,000 classes) takes 1.6-1.9 s, but four at once took 52-57 s, and 8,000 phones
+did not finish in 60 s. The first guess, that each new class walks the device's filters, was wrong: adding all
+classes first changed nothing for one worker. A profile put 91% of the time in `flow_indr_dev_setup_offload`,
+which walks a list of every class on the machine under the RTNL lock. Splitting phones over namespaces
+therefore does not help. Above 3,000 phones on a host a link is one class instead of three, which is the
+"one queue" row above and a ninth of the quadratic cost.
 
 ## GSO
 

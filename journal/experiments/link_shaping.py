@@ -66,17 +66,12 @@ def run_router(options):
     if options.queue_packets:
         shaping._QUEUE_PACKETS = options.queue_packets
         shaping._RECEIVE_BUFFER_RANGE_BYTES = (2**22, 2**22)
-    if options.single_queue:
-        list_filters = shaping._list_filter_commands
-        shaping._list_filter_commands = lambda *arguments: [
-            command for command in list_filters(*arguments) if "match u16" not in command
-        ]
     with contextlib.ExitStack() as stack:
         router = network.Router(stack)
         server, worker = router.create_namespace(0), router.create_namespace(1, get_worker_network(0))
         rates = {str(get_worker_network(0)[index + 1]): options.rate for index in range(options.phones)}
         start_time = time.monotonic()
-        shaping.shape_links(worker, rates, rates)
+        shaping.shape_links(worker, rates, rates, has_priority=not options.single_queue)
         print(f"set-up {time.monotonic() - start_time:.1f} s", end="  ", flush=True)
         command = [sys.executable, __file__, f"--rate={options.rate}", "--role"]
         with subprocess.Popen(

@@ -7,6 +7,7 @@ import sys
 
 import psutil
 import pytest
+import torch
 
 from fedlap.simulation import prepare
 from fedlap.simulation.network import is_isolation_permitted
@@ -56,6 +57,7 @@ def test_faulty_scenario_passes_the_audit_on_shaped_links(tmp_path):
 
 def test_real_training_runs_on_loopback_where_namespaces_are_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(prepare, "is_isolation_permitted", lambda: False)
+    torch.set_num_threads(1)
     create_checkpoint(tmp_path / "checkpoint")
     write_chats(tmp_path / "chats.jsonl", client_count=3)
     overrides = [

@@ -62,7 +62,7 @@ def run_one_host(
         Path | None, typer.Option("--data-dir", help="Servers' data. Default: inside DIRECTORY.")
     ] = None,
     submit_delay_seconds: Annotated[
-        float, typer.Option(min=0, help="Time that the first coordinator's host gives the phones to start.")
+        float, typer.Option(min=0, help="Time that the first coordinator's host gives the others to start.")
     ] = 30.0,
 ) -> None:
     """Run this host's servers or phones until the job ends, and write DIRECTORY/results."""

@@ -114,6 +114,10 @@ class HostRunner:
         await injector.start_servers()
         if self._router is not None and plan.host_addresses:
             await self._start_relay(self._router)
+        if plan.host_addresses and self._fleet.profiles:
+            # Idle check-ins would slow the submission of a large model, and then sleep through its start.
+            async with contextlib.aclosing(monitor.follow_job()) as statuses:
+                await anext(statuses)
         await self._fleet.start_workers()
         if self._options.host_index == 0:
             await asyncio.sleep(self._options.submit_delay_seconds)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, JobStatus, JobSubmission
@@ -53,7 +53,7 @@ class JobMonitor:
         submission = JobSubmission(JOB_ID, self._plan.scenario.create_job_spec(), self._plan.model)
         await self._operator.submit_job(submission, run.initial_blob_directory.joinpath)
 
-    async def follow_job(self) -> AsyncIterator[JobStatus]:
+    async def follow_job(self) -> AsyncGenerator[JobStatus]:
         """Yield the job's status until it has finished. Raise FedlapError if it pauses or stalls."""
         version, reason = -1, "the job was not submitted"
         deadline = time.monotonic() + self._start_timeout_seconds

@@ -21,7 +21,6 @@ JOB_ID = "simulation"
 
 # Reserved addresses, which no real host has.
 _PHONE_NETWORK = ipaddress.IPv4Network("240.0.0.0/9")
-# The kernel takes time quadratic in the phones of a worker to shape them: 2 s for 1,000.
 _WORKER_PREFIX_LENGTH = 21
 MAX_PHONES_PER_WORKER = 2 ** (32 - _WORKER_PREFIX_LENGTH) - 2
 MAX_WORKERS = 2 ** (_WORKER_PREFIX_LENGTH - _PHONE_NETWORK.prefixlen)

@@ -51,9 +51,9 @@ class ChildProcess:
 
     async def read_lines(self) -> AsyncIterator[bytes]:
         """Yield the standard output of the current process until it ends."""
-        assert self._process is not None and self._process.stdout is not None
-        async for line in self._process.stdout:
-            yield line.strip()
+        if self._process is not None and self._process.stdout is not None:
+            async for line in self._process.stdout:
+                yield line.strip()
 
     def write_line(self, line: bytes = b"") -> None:
         if self._process is not None and self._process.stdin is not None and not self.has_exited:

@@ -49,7 +49,6 @@ def shape_links(
     namespace.run_batch(
         "tc",
         [
-            # Classes come before filters: the kernel walks all filters of the device for each new class.
             *_list_class_commands(DEVICE, uplinks, has_priority),
             *_list_filter_commands(DEVICE, uplinks, _SOURCE_OFFSET, has_priority),
             *_list_class_commands(_DOWNLINK_DEVICE, downlinks, has_priority),
