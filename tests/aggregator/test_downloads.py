@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from fedlap.codec.patch import apply_patch
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import NotFoundError, UnavailableError
 from tests.support.aggregators import DTYPE, run_aggregators
+from tests.support.cluster import wait_until
 
 
 async def commit_rounds(leader, round_count):
@@ -109,5 +111,10 @@ async def test_cache_size_is_bounded_and_evicted_files_are_rebuilt(leader, tmp_p
     history = await commit_rounds(leader, 24)
     for digest, bits in history * 2:
         assert await leader.download(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
-    paths = list(tmp_path.glob("nodes/aggregator-1/data/cache/*"))
-    assert sum(path.stat().st_size for path in paths) <= 8 * leader.blocks[0].nbytes
+
+    def is_within_limit():
+        with contextlib.suppress(FileNotFoundError):
+            paths = tmp_path.glob("nodes/aggregator-1/data/cache/*")
+            return sum(path.stat().st_size for path in paths) <= 8 * leader.blocks[0].nbytes
+
+    await wait_until(is_within_limit)

@@ -1,12 +1,15 @@
 import asyncio
 import hashlib
 import os
+import random
 
 import pytest
 from aiohttp import web
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.transport.request_body import receive_body
+from fedlap.transport.server import send_file
+from tests.support.cluster import wait_until
 
 
 async def hash_body(request):
@@ -62,3 +65,31 @@ async def test_connection_is_reusable_after_the_consumer_refuses_a_body(servers)
     writer.write(bytes(1_000_000) + b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
     assert b"refused within the body" in await read_reply(reader)
     assert await read_reply(reader) == b"ok\n"
+
+
+async def test_connections_reset_at_random_moments_release_everything(servers, tmp_path, caplog):
+    (tmp_path / "file").write_bytes(bytes(2**23))
+
+    async def send_download(request):
+        return await send_file(request, tmp_path / "file", "etag")
+
+    node = await servers.start_node([*ROUTES, web.get("/v1/file", send_download)])
+    generator = random.Random(1)
+
+    async def reset_transfer(is_upload):
+        if is_upload:
+            _, writer = await servers.send_header(node, "PUT /v1/hash", "Content-Length: 2000000", "")
+            writer.write(bytes(generator.randrange(2_100_000)))
+        else:
+            _, writer = await servers.send_header(node, "GET /v1/file", "")
+        await asyncio.sleep(generator.choice([0, 0.001, 0.02, 0.1]))
+        writer.transport.abort()
+
+    def count_descriptors():
+        return len(os.listdir("/proc/self/fd"))
+
+    descriptor_count = count_descriptors()
+    for _ in range(10):
+        await asyncio.gather(*(reset_transfer(index % 2) for index in range(20)))
+    await wait_until(lambda: count_descriptors() <= descriptor_count, 30)
+    assert not [record for record in caplog.records if record.levelname == "ERROR"]

@@ -3,9 +3,11 @@
 import asyncio
 import collections
 import contextlib
+import itertools
 import shutil
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.storage.blobs import BlobStore
@@ -14,6 +16,12 @@ Producer = Callable[[], Awaitable[str]]
 """Writes a blob to the cache's store and returns its digest."""
 
 _MIN_ENTRY_BYTES = 4096
+
+
+class CacheEntry(NamedTuple):
+    path: Path
+    digest: str
+    size_bytes: int
 
 
 class FileCache:
@@ -26,8 +34,9 @@ class FileCache:
         self.limit_bytes = 0
         self.initial_free_bytes = shutil.disk_usage(directory).free
         self.size_bytes = 0
-        self._entries: dict[str, tuple[str, int]] = {}
-        """Digest and size by key, least recently used first."""
+        self._entries: dict[str, CacheEntry] = {}
+        """Least recently used first."""
+        self._file_numbers = itertools.count()
         self._productions: dict[str, asyncio.Task[None]] = {}
         self._user_counts: collections.Counter[str] = collections.Counter()
 
@@ -35,14 +44,14 @@ class FileCache:
         return key in self._entries
 
     @contextlib.asynccontextmanager
-    async def open_entry(self, key: str, produce: Producer) -> AsyncIterator[tuple[Path, str]]:
-        """Yield the path and content digest of `key`. A production outlives its cancelled callers."""
+    async def open_entry(self, key: str, produce: Producer) -> AsyncIterator[CacheEntry]:
+        """Yield the entry of `key`. A production outlives its cancelled callers."""
         self._user_counts[key] += 1
         try:
             while key not in self._entries:
                 await asyncio.shield(self._start_production(key, produce))
             entry = self._entries[key] = self._entries.pop(key)
-            yield self._get_path(key), entry[0]
+            yield entry
         finally:
             self._user_counts[key] -= 1
             if not self._user_counts[key]:
@@ -57,33 +66,28 @@ class FileCache:
 
     def delete_entry(self, key: str) -> None:
         if entry := self._entries.pop(key, None):
-            self.size_bytes -= entry[1]
-            with contextlib.suppress(FileNotFoundError):
-                # The last close frees the pages, which takes too long for the event loop.
-                file = self._get_path(key).open("rb")
-                self._get_path(key).unlink()
-                asyncio.get_running_loop().run_in_executor(None, file.close)
+            self.size_bytes -= entry.size_bytes
+            asyncio.get_running_loop().run_in_executor(None, lambda: entry.path.unlink(missing_ok=True))
 
     def close(self) -> None:
         for task in self._productions.values():
             task.cancel()
 
-    def _get_path(self, key: str) -> Path:
-        return self.store.directory / f"{key}.entry"
-
     async def _produce_entry(self, key: str, produce: Producer) -> None:
         try:
-            digest = await produce()
-            # Two keys can have the same content, so each has its own name.
-            size_bytes = self.store.get_path(digest).rename(self._get_path(key)).stat().st_size
+            entry = await asyncio.to_thread(self._rename_blob, key, await produce())
         except OSError as error:
             raise UnavailableError(f"the download cache failed: {error.strerror}") from error
         finally:
             del self._productions[key]
-        size_bytes = max(size_bytes, _MIN_ENTRY_BYTES)
-        self._evict_entries(self.limit_bytes - size_bytes)
-        self._entries[key] = (digest, size_bytes)
-        self.size_bytes += size_bytes
+        self._evict_entries(self.limit_bytes - entry.size_bytes)
+        self._entries[key] = entry
+        self.size_bytes += entry.size_bytes
+
+    def _rename_blob(self, key: str, digest: str) -> CacheEntry:
+        """Give the file a name that no other entry has, including one that is still being deleted."""
+        path = self.store.get_path(digest).rename(self.store.directory / f"{key}.{next(self._file_numbers)}")
+        return CacheEntry(path, digest, max(path.stat().st_size, _MIN_ENTRY_BYTES))
 
     def _evict_entries(self, limit_bytes: int) -> None:
         for key in [key for key in self._entries if key not in self._user_counts]:

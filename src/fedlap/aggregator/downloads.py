@@ -102,8 +102,8 @@ class DownloadService:
 
     async def _send_entry(self, request: web.Request, entry: Entry, kind: str) -> web.StreamResponse:
         self._metrics.downloads.labels(kind).inc()
-        async with entry as (path, content_digest):
-            return await send_file(request, path, content_digest)
+        async with entry as file:
+            return await send_file(request, file.path, file.digest)
 
 
 def _compute_cache_limit(catalog: JobCatalog, free_bytes: int) -> int:

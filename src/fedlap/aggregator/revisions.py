@@ -10,14 +10,14 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.aggregator.cache import FileCache
+from fedlap.aggregator.cache import CacheEntry, FileCache
 from fedlap.aggregator.catalog import JobCatalog, Revision
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.codec.patch import encode_patch_header, encode_patch_range, iterate_patch
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, UnavailableError
 from fedlap.protocol.layout import BlockDtype
 
-Entry = AbstractAsyncContextManager[tuple[Path, str]]
+Entry = AbstractAsyncContextManager[CacheEntry]
 
 _ENCODE_RANGE_PARAMETERS = 2**20
 _MAX_PENDING_BUILDS = 64
@@ -81,7 +81,7 @@ class RevisionBuilder:
                     break
             # The ancestor is cached or is a blob of version 0, so opening it starts no other build.
             digests = [ancestor.digest, *patch_digests]
-            paths = [(await stack.enter_async_context(self.open_blob(digest)))[0] for digest in digests]
+            paths = [(await stack.enter_async_context(self.open_blob(digest))).path for digest in digests]
             chunks = _apply_patches(paths[0], paths[1:], catalog.job.layout.dtype)
             try:
                 return await asyncio.to_thread(self._write_blob, chunks, revision.digest)
@@ -93,7 +93,7 @@ class RevisionBuilder:
     async def _build_patch(self, catalog: JobCatalog, source: Revision | None, target: Revision) -> str:
         async with self._patch_builds.start_build() as stack:
             entries = [self.open_raw(catalog, revision) for revision in (source, target) if revision]
-            paths = [(await stack.enter_async_context(entry))[0] for entry in entries]
+            paths = [(await stack.enter_async_context(entry)).path for entry in entries]
             chunks = _encode_patch(paths[0] if source else None, paths[-1], catalog.job.layout.dtype)
             return await asyncio.to_thread(self._write_blob, chunks, None)
 

@@ -108,6 +108,8 @@ class OpenRound:
         uploads = [*self.uploads.values(), *self._discarded]
         for upload in uploads:
             upload.is_discarded = True
+        # Unmapping a large sum takes too long for the event loop.
+        asyncio.get_running_loop().run_in_executor(None, self._segments.clear)
         self.uploads, self._discarded, self._segments = {}, [], []
         self._selection = ((), frozenset())
         self._delete_uploads(uploads)

@@ -11,8 +11,8 @@ from fedlap.transport.tls.connection import TlsConnection
 
 Consumer = Callable[[memoryview], None]
 
-_FILLER = bytes(2**16)
-_FILLERS_PER_CALLBACK = 128
+_FILLER = bytes(2**18)
+_FILLERS_PER_CALLBACK = 32
 
 
 def get_connection(request: web.Request) -> TlsConnection:
