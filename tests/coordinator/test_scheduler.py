@@ -89,15 +89,18 @@ def test_a_new_leader_keeps_the_cohort_before_any_check_in():
     assert set(cohort.client_ids) == fleet.cohorts[2]
 
 
-def test_a_deserted_round_gets_more_clients():
+@pytest.mark.parametrize(("deserted_seconds", "expected_addition_count"), [(50, 2), (500, 5)])
+def test_a_deserted_round_exceeds_the_cohort_limit_only_as_a_last_resort(
+    deserted_seconds, expected_addition_count
+):
     fleet = Fleet(40)
     absent_ids = fleet.cohorts[0]
-    fleet.now += 100
+    fleet.now += deserted_seconds
     fleet.scheduler.refresh_estimates(fleet.now)
     fleet.check_in_clients(absent_ids)
     (cohort,) = fleet.scheduler.plan_additions(fleet.job, fleet.now)
     assert cohort.round == 1
-    assert len(set(cohort.client_ids) - absent_ids) == 10
+    assert len(set(cohort.client_ids) - absent_ids) == expected_addition_count
 
 
 def test_a_fleet_that_returns_at_once_is_spread_out():

@@ -6,6 +6,8 @@ The first term keeps the median client training without a pause. The second appl
 commit and when transfers are too slow to hide. journal/pacing.md has the alternatives.
 """
 
+from statistics import median
+
 from fedlap.coordinator.fleet_timing import FleetTiming
 from fedlap.coordinator.rounds import OpenRound
 from fedlap.protocol.job import JobDescriptor
@@ -19,6 +21,10 @@ _MARGIN_SHARE = 0.15
 _HIDDEN_TRANSFER_SHARE = 0.85
 # A measured training time replaces the predicted one only beyond this error: it wakes every client.
 _REVISION_TOLERANCE = 0.05
+# Feedback from the steps that clients managed. The gain is low, because it acts two rounds later.
+_SHORTFALL_TOLERANCE = 0.06
+_SHORTFALL_GAIN = 0.5
+_UNEXPLAINED_DECAY = 0.85
 
 
 class Pacer:
@@ -29,6 +35,7 @@ class Pacer:
         self._descriptor = descriptor
         self._timing = timing
         self._previous_end = previous_end
+        self._unexplained_share = 0.0
 
     def update_deadlines(self, open_rounds: list[OpenRound], now: float) -> bool:
         """Set or revise the deadlines of `open_rounds`, oldest first. Return whether one changed."""
@@ -56,6 +63,18 @@ class Pacer:
             ends.append(open_round.last_delivery_at + _MARGIN_SHARE * (open_round.train_seconds or 0.0))
         self._previous_end = min(ends, default=None)
 
+    def record_work(self, work_shares: list[float]) -> None:
+        """Allow more time after a round in which the median needed client could not train all its steps.
+
+        This covers what no client measures: latency, encoding, and servers that are saturated.
+        """
+        needed_shares = sorted(work_shares, reverse=True)[: self._descriptor.spec.clients_per_round]
+        shortfall = 1 - median(needed_shares)
+        if shortfall > _SHORTFALL_TOLERANCE:
+            self._unexplained_share = min(self._unexplained_share + _SHORTFALL_GAIN * shortfall, 1.0)
+        else:
+            self._unexplained_share *= _UNEXPLAINED_DECAY
+
     def measure_train_seconds(self, open_round: OpenRound) -> float | None:
         return self._timing.measure_block(
             open_round.block, open_round.pace_reports, len(open_round.client_ids)
@@ -79,7 +98,9 @@ class Pacer:
         open_round.is_deadline_final = measured_seconds is not None
         open_round.train_seconds = train_seconds
         allowance = self._compute_transfer_allowance(open_round.block, train_seconds)
-        open_round.earliest_deadline = open_round.opened_at + train_seconds + allowance
+        open_round.earliest_deadline = (
+            open_round.opened_at + (1 + self._unexplained_share) * train_seconds + allowance
+        )
         open_round.deadline = self._follow_previous_round(open_round, previous_end)
         return True
 

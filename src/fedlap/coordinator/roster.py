@@ -51,9 +51,10 @@ class Roster:
             client.has_served = True
             client.present_until += 2 * self._timing.stall_timeout_seconds
 
-    def record_work(self, client_id: str, work_share: float) -> None:
-        if client := self.clients.get(client_id):
-            client.work_share += _WORK_SHARE_GAIN * (work_share - client.work_share)
+    def record_work(self, work_shares: dict[str, float]) -> None:
+        for client_id, work_share in work_shares.items():
+            if client := self.clients.get(client_id):
+                client.work_share += _WORK_SHARE_GAIN * (work_share - client.work_share)
 
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [client for client in self.clients.values() if client.is_present(now)]

@@ -20,8 +20,11 @@ from fedlap.protocol.operator_messages import RoundSummary
 # Fleet-wide estimates are refreshed this many times per stall timeout.
 _REFRESHES_PER_STALL_TIMEOUT = 10
 _MAX_REFRESH_SECONDS = 0.1
-# A round without a deadline gets more clients after this many stall timeouts with too few present.
-_DESERTION_STALL_TIMEOUTS = 3
+# After this many extensions, a client that is present but has not delivered is not expected to.
+_MAX_TRUSTED_EXTENSIONS = 3
+# A cohort grows beyond max_cohort_size only after this many rounds' time in which its own clients could
+# not reach min_updates. Without that exception, a job would wait for ever for clients that are gone.
+_DESERTION_LIMIT_ROUNDS = 10
 # For this long, a new leader honours the invitations of its predecessor.
 _TAKEOVER_STALL_TIMEOUTS = 3
 # For this long, a new leader lets clients find it and send their updates again before it judges a round.
@@ -39,7 +42,7 @@ class Scheduler:
         self.open_rounds: list[OpenRound] = []
         self.latest_version = job.latest_version
         self._next_refresh_at = now
-        self._last_viable_at = now
+        self._last_viable_at = self._next_addition_at = now
         self._takeover_end = now + _TAKEOVER_STALL_TIMEOUTS * self.timing.stall_timeout_seconds
         for cohort in job.cohorts:
             self.roster.restore_cohort(cohort.client_ids, now)
@@ -61,6 +64,8 @@ class Scheduler:
                 self.open_rounds[0].sealable_at = now
         for cohort in job.cohorts:
             if open_round := self._find_round(cohort.round):
+                if len(cohort.client_ids) > len(open_round.client_ids) and open_round.extension_count:
+                    self.pacer.extend_deadline(open_round, now)
                 open_round.client_ids = set(cohort.client_ids)
             else:
                 block = self.descriptor.get_block(cohort.round)
@@ -69,6 +74,7 @@ class Scheduler:
                 opened_at = (
                     min(job.history[base_version - 1].committed_unix_seconds, now) if base_version else now
                 )
+                self._last_viable_at = now
                 self.open_rounds.append(OpenRound(cohort.round, block, set(cohort.client_ids), opened_at))
         self.pacer.update_deadlines(self.open_rounds, now)
 
@@ -116,21 +122,25 @@ class Scheduler:
         """Return a larger cohort for the oldest round if its own clients cannot reach min_updates."""
         open_round = self.open_rounds[0]
         viable_ids = set(open_round.delivered_ids)
-        if open_round.extension_count < 2:
+        if open_round.extension_count < _MAX_TRUSTED_EXTENSIONS:
             present_ids = {client.client_id for client in self.roster.list_present_clients(now)}
             viable_ids |= open_round.client_ids & present_ids
         if len(viable_ids) >= self.descriptor.min_updates:
             self._last_viable_at = now
             return []
-        if now < self._last_viable_at + _DESERTION_STALL_TIMEOUTS * self.timing.stall_timeout_seconds:
+        deserted_seconds = now - self._last_viable_at
+        stall_seconds = self.timing.stall_timeout_seconds
+        if deserted_seconds < stall_seconds or now < self._next_addition_at:
             return []
-        missing_count = self.descriptor.spec.clients_per_round - len(viable_ids)
+        missing_count = self.descriptor.max_cohort_size - len(open_round.client_ids)
+        if deserted_seconds > _DESERTION_LIMIT_ROUNDS * (open_round.train_seconds or stall_seconds):
+            missing_count = max(missing_count, self.descriptor.min_updates - len(viable_ids))
         additions = self.selector.select_additions(
             open_round.client_ids, missing_count, self.latest_version, now
         )
         if not additions:
             return []
-        self._last_viable_at = now
+        self._next_addition_at = now + (open_round.train_seconds or 0.0) + stall_seconds
         return [Cohort(open_round.number, (*additions, *job.cohorts[0].client_ids))]
 
     def plan_next_cohort(
@@ -140,11 +150,12 @@ class Scheduler:
         number = history[-1].round + self.descriptor.open_round_count
         if number > self.descriptor.spec.rounds:
             return []
-        for contribution in counted:
-            self.roster.record_work(
-                contribution.client_id, min(contribution.step_count / self.descriptor.spec.local_steps, 1.0)
-            )
-        missed_ids = self.open_rounds[0].client_ids - {contribution.client_id for contribution in counted}
+        work_shares = {
+            item.client_id: min(item.step_count / self.descriptor.spec.local_steps, 1.0) for item in counted
+        }
+        self.roster.record_work(work_shares)
+        self.pacer.record_work(list(work_shares.values()))
+        missed_ids = self.open_rounds[0].client_ids - work_shares.keys()
         return [Cohort(number, self.selector.select_cohort(history, missed_ids, population, now))]
 
     def create_timing_hints(self, population: int) -> TimingHints:
@@ -160,7 +171,7 @@ class Scheduler:
         for open_round in self.open_rounds:
             diverged_count = self.losses.count_diverged(open_round.number)
             if open_round.number > job.resumed_version and 2 * diverged_count > len(open_round.client_ids):
-                return f"{diverged_count} clients reported a non-finite loss in round {open_round.number}"
+                return f"{diverged_count} clients report an exploding or non-finite loss in round {open_round.number}"
         return find_divergence(job.history[job.resumed_version :], self.descriptor.spec.divergence_factor)
 
     def record_measurements(self, client_id: str, check_in: CheckIn) -> None:

@@ -131,9 +131,9 @@ class Selector:
     ) -> tuple[str, ...]:
         """Return up to `count` more clients for a round that is below min_updates."""
         ready_clients = self.list_ready_clients(latest_version, now)
-        return _enrol_clients(
-            [client for client in ready_clients if client.client_id not in assigned_ids][:count]
-        )
+        additions = [client for client in ready_clients if client.client_id not in assigned_ids][:count]
+        self._rotation_credit = max(self._rotation_credit, count - len(additions) - self.prefetching_count)
+        return _enrol_clients(additions)
 
     def _rank_client(self, client: InvitedClient) -> float:
         """Return a key that sorts late invitations first, and shortens the tenure of a client with few steps."""
