@@ -24,7 +24,7 @@ from fedlap.transport.provisioning import initialise_cluster
 
 # Parameters per second whose updates and patches one worker handles at about a third of a core.
 _WORKER_PARAMETERS_PER_SECOND = 8_000_000
-_MAX_COHORT_PER_WORKER = 25
+_MAX_COHORT_PER_WORKER = 10
 
 
 @dataclass(frozen=True)
