@@ -1,0 +1,44 @@
+# Rotation by a steady stream of invitations
+
+## Problem
+
+A phone needs all blocks to train one, so cohorts must be sticky. They must also rotate through the fleet
+(coverage), with bounded catch-up traffic, for jobs from 15 to 300 rounds and with no setting.
+
+## Options for the rotation
+
+| Option | Outcome |
+|---|---|
+| A fixed tenure, after which a phone is replaced | Rejected on paper: the first cohort expires all at once, and the prefetch limit then delays its replacement by many rounds. A tenure of 30 also never rotates in a 15-round job |
+| Rank by total contributions in every round | Rejected on paper: in a small fleet, a standby phone and a member swap in every round, and each swap loses the provisional block |
+| Invite at a steady rate; the cohort is the latest invited that are ready | Chosen |
+
+The order of invitations never changes, so it is sticky by construction, and it fits in the cohort's list in
+the record, so it survives a failover. The default rate gives each known phone one tenure per job.
+
+The limit on phones that catch up at once is 0.6 x `clients_per_round`, not the 0.3 of the starting design.
+At round k of a first pass, catching up takes about 0.23 k + 1.5 rounds. By that estimate 0.3 to 0.4 reaches
+a coverage of 0.35 in wide.toml, and 0.6 reaches 0.45. In realistic.toml the rate, not the limit, binds.
+
+A client reports its own number of contributions. The leader then needs no table of idle phones, and none to
+rebuild after a failover. A client that lies is invited more often, and gains nothing else.
+
+## A limit cycle after every failover
+
+In faults.toml the period settled into 6.4 s, 8.2 s, 0.3 s, for ever, after one fault. When two commits
+follow each other at once, every member is still downloading the first patch at the second commit. The
+readiness test allowed half a patch, so it judged the whole cohort unready and opened a round with almost
+nobody. That round was late, the next one was already complete, and the two commits were back to back again.
+
+The test now allows 1.25 patches, and unused tickets go to former members whatever their state.
+`test_back_to_back_commits_keep_the_cohort` holds the first part.
+
+## Adding clients to a stuck round
+
+The first version added as many clients as the round lacked. With 20 of 33 phones cut off, that gave a
+selection factor of 1.67, although 2 more phones would have reached `min_updates`. Additions now stay within
+1.3x. Only after ten rounds' time without a way to reach `min_updates` does the leader exceed it, by the
+missing number: otherwise a job whose cohort is gone for good would never continue.
+
+An added client may already hold version r-1, one above the round's base. It lays the older revision of that
+one block over its model for the round, so its installed version never decreases.
