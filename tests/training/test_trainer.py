@@ -1,3 +1,5 @@
+import math
+
 import numpy as np
 import pytest
 import torch
@@ -115,6 +117,28 @@ def test_failure_case_15_the_weight_is_the_number_of_examples_really_trained(tmp
     assert result.delta.any() == bool(chat_count)
     assert (result.train_loss is None) == (chat_count == 0)
     assert trainer.evaluate_held_out() is None
+
+
+def test_a_round_whose_own_steps_make_the_loss_explode_reports_infinity(tmp_path):
+    source = rewrite_tensors(
+        create_checkpoint(tmp_path / "source"),
+        lambda tensors: tensors | {"model.norm.weight": 4 * tensors["model.norm.weight"]},
+    )
+    job = ImportedJob(source, tmp_path, learning_rate=0.01)
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+    job.load_trainer(trainer)
+    for _ in range(9):
+        block = job.get_next_block()
+        result = train_round(trainer, block)
+        assert math.isfinite(result.train_loss)
+        job.append_version(result.delta)
+        trainer.write_block(block, job.blocks[block])
+
+    ImportedJob(job.export_version(9, tmp_path / "v9"), tmp_path / "next", learning_rate=10).load_trainer(
+        trainer
+    )
+
+    assert train_round(trainer, 0).train_loss == math.inf
 
 
 def test_a_checkpoint_with_a_missing_tensor_is_refused(tmp_path):

@@ -21,6 +21,7 @@ class RoundResult:
     example_count: int
     """Distinct examples that the round trained on: the update's weight."""
     train_loss: float | None = None
+    """NaN or infinity reports the round as diverged, and discards the update."""
 
 
 class Trainer(Protocol):

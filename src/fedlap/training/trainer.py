@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -23,9 +23,11 @@ from fedlap.training.causal_model import (
 )
 from fedlap.training.chats import read_chats
 from fedlap.training.dataset import ClientDataset
+from fedlap.training.examples import Example
 
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTH = 256
+_MIN_DIVERGENCE_NATS = 2.0
 
 
 @dataclass
@@ -34,9 +36,8 @@ class _Round:
     working_copy: torch.Tensor
     """Flat float32 values. Adam on 16-bit weights would round most steps away."""
     optimiser: torch.optim.Adam
-    example_count: int = 0
-    target_count: int = 0
-    loss_sum: float = 0.0
+    loss_sums: dict[Example, float] = field(default_factory=dict)
+    """In training order, each from before its own step."""
 
 
 class TransformersTrainer:
@@ -107,9 +108,7 @@ class TransformersTrainer:
             loss_sum = compute_loss_sum(self.model, example, substitutes)
             loss_sum.backward()
             losses[example] = loss_sum.item()
-            current.loss_sum += losses[example]
-            current.target_count += len(example.target_positions)
-            current.example_count += 1
+        current.loss_sums |= losses
         step_factor = self.dataset.guard.compute_step_factor(losses)
         current.optimiser.param_groups[0]["lr"] = self._job.learning_rate * step_factor
         current.optimiser.step()
@@ -122,8 +121,8 @@ class TransformersTrainer:
         delta = current.working_copy.detach()
         for name, values in self._split_block(current.block, delta).items():
             values -= self._parameters[current.block][name]
-        train_loss = current.loss_sum / current.target_count if current.target_count else None
-        return RoundResult(delta.numpy(), current.example_count, train_loss)
+        train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
+        return RoundResult(delta.numpy(), len(current.loss_sums), train_loss)
 
     def evaluate_held_out(self) -> float | None:
         if self.dataset.held_out_example is None:
@@ -131,6 +130,21 @@ class TransformersTrainer:
         loss = compute_mean_loss(self.model, [self.dataset.held_out_example])
         self.dataset.guard.record_held_out_loss(loss)
         return loss
+
+    def _compute_train_loss(self, loss_sums: dict[Example, float]) -> float:
+        """Return the mean loss per token, or infinity if the round's own steps made the loss explode.
+
+        A step size that is far too large raises the loss within round 1, so the service sees no rise.
+        """
+        examples = list(loss_sums)
+        first_loss, last_loss = (
+            loss_sums[example] / len(example.target_positions) for example in (examples[0], examples[-1])
+        )
+        min_initial_loss = (last_loss - _MIN_DIVERGENCE_NATS) / self._job.spec.divergence_factor
+        # The first comparison is free, but between two examples. The second confirms it on one.
+        if first_loss < min_initial_loss and compute_mean_loss(self.model, examples[-1:]) < min_initial_loss:
+            return math.inf
+        return sum(loss_sums.values()) / sum(len(example.target_positions) for example in examples)
 
     def _convert_bits(self, bits: BlockBits) -> torch.Tensor:
         # The copy is needed because PyTorch does not support read-only arrays.
