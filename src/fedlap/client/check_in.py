@@ -25,7 +25,8 @@ _REQUEST_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip
 _MAX_REPLY_BYTES = 16 * 2**20
 _MAX_FIRST_TIMEOUT_SECONDS = 3.0
 _MAX_TIMEOUT_SECONDS = 30.0
-_MIN_UNINVITED_BACKOFF_SECONDS = 5.0
+_MIN_UNINVITED_BACKOFF_SECONDS = 60.0
+"""Lower bound on the backoff's limit. At 5 s, the retries of 20,000 clients keep the leader overloaded."""
 
 
 class LeaderConnection:

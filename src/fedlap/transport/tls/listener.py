@@ -17,6 +17,8 @@ _EVENTS_PER_CALLBACK = 64
 # Handshakes queue separately, so that a burst of them does not delay established connections.
 _HANDSHAKES_PER_CALLBACK = 8
 _ACCEPTS_PER_CALLBACK = 16
+# While handshakes queue up, new connections wait in the kernel's backlog, where a timeout wastes no work.
+_SATURATED_ACCEPTS_PER_CALLBACK = 2
 _ACCEPT_RETRY_SECONDS = 0.5
 # Each TLS record passes through the interpreter lock, so more threads only contend for it.
 _MAX_WORKER_COUNT = 4
@@ -84,7 +86,8 @@ class TlsListener:
             self._loop.add_reader(listening_socket.fileno(), self._accept_connections, listening_socket)
 
     def _accept_connections(self, listening_socket: socket.socket) -> None:
-        for _ in range(_ACCEPTS_PER_CALLBACK):
+        is_saturated = len(self.handshake_epoll.poll(0, _HANDSHAKES_PER_CALLBACK)) == _HANDSHAKES_PER_CALLBACK
+        for _ in range(_SATURATED_ACCEPTS_PER_CALLBACK if is_saturated else _ACCEPTS_PER_CALLBACK):
             try:
                 plain_socket, peer_address = listening_socket.accept()
             except (BlockingIOError, ConnectionError):
