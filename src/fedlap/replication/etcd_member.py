@@ -24,7 +24,8 @@ from fedlap.transport.tasks import run_until_first_exit
 REQUIRED_FREE_BYTES = 160 * 2**20
 """etcd preallocates two log segments of 64 MB."""
 HEALTH_CHECK_SECONDS = 3.0
-MAX_FAILED_HEALTH_CHECKS = 4
+UNHEALTHY_CHECK_SECONDS = 1.0
+MAX_FAILED_HEALTH_CHECKS = 10
 SETTLE_SECONDS = 0.05
 """Coordinators that start together agree on a generation within this time, which saves restarts."""
 
@@ -127,7 +128,7 @@ class EtcdMember:
     async def _watch_health(self, backoff: Backoff) -> None:
         failure_count = 0
         while True:
-            await asyncio.sleep(HEALTH_CHECK_SECONDS)
+            await asyncio.sleep(HEALTH_CHECK_SECONDS if self.is_healthy else UNHEALTHY_CHECK_SECONDS)
             try:
                 await self._election.check_health()
             except UnavailableError:
