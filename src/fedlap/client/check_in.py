@@ -25,6 +25,7 @@ _REQUEST_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip
 _MAX_REPLY_BYTES = 16 * 2**20
 _MAX_FIRST_TIMEOUT_SECONDS = 3.0
 _MAX_TIMEOUT_SECONDS = 30.0
+_MAX_ELECTION_TIMEOUT_FACTOR = 4
 _MIN_UNINVITED_BACKOFF_SECONDS = 60.0
 """Lower bound on the backoff's limit. At 5 s, the retries of 20,000 clients keep the leader overloaded."""
 
@@ -92,14 +93,18 @@ class LeaderConnection:
         stall_seconds = self._last_reply.stall_timeout_seconds
         wait_seconds = min(2 * stall_seconds, MAX_WAIT_SECONDS)
         backoff = Backoff(0.1, max(stall_seconds / 2, 0.1))
+        timeout_seconds = stall_seconds
         while True:
             await asyncio.sleep(delay_seconds)
             request = msgspec.structs.replace(
                 create_request(), wait_seconds=wait_seconds, await_leadership=True
             )
             try:
-                return await self._send(url, request, wait_seconds + stall_seconds)
+                return await self._send(url, request, wait_seconds + timeout_seconds)
             except UnavailableError as error:
+                if isinstance(error.__cause__, TimeoutError):
+                    # A coordinator that the whole cohort connects to is slow. A retry costs it a handshake.
+                    timeout_seconds = min(2 * timeout_seconds, _MAX_ELECTION_TIMEOUT_FACTOR * stall_seconds)
                 delay_seconds = backoff.compute_delay(error.retry_after_seconds)
                 if error.leader_url and error.leader_url not in self._urls:
                     self._urls = (*self._urls, error.leader_url)

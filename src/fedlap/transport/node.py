@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import fcntl
+import gc
 import resource
 import shutil
 import signal
@@ -86,6 +87,7 @@ def run_until_signalled(coroutine: Coroutine[Any, Any, object]) -> None:
 
     configure_logging()
     raise_open_file_limit()
+    gc.freeze()  # Full collections, which stop the event loop, then skip the imported modules.
     uvloop.run(run_main_task())
 
 

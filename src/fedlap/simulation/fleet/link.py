@@ -9,6 +9,7 @@ from weakref import WeakSet
 
 import aiohttp
 
+_IP_BIND_ADDRESS_NO_PORT = 24
 _TCP_REPAIR = 19
 _DRAIN_POLL_SECONDS = 0.005
 
@@ -19,6 +20,8 @@ class PhoneSockets:
 
     def create_socket(self, address_info: aiohttp.AddrInfoType) -> socket.socket:
         connection = socket.socket(*address_info[:3])
+        # Otherwise every bind searches the ports of all the worker's phones.
+        connection.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
         self._sockets.add(connection)
         return connection
 

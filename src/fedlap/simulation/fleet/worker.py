@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +22,8 @@ from fedlap.transport.tasks import run_until_first_exit
 _COLLECTION_THRESHOLDS = (20_000, 20, 100)
 # Two, so that the generation of a large update does not hold up the decoding of a patch.
 _THREAD_COUNT = 2
+# Real phones take no CPU time from the servers.
+_NICE_INCREMENT = 5
 
 
 def create_phones(spec: WorkerSpec, writer: HistoryWriter) -> dict[str, Phone]:
@@ -65,4 +68,5 @@ async def _apply_faults(phones: dict[str, Phone]) -> None:
 
 
 if __name__ == "__main__":
+    os.nice(_NICE_INCREMENT)
     run_until_signalled(run_worker(decode_message(Path(sys.argv[1]).read_bytes(), WorkerSpec)))
