@@ -49,6 +49,20 @@ async def test_body_arrives_whole_and_a_pipelined_request_follows(servers, size_
     assert await read_reply(reader) == b"ok\n"
 
 
+@pytest.mark.parametrize("size_bytes", [2**19 - 1000, 2**19 + 1, 2**19 + 2**14, 2**20])
+async def test_body_that_fills_the_parser_buffer_before_the_handler_reads_arrives_whole(servers, size_bytes):
+    async def hash_buffered_body(request):
+        _, high_water_bytes = request.content.get_read_buffer_limits()
+        await wait_until(lambda: request.content.total_bytes >= min(size_bytes, high_water_bytes + 1))
+        return await hash_body(request)
+
+    node = await servers.start_node([web.put("/v1/hash", hash_buffered_body)])
+    body = os.urandom(size_bytes)
+    reader, writer = await servers.send_header(node, "PUT /v1/hash", f"Content-Length: {size_bytes}", "")
+    writer.write(body)
+    assert await read_reply(reader) == hashlib.sha256(body).hexdigest().encode()
+
+
 async def test_body_in_short_records_arrives_whole(servers):
     node = await servers.start_node(ROUTES)
     body = os.urandom(700_000)

@@ -38,6 +38,9 @@ async def receive_body(request: web.Request, max_size_bytes: int, consume: Consu
         if parsed:
             await asyncio.to_thread(consume, memoryview(parsed))
         del parsed
+        # aiohttp defers the end of a body whose last bytes filled its buffer until that buffer is read.
+        if not unparsed_bytes:
+            return
         try:
             await reception.run()
         finally:
