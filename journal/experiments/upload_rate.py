@@ -43,7 +43,7 @@ async def main() -> None:
         for hold_seconds in (0, 0, 0, 1, 1, 1):
             update = PendingUpdate("job", 1, 0, str(hold_seconds), TimedPayload(bytes(SIZE_BYTES), "0" * 64))
             rate, started_at = RateEstimator(), time.monotonic()
-            await UploadRequest(update, 0).send(http, URL, 5.0, rate)
+            await UploadRequest(update, 0).send_update(http, URL, 5.0, rate)
             rates = {
                 "last write": SIZE_BYTES / (TimedPayload.read_times[-1] - started_at),
                 "answer": SIZE_BYTES / (time.monotonic() - started_at),

@@ -63,7 +63,7 @@ async def leader(coordinators: list[Coordinator]) -> AsyncIterator[LeaderConnect
 
 async def test_first_contact_follows_the_leader_url_and_polls_with_the_tag(coordinators, leader) -> None:
     assert await leader.check_in(CheckIn) == create_invitation(5)
-    await leader.poll(CheckIn, should_hold=True)
+    await leader.poll_leader(CheckIn, should_hold=True)
     assert any(request.state_tag == "tag-5" and request.wait_seconds for request in coordinators[0].requests)
 
 
@@ -71,7 +71,7 @@ async def test_first_contact_follows_the_leader_url_and_polls_with_the_tag(coord
 async def test_silent_failing_or_outdated_leader_is_replaced(coordinators, leader, answer) -> None:
     await leader.check_in(CheckIn)
     coordinators[0].answer, coordinators[2].answer = answer, create_invitation(6)
-    assert await leader.poll(CheckIn, should_hold=True) == create_invitation(6)
+    assert await leader.poll_leader(CheckIn, should_hold=True) == create_invitation(6)
     assert coordinators[2].requests[-1].await_leadership
 
 

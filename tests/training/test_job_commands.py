@@ -15,7 +15,7 @@ from typer.testing import CliRunner
 from fedlap.cli.main import app
 from fedlap.operations.job_file import load_job_file
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
-from fedlap.transport.provisioning import write_access_profile
+from fedlap.transport.config import write_access_profile
 from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.cluster import run_cluster, wait_until
 

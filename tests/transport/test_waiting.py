@@ -21,3 +21,16 @@ async def test_signal_wakes_only_current_waiters():
     signal.notify()
     assert await asyncio.gather(*waiters) == [True, True]
     assert await signal.wait_for_change(0) is False
+
+
+async def test_wait_until_outlasts_unrelated_changes_and_reports_a_timeout():
+    signal, values = ChangeSignal(), []
+    waiter = asyncio.create_task(signal.wait_until(lambda: len(values) == 2))
+    for value in range(2):
+        await asyncio.sleep(0)
+        assert not waiter.done()
+        values.append(value)
+        signal.notify()
+    assert await waiter is True
+    assert await signal.wait_until(lambda: values, 0) is True
+    assert await signal.wait_until(lambda: not values, 0) is False

@@ -12,7 +12,7 @@ from fedlap.client.events import CheckInAnswered, Observer
 from fedlap.protocol.device_messages import CHECK_IN_PATH, MAX_WAIT_SECONDS, CheckIn, CheckInReply
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import UnavailableError
-from fedlap.transport.http_client import HttpClient
+from fedlap.transport.http_client import JSON_HEADERS, HttpClient
 from fedlap.transport.retry import Backoff
 from fedlap.transport.streams import read_limited
 from fedlap.transport.tasks import run_until_first_exit
@@ -21,7 +21,6 @@ logger = logging.getLogger(__name__)
 
 _HOLD_FRACTION = 0.25
 """Part of the stall timeout for which the leader holds a check-in past the expected announcement."""
-_REQUEST_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
 _MAX_REPLY_BYTES = 16 * 2**20
 _MAX_FIRST_TIMEOUT_SECONDS = 3.0
 _MAX_TIMEOUT_SECONDS = 30.0
@@ -47,7 +46,7 @@ class LeaderConnection:
         is_redirected = False
         while True:
             try:
-                return await self._send(url, create_request(), timeout_seconds)
+                return await self._send_check_in(url, create_request(), timeout_seconds)
             except UnavailableError as error:
                 # Two coordinators may name each other during an election, so only one redirect is free.
                 is_redirected = not is_redirected and error.leader_url not in (None, url)
@@ -57,9 +56,9 @@ class LeaderConnection:
                     timeout_seconds = min(1.5 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
                 url = error.leader_url or random.choice([u for u in self._urls if u != url] or [url])
 
-    async def poll(self, create_request: Callable[[], CheckIn], should_hold: bool) -> CheckInReply:
+    async def poll_leader(self, create_request: Callable[[], CheckIn], should_hold: bool) -> CheckInReply:
         """Wait at the leader for a change. If it fails or is overdue, wait at all coordinators."""
-        assert self._leader_url is not None, "poll follows a successful check-in"
+        assert self._leader_url is not None, "poll_leader follows a successful check-in"
         leader_url, reply = self._leader_url, self._last_reply
         stall_seconds = reply.stall_timeout_seconds
         expected_seconds = reply.next_announcement_seconds
@@ -70,7 +69,7 @@ class LeaderConnection:
             request = msgspec.structs.replace(request, state_tag=reply.state_tag, wait_seconds=wait_seconds)
         try:
             timeout_seconds = request.wait_seconds + (1 - _HOLD_FRACTION) * stall_seconds
-            return await self._send(leader_url, request, timeout_seconds)
+            return await self._send_check_in(leader_url, request, timeout_seconds)
         except UnavailableError as error:
             delays = dict.fromkeys(self._urls, 0.0)
             delays[leader_url] = Backoff().compute_delay(error.retry_after_seconds)
@@ -78,14 +77,14 @@ class LeaderConnection:
             *(self._wait_for_election(url, create_request, delay) for url, delay in delays.items())
         )
 
-    async def withdraw(self, request: CheckIn) -> None:
+    async def release_invitation(self, request: CheckIn) -> None:
         """Tell the leader, in one short attempt, that the client gives up its invitation."""
         if self._leader_url is not None and self._last_reply.is_invited:
             timeout_seconds = min(self._last_reply.stall_timeout_seconds, 2.0)
             try:
-                await self._send(self._leader_url, request, timeout_seconds)
+                await self._send_check_in(self._leader_url, request, timeout_seconds)
             except UnavailableError as error:
-                logger.debug("the leader missed the withdrawal: %s", error)
+                logger.debug("the release of the invitation failed: %s", error)
 
     async def _wait_for_election(
         self, url: str, create_request: Callable[[], CheckIn], delay_seconds: float
@@ -100,7 +99,7 @@ class LeaderConnection:
                 create_request(), wait_seconds=wait_seconds, await_leadership=True
             )
             try:
-                return await self._send(url, request, wait_seconds + timeout_seconds)
+                return await self._send_check_in(url, request, wait_seconds + timeout_seconds)
             except UnavailableError as error:
                 if isinstance(error.__cause__, TimeoutError):
                     # A coordinator that the whole cohort connects to is slow. A retry costs it a handshake.
@@ -110,7 +109,7 @@ class LeaderConnection:
                     self._urls = (*self._urls, error.leader_url)
                     url = error.leader_url
 
-    async def _send(self, url: str, request: CheckIn, timeout_seconds: float) -> CheckInReply:
+    async def _send_check_in(self, url: str, request: CheckIn, timeout_seconds: float) -> CheckInReply:
         # The timeout is on silence, not on the total: a long list of manifests takes time on a slow link.
         timeout = aiohttp.ClientTimeout(
             connect=timeout_seconds - request.wait_seconds, sock_read=timeout_seconds
@@ -119,7 +118,7 @@ class LeaderConnection:
             "POST",
             url + CHECK_IN_PATH,
             data=encode_message(request),
-            headers=_REQUEST_HEADERS,
+            headers=JSON_HEADERS,
             timeout=timeout,
             auto_decompress=True,
         ) as response:

@@ -1,6 +1,7 @@
 """The client's outer loop: availability, invitations and the change from job to job."""
 
 import asyncio
+import errno
 import logging
 import time
 from collections.abc import Sequence
@@ -11,7 +12,7 @@ from fedlap.client.check_in import LeaderConnection
 from fedlap.client.context import JobContext
 from fedlap.client.delivery import deliver_update
 from fedlap.client.download import Downloader
-from fedlap.client.events import Event, JobCompleted, JobOpened, Observer
+from fedlap.client.events import DiskFull, Event, JobCompleted, JobOpened, Observer
 from fedlap.client.interfaces import (
     Availability,
     Download,
@@ -35,6 +36,7 @@ logger = logging.getLogger(__name__)
 _MAX_DESCRIPTOR_BYTES = 16 * 2**20
 _MIN_SLEEP_SECONDS = 0.05
 _NO_EXAMPLES_SLEEP_SECONDS = 3600.0
+_DISK_FULL_RETRY_RANGE_SECONDS = (1.0, 600.0)
 
 
 class Client:
@@ -76,7 +78,7 @@ class Client:
             await run_until_first_exit(self._serve_jobs(stop_after_job), self._availability.wait_until(False))
             if stop_after_job and self._completed_digest is not None:
                 return
-            await self._leader.withdraw(self._create_request(is_available=False))
+            await self._leader.release_invitation(self._create_request(is_available=False))
             await self._http.close_connections()
 
     async def deliver_update(self, update: PendingUpdate) -> UploadReply:
@@ -87,13 +89,13 @@ class Client:
 
     async def _serve_jobs(self, stop_after_job: bool) -> None:
         while True:
-            reply = await self._take_part(await self._leader.check_in(self._create_request))
+            reply = await self._participate_in_jobs(await self._leader.check_in(self._create_request))
             if stop_after_job and self._completed_digest is not None:
                 return
             await self._http.close_connections()
             await self._sleep_uninvited(reply.retry_after_seconds)
 
-    async def _take_part(self, reply: CheckInReply) -> CheckInReply:
+    async def _participate_in_jobs(self, reply: CheckInReply) -> CheckInReply:
         """Work in the announced job, and in any job that replaces it. Return the last reply."""
         backoff = Backoff()
         while reply.job is not None and reply.job.descriptor_digest != self._completed_digest:

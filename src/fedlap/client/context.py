@@ -23,9 +23,8 @@ class JobContext:
     changes: ChangeSignal = field(default_factory=ChangeSignal)
     """Notified after every change of the pipeline, the servers or the store."""
 
-    async def wait_until(self, predicate: Callable[[], bool]) -> None:
-        while not predicate():
-            await self.changes.wait_for_change()
+    async def wait_until(self, condition: Callable[[], bool]) -> None:
+        await self.changes.wait_until(condition)
 
     async def start_resync(self, reason: ResyncReason, blocks: Collection[int] = ()) -> None:
         self.pipeline.request_resync(reason, blocks)

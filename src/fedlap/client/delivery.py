@@ -87,7 +87,7 @@ async def _send_request(
     try:
         stall_seconds, rate = context.servers.stall_timeout_seconds, context.pipeline.pacer.upload_rate
         reply = await run_until_first_exit(
-            request.send(context.http, aggregator.url, stall_seconds, rate), raise_when_removed()
+            request.send_update(context.http, aggregator.url, stall_seconds, rate), raise_when_removed()
         )
         return reply
     finally:

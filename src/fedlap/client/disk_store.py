@@ -12,7 +12,6 @@ One thread makes all changes to blobs and to job.json, in order, so cancellation
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 import shutil
 from collections.abc import Callable, Collection, Iterable, Sequence, Set
@@ -29,7 +28,6 @@ from fedlap.client.trainer import BlockBits
 from fedlap.codec.patch import iterate_patch
 from fedlap.protocol.encoding import Count, Digest, decode_message, encode_message
 from fedlap.protocol.errors import (
-    ConflictError,
     FedlapError,
     IntegrityError,
     InvalidInputError,
@@ -39,6 +37,7 @@ from fedlap.protocol.layout import BYTES_PER_PARAMETER, Asset
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import write_file_durably
+from fedlap.storage.locks import lock_directory
 
 logger = logging.getLogger(__name__)
 
@@ -70,12 +69,8 @@ class DiskStore:
         self._executor = ThreadPoolExecutor(1, "fedlap-store")
 
     def __enter__(self) -> Self:
-        self._lock_file = (self._directory / "lock").open("w")
-        try:
-            fcntl.flock(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            self._lock_file.close()
-            raise ConflictError(f"another client is using the directory {self._directory}") from None
+        directory = self._directory
+        self._lock_file = lock_directory(directory, f"another client is using the directory {directory}")
         return self
 
     def __exit__(self, *exception_info: object) -> None:
@@ -150,10 +145,7 @@ class DiskStore:
 
     def add_blob(self, chunks: Iterable[Any], expected_digest: str | None = None) -> str:
         """Store the concatenated buffers durably and return their digest. Blocks."""
-        with self.blobs.open_writer() as writer:
-            for chunk in chunks:
-                writer.write(memoryview(chunk))
-            digest = writer.finish(expected_digest)
+        digest = self.blobs.write_chunks(map(memoryview, chunks), expected_digest)
         self._digests = self._digests | {digest}
         return digest
 

@@ -1,4 +1,4 @@
-"""The upload half of the communication path: check, encode and deliver each update until it is settled."""
+"""The upload half of the communication path: check, encode and deliver each update until its round ends."""
 
 import asyncio
 import logging

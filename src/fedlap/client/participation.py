@@ -1,6 +1,5 @@
-"""One stay of a client in a job, from the invitation until its work is settled."""
+"""A client's participation in a job, from the invitation until its transfers are complete."""
 
-import asyncio
 import contextlib
 import time
 
@@ -51,7 +50,7 @@ class Participation:
         self._was_catching_up = False
 
     async def run(self, reply: CheckInReply, received_at: float) -> CheckInReply:
-        """Return the reply that ends the stay: no invitation, a finished job, or another job."""
+        """Return the reply that ends the participation: no invitation, a finished job, or another job."""
         self._apply_reply(reply, received_at)
         stored_updates = await self._outbox.restore_updates()
         last_reply = await run_until_first_exit(
@@ -68,10 +67,10 @@ class Participation:
         while True:
             is_finished = reply.job is not None and reply.job.is_finished
             if reply.job is not None and chain.latest_version < reply.job.latest_version:
-                reply = await self._leader.poll(self._create_request, should_hold=False)
+                reply = await self._leader.poll_leader(self._create_request, should_hold=False)
             elif reply.is_invited and not is_finished:
                 reply = await self._poll_leader()
-            elif await self._wait_until_settled(reply, is_finished):
+            elif await self._wait_for_transfers(reply, is_finished):
                 return reply
             else:
                 reply = await self._leader.check_in(self._create_request)
@@ -97,10 +96,10 @@ class Participation:
         self._context.changes.notify()
 
     async def _poll_leader(self) -> CheckInReply:
-        """Hold a check-in at the leader, and replace it when the leader may be waiting for news."""
+        """Hold a check-in at the leader, and replace it when the leader may be waiting for a report."""
         while True:
             reply = await run_until_first_exit(
-                self._leader.poll(self._create_request, should_hold=True),
+                self._leader.poll_leader(self._create_request, should_hold=True),
                 self._context.wait_until(self._has_urgent_report),
             )
             if reply is not None:
@@ -116,7 +115,7 @@ class Participation:
             or (self._was_catching_up and is_current and not pipeline.has_assignments)
         )
 
-    async def _wait_until_settled(self, reply: CheckInReply, is_finished: bool) -> bool:
+    async def _wait_for_transfers(self, reply: CheckInReply, is_finished: bool) -> bool:
         """Wait for the uploads, or for the final version. Return False when the next check-in is due."""
         pipeline = self._pipeline
 
@@ -126,10 +125,7 @@ class Participation:
                 pipeline.example_count is None or not pipeline.list_corrections(version, None)
             )
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(max(reply.retry_after_seconds, reply.stall_timeout_seconds)):
-                await self._context.wait_until(
-                    lambda: self._outbox.is_empty and (not is_finished or has_final_version())
-                )
-                return True
-        return False
+        return await self._context.changes.wait_until(
+            lambda: self._outbox.is_empty and (not is_finished or has_final_version()),
+            max(reply.retry_after_seconds, reply.stall_timeout_seconds),
+        )

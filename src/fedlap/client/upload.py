@@ -47,15 +47,23 @@ class UploadRequest(aiohttp.Payload):
         super().__init__(None, content_type="application/octet-stream")
         self._update = update
         self._offset = offset
-        self._length_bytes = self._size = 0 if offset is None else update.payload.size_bytes - offset
-        self._consumed = True  # Stops aiohttp from repeating the request at an outdated offset.
+        self._length_bytes = 0 if offset is None else update.payload.size_bytes - offset
         self._transport: asyncio.Transport | None = None
         self._written_bytes = 0
         self._initial_acknowledged_bytes: int | None = None
         self._started_at = self._progressed_at = time.monotonic()
         self.delivered_bytes = 0
 
-    async def send(
+    @property
+    def size(self) -> int:
+        return self._length_bytes
+
+    @property
+    def consumed(self) -> bool:
+        """True stops aiohttp from repeating the request at an outdated offset."""
+        return True
+
+    async def send_update(
         self, http: HttpClient, server_url: str, stall_timeout_seconds: float, rate: RateEstimator
     ) -> UploadReply:
         """Return the answer. Raise UnavailableError after stall_timeout_seconds without progress."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedlap.coordinator.state import ServiceState, control_job
+from fedlap.model.tensor_file import read_file_chunks
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.replication import state_files
@@ -20,7 +21,6 @@ from fedlap.transport.config import NodeConfig, load_node_config
 from fedlap.transport.node import lock_data_directory
 
 _BLOB_DIRECTORY_NAME = "blobs"
-_COPY_CHUNK_BYTES = 2**20
 
 
 def create_backup(node_directory: Path, backup_directory: Path) -> ServiceState:
@@ -102,13 +102,8 @@ def _copy_blobs(state: ServiceState, source_directory: Path, target_directory: P
             continue
         path = source.get_path(digest)
         try:
-            file = path.open("rb")
+            target.write_chunks(read_file_chunks(path), digest)
         except FileNotFoundError:
             raise NotFoundError(f"blob {path} does not exist") from None
-        with file, target.open_writer() as writer:
-            while chunk := file.read(_COPY_CHUNK_BYTES):
-                writer.write(chunk)
-            try:
-                writer.finish(digest)
-            except IntegrityError:
-                raise IntegrityError(f"blob {path} is corrupt") from None
+        except IntegrityError:
+            raise IntegrityError(f"blob {path} is corrupt") from None

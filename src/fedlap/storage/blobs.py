@@ -101,11 +101,14 @@ class BlobStore:
     def write_blob(self, data: bytes | bytearray | memoryview) -> str:
         return self.write_chunks([data])
 
-    def write_chunks(self, chunks: Iterable[bytes | bytearray | memoryview]) -> str:
+    def write_chunks(
+        self, chunks: Iterable[bytes | bytearray | memoryview], expected_digest: str | None = None
+    ) -> str:
+        """Store the concatenation of `chunks`. Raise IntegrityError unless it has `expected_digest`."""
         with self.open_writer() as writer:
             for chunk in chunks:
                 writer.write(chunk)
-            return writer.finish()
+            return writer.finish(expected_digest)
 
     def delete_blob(self, digest: str) -> None:
         self.get_path(digest).unlink(missing_ok=True)

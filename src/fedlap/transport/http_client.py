@@ -20,7 +20,7 @@ _KEEPALIVE_SECONDS = 60.0
 _STREAM_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0, sock_read=60.0)
 _MAX_ERROR_SIZE_BYTES = 64 * 2**10
 _MAX_REPLY_SIZE_BYTES = 64 * 2**20
-_JSON_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
+JSON_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
 _ERROR_TYPES = (
     errors.InvalidInputError,
     errors.IntegrityError,
@@ -138,7 +138,7 @@ class HttpClient:
         timeout_seconds: float,
     ) -> MessageT | None:
         """Send `message` as JSON and decode the reply, all within `timeout_seconds`."""
-        options = {} if message is None else {"data": encode_message(message), "headers": _JSON_HEADERS}
+        options = {} if message is None else {"data": encode_message(message), "headers": JSON_HEADERS}
         # aiohttp treats a total of 0 as unlimited, and by default rounds long timeouts up to a second.
         timeout = aiohttp.ClientTimeout(total=max(timeout_seconds, 1e-3), ceil_threshold=float("inf"))
         async with self.request(method, url, timeout=timeout, auto_decompress=True, **options) as response:

@@ -3,20 +3,18 @@
 import asyncio
 import contextlib
 import dataclasses
-import fcntl
 import gc
 import resource
 import shutil
 import signal
-from collections.abc import AsyncIterator, Coroutine, Iterator
+from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import uvloop
 from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
-from fedlap.protocol.errors import ConflictError
-from fedlap.storage.durable import create_directory_durably
+from fedlap.storage.locks import lock_directory
 from fedlap.transport.authority import NodeCredentials
 from fedlap.transport.certificates import get_expiry_unix_seconds
 from fedlap.transport.config import NodeConfig, load_node_config
@@ -55,16 +53,8 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
             )
 
 
-@contextlib.contextmanager
-def lock_data_directory(config: NodeConfig) -> Iterator[None]:
-    """Hold the exclusive lock of the data directory. Raise ConflictError if the node is running."""
-    create_directory_durably(config.data_directory)
-    with (config.data_directory / "lock").open("a") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"{config.node_id} is running on {config.data_directory}") from None
-        yield
+def lock_data_directory(config: NodeConfig) -> IO[str]:
+    return lock_directory(config.data_directory, f"{config.node_id} is running on {config.data_directory}")
 
 
 def run_until_signalled(coroutine: Coroutine[Any, Any, object]) -> None:

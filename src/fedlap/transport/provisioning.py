@@ -25,19 +25,6 @@ from fedlap.transport.config import (
 from fedlap.transport.tokens import DEFAULT_LIFETIME_SECONDS, Role, TokenIssuer
 from fedlap.transport.toml_files import SECRET_FILE_MODE, load_toml_file, write_toml_file
 
-__all__ = [
-    "OPERATOR_PROFILE_NAME",
-    "Topology",
-    "create_access_profile",
-    "get_node_directory",
-    "initialise_cluster",
-    "load_authority",
-    "load_token_issuer",
-    "load_topology",
-    "write_access_profile",
-    "write_cluster",
-]
-
 OPERATOR_PROFILE_NAME = "operator.toml"
 _TOPOLOGY_FILE_NAME = "cluster.toml"
 _AUTHORITY_FILE_NAME = "authority.toml"
@@ -63,10 +50,12 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return self.coordinators + self.aggregators
 
     def replace_peer(self, new_peer: PeerConfig) -> "Topology":
-        def substitute(peers: Sequence[PeerConfig]) -> tuple[PeerConfig, ...]:
+        def replace_in_role(peers: Sequence[PeerConfig]) -> tuple[PeerConfig, ...]:
             return tuple(new_peer if peer.node_id == new_peer.node_id else peer for peer in peers)
 
-        return Topology(coordinators=substitute(self.coordinators), aggregators=substitute(self.aggregators))
+        return Topology(
+            coordinators=replace_in_role(self.coordinators), aggregators=replace_in_role(self.aggregators)
+        )
 
     def get_peer(self, node_id: str) -> PeerConfig:
         for peer in self.peers:

@@ -1,6 +1,7 @@
 """Notification of state changes within one event loop."""
 
 import asyncio
+from collections.abc import Callable
 
 
 class ChangeSignal:
@@ -14,6 +15,15 @@ class ChangeSignal:
         waiters, self._waiters = self._waiters, {}
         for waiter in waiters:
             _resolve_waiter(waiter, True)
+
+    async def wait_until(self, condition: Callable[[], object], timeout_seconds: float | None = None) -> bool:
+        """Test `condition` now and after every `notify`. Return False if it is false at the timeout."""
+        loop = asyncio.get_running_loop()
+        deadline = None if timeout_seconds is None else loop.time() + timeout_seconds
+        while not condition():
+            if not await self.wait_for_change(None if deadline is None else max(deadline - loop.time(), 0.0)):
+                return bool(condition())
+        return True
 
     async def wait_for_change(self, timeout_seconds: float | None = None) -> bool:
         """Return True at the next `notify`, or False after `timeout_seconds`."""
