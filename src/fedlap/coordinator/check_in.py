@@ -22,6 +22,8 @@ _LOADING_HOLD_SHARE = 0.25
 _MIN_LOADING_HOLD_SECONDS = 0.5
 # A client that closes its check-in is absent after this share of the stall timeout, unless it sends another.
 _RECONNECT_SHARE = 0.2
+# Check-ins per second while a version is overdue. Faster polling would starve the commit that clients await.
+_MAX_POLL_RATE = 500
 
 
 class CheckInHandler:
@@ -87,6 +89,7 @@ class CheckInHandler:
     def _create_invitation(self, client_id: str, check_in: CheckIn) -> CheckInReply:
         scheduler, now = self._runner.scheduler, get_time()
         next_deadline = scheduler.open_rounds[0].published_deadline if scheduler.open_rounds else None
+        shortest_hold_seconds = len(scheduler.roster.clients) / _MAX_POLL_RATE
         return CheckInReply(
             is_invited=True,
             state_tag=self._state_tag,
@@ -98,7 +101,9 @@ class CheckInHandler:
             ),
             aggregators=self._runner.aggregator_addresses,
             download_urls=self._node.config.download_urls,
-            next_announcement_seconds=None if next_deadline is None else max(next_deadline - now, 0.0),
+            next_announcement_seconds=None
+            if next_deadline is None
+            else max(next_deadline - now, shortest_hold_seconds),
             stall_timeout_seconds=scheduler.timing.stall_timeout_seconds,
         )
 

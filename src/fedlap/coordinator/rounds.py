@@ -8,6 +8,8 @@ from fedlap.protocol.job import JobDescriptor
 # After the deadline, uploads in progress get this share of the training time if the round is short of
 # updates. The transfers of a round have about this much slack, so it rarely delays training.
 _GRACE_SHARE = 0.3
+# Some client of a large cohort is always missing. Waiting for it would use up the slack of every round.
+_COMPLETE_SHARE = 0.99
 
 
 @dataclass
@@ -40,7 +42,7 @@ class OpenRound:
 
     @property
     def is_complete(self) -> bool:
-        return len(self.delivered_ids) >= len(self.client_ids)
+        return len(self.delivered_ids) >= _COMPLETE_SHARE * len(self.client_ids)
 
     def get_end_time(self, now: float) -> float:
         """Return the time of the last delivery if all clients have delivered, else the deadline."""
@@ -69,7 +71,8 @@ def decide_round(open_round: OpenRound, descriptor: JobDescriptor, now: float) -
     progress = f"round {open_round.number} has {delivered_count} of {len(open_round.client_ids)} updates"
     is_uploading = open_round.active_upload_count > 0
 
-    if open_round.is_complete and delivered_count >= descriptor.min_updates:
+    is_straggler_uploading = is_uploading and delivered_count < len(open_round.client_ids)
+    if open_round.is_complete and not is_straggler_uploading and delivered_count >= descriptor.min_updates:
         return RoundDecision("seal", "all_delivered", progress)
     if now < open_round.sealable_at:
         return RoundDecision("wait", "taking_over", f"{progress}; a new leader is collecting its state")

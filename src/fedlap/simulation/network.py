@@ -10,7 +10,7 @@ import os
 import subprocess
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from fedlap.protocol.errors import FedlapError
@@ -103,6 +103,11 @@ class Router:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         # With reverse-path filtering, a blackhole route also drops the packets from its address.
         Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("1")
+        # Without packet steering, forwarding and shaping run inside the sending server's system call.
+        with suppress(OSError):
+            cpu_mask = sum(1 << cpu for cpu in os.sched_getaffinity(0))
+            words = cpu_mask.to_bytes(4 * (cpu_mask.bit_length() + 31 >> 5))
+            Path("/proc/sys/net/core/rps_default_mask").write_text(words.hex(",", 4))
 
     def create_namespace(self, link_index: int, subnet: ipaddress.IPv4Network | None = None) -> Namespace:
         """Create a namespace that owns get_link_address(link_index) and every address of `subnet`."""
