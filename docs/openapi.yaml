@@ -150,7 +150,7 @@ components:
           - {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
           - {type: 'null'}
           default: null
-        manifest_version: {type: integer, minimum: -1, default: -1}
+        manifest_version: {type: integer, minimum: -1, maximum: 9007199254740992, default: -1}
         pending_bytes:
           anyOf:
           - {type: integer, minimum: 0, maximum: 9007199254740992}

@@ -183,6 +183,16 @@ def test_pessimistic_estimate_is_dropped_after_three_skipped_rounds() -> None:
     assert is_usable == [False, False, False, True]
 
 
+def test_pessimistic_estimate_is_dropped_when_the_round_waits_for_this_client() -> None:
+    pipeline = Pipeline(StoredJob(create_chain(4), installed_version=4))
+    measure_pacer(pipeline.pacer)
+    is_usable = []
+    for now in (0.0, 3.0, 6.0, 9.0):
+        pipeline.apply_reply(create_reply(pipeline.chain, {5: 2.0}), now)
+        is_usable.append(pipeline.find_usable_assignment(now) is not None)
+    assert is_usable == [False, False, False, True]
+
+
 def test_announcement_of_another_history_is_an_error() -> None:
     with pytest.raises(IntegrityError, match="job@3"):
         Pipeline(StoredJob(create_chain(3))).apply_reply(

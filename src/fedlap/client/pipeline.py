@@ -62,16 +62,21 @@ class Pipeline:
         for assignment in reply.assignments:
             self._verify_digest(assignment.base_version, assignment.base_digest)
         assignments = {item.round: item for item in reply.assignments if item.round > self.announced_version}
-        self._skip_count += len(self._assignments.keys() - assignments.keys() - self._taken_rounds)
+        deadlines = {
+            item.round: math.inf if item.deadline_seconds is None else now + item.deadline_seconds
+            for item in assignments.values()
+        }
+        # A round is skipped when it closes untrained, and again whenever its expired deadline is extended.
+        self._skip_count += sum(
+            number not in deadlines or deadline < now < deadlines[number]
+            for number, deadline in self._deadlines.items()
+            if number not in self._taken_rounds
+        )
         if self._skip_count >= _MAX_CONSECUTIVE_SKIPS:
             # An estimate that is too pessimistic prevents the very round that would correct it.
             self.pacer.reset_estimates()
             self._skip_count = 0
-        self._assignments = assignments
-        self._deadlines = {
-            item.round: math.inf if item.deadline_seconds is None else now + item.deadline_seconds
-            for item in assignments.values()
-        }
+        self._assignments, self._deadlines = assignments, deadlines
 
     @property
     def has_assignments(self) -> bool:

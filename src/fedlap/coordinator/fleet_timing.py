@@ -1,5 +1,7 @@
 """Estimates of the median client's training and transfer times, from the clients' reports."""
 
+import math
+from collections.abc import Sized
 from statistics import median, quantiles
 
 from fedlap.codec.update import compute_update_size
@@ -13,6 +15,11 @@ _EQUAL_COST_RATIO = 1.1
 _INITIAL_PATCH_RATIO = 0.25
 _SLOWNESS_GAIN = 0.3
 _STALL_TIMEOUT_RANGE_SECONDS = (1.0, 10.0)
+# Reports are untrusted. These bounds keep every quotient, and the replicated hints, finite and above 0.
+_SLOWNESS_RANGE = (1e-3, 1e3)
+_TRAIN_RANGE_SECONDS = (1e-6, 1e7)
+# No single client controls the median of this many reports.
+_MIN_REPORT_COUNT = 3
 
 
 class FleetTiming:
@@ -32,14 +39,12 @@ class FleetTiming:
     @property
     def stall_timeout_seconds(self) -> float:
         """Silence after which a peer counts as failed: a quarter of a round, within fixed bounds."""
-        shortest, longest = _STALL_TIMEOUT_RANGE_SECONDS
-        train_seconds = self.typical_train_seconds
-        return longest if train_seconds is None else min(max(train_seconds / 4, shortest), longest)
+        return _clamp_value((self.typical_train_seconds or math.inf) / 4, _STALL_TIMEOUT_RANGE_SECONDS)
 
-    def record_rates(self, upload_rates: list[float], download_rates: list[float]) -> None:
-        if upload_rates:
+    def record_rates(self, upload_rates: list[float], download_rates: list[float], client_count: int) -> None:
+        if _has_quorum(upload_rates, client_count):
             self.upload_bytes_per_second = median(upload_rates)
-        if download_rates:
+        if _has_quorum(download_rates, client_count):
             self.download_bytes_per_second = median(download_rates)
 
     def record_patch(self, block: int, patch_size_bytes: int) -> None:
@@ -56,11 +61,11 @@ class FleetTiming:
             for client_id, seconds in reports.items()
             if client_id in self._slowness_by_client
         ]
-        if 4 * len(samples) <= cohort_size:
-            if 2 * len(reports) < max(cohort_size, 1):
+        if 4 * len(samples) <= cohort_size or not _has_quorum(samples, cohort_size):
+            if 2 * len(reports) < cohort_size or not _has_quorum(reports, cohort_size):
                 return None
             samples = list(reports.values())
-        self.block_seconds[block] = median(samples)
+        self.block_seconds[block] = _clamp_value(median(samples), _TRAIN_RANGE_SECONDS)
         return self.block_seconds[block]
 
     def update_slowness(self, block: int, reports: dict[str, float], cohort_ids: set[str]) -> None:
@@ -69,13 +74,18 @@ class FleetTiming:
             return
         slowness_by_client = self._slowness_by_client
         for client_id, seconds in reports.items():
-            slowness = seconds / self.block_seconds[block]
+            slowness = _clamp_value(seconds / self.block_seconds[block], _SLOWNESS_RANGE)
             previous = slowness_by_client.get(client_id, slowness)
             slowness_by_client[client_id] = previous + _SLOWNESS_GAIN * (slowness - previous)
         known = {key: value for key, value in slowness_by_client.items() if key in cohort_ids}
         scale = median(known.values()) if 2 * len(known) >= max(len(cohort_ids), 1) else 1.0
-        self._slowness_by_client = {key: value / scale for key, value in known.items()}
-        self.block_seconds = {key: value * scale for key, value in self.block_seconds.items()}
+        self._slowness_by_client = {
+            key: _clamp_value(value / scale, _SLOWNESS_RANGE) for key, value in known.items()
+        }
+        self.block_seconds = {
+            key: _clamp_value(value * scale, _TRAIN_RANGE_SECONDS)
+            for key, value in self.block_seconds.items()
+        }
 
     def predict_train_seconds(self, block: int) -> float | None:
         """Return the block's last measured time. An unmeasured block is predictable only among equals."""
@@ -103,3 +113,12 @@ class FleetTiming:
             bits = 2 if is_smallest else 4
         size_bytes = compute_update_size(self._descriptor.layout.blocks[block].parameter_count, bits)
         return size_bytes / self.upload_bytes_per_second if self.upload_bytes_per_second else 0.0
+
+
+def _has_quorum(reports: Sized, client_count: int) -> bool:
+    """A cohort of at most _MIN_REPORT_COUNT clients could not afford to wait for all of them."""
+    return len(reports) >= (_MIN_REPORT_COUNT if client_count > _MIN_REPORT_COUNT else 1)
+
+
+def _clamp_value(value: float, bounds: tuple[float, float]) -> float:
+    return min(max(value, bounds[0]), bounds[1])

@@ -25,6 +25,9 @@ _REVISION_TOLERANCE = 0.05
 _SHORTFALL_TOLERANCE = 0.06
 _SHORTFALL_GAIN = 0.5
 _UNEXPLAINED_DECAY = 0.85
+# Later extensions double. Otherwise a round would wait for ever for a client that no extension fits.
+_CONSTANT_EXTENSIONS = 3
+_MAX_DOUBLINGS = 16
 
 
 class Pacer:
@@ -49,11 +52,12 @@ class Pacer:
         return has_changed
 
     def extend_deadline(self, open_round: OpenRound, now: float) -> None:
-        """Allow first for sending updates again, and after that for training from the start."""
+        """Allow first for sending updates again, then for training from the start, then for slow clients."""
         train_seconds = open_round.train_seconds or 0.0
         seconds = self._compute_transfer_allowance(open_round.block, train_seconds)
         seconds += self._timing.stall_timeout_seconds + (train_seconds if open_round.extension_count else 0.0)
-        open_round.extended_deadline = now + seconds
+        doubling_count = min(max(open_round.extension_count - _CONSTANT_EXTENSIONS, 0), _MAX_DOUBLINGS)
+        open_round.extended_deadline = now + seconds * 2**doubling_count
         open_round.extension_count += 1
 
     def close_round(self, open_round: OpenRound) -> None:

@@ -132,7 +132,7 @@ class Scheduler:
         stall_seconds = self.timing.stall_timeout_seconds
         if deserted_seconds < stall_seconds or now < self._next_addition_at:
             return []
-        missing_count = self.descriptor.max_cohort_size - len(open_round.client_ids)
+        missing_count = max(self.descriptor.max_cohort_size - len(open_round.client_ids), 0)
         if deserted_seconds > _DESERTION_LIMIT_ROUNDS * (open_round.train_seconds or stall_seconds):
             missing_count = max(missing_count, self.descriptor.min_updates - len(viable_ids))
         additions = self.selector.select_additions(
@@ -171,7 +171,7 @@ class Scheduler:
         for open_round in self.open_rounds:
             diverged_count = self.losses.count_diverged(open_round.number)
             if open_round.number > job.resumed_version and 2 * diverged_count > len(open_round.client_ids):
-                return f"{diverged_count} clients report an exploding or non-finite loss in round {open_round.number}"
+                return f"{diverged_count} clients reported a diverging loss in round {open_round.number}"
         return find_divergence(job.history[job.resumed_version :], self.descriptor.spec.divergence_factor)
 
     def record_measurements(self, client_id: str, check_in: CheckIn) -> None:

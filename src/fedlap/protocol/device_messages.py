@@ -45,7 +45,7 @@ class LossReport(Message, frozen=True):
 class CheckIn(Message, frozen=True):
     job_id: Identifier | None = None
     """The job that the other fields describe. None on first contact."""
-    manifest_version: Annotated[int, msgspec.Meta(ge=-1)] = -1
+    manifest_version: Annotated[int, msgspec.Meta(ge=-1, le=2**53)] = -1
     """Highest version whose manifest the client has verified."""
     pending_bytes: Count | None = None
     """Bytes still to download to reach manifest_version. None while the model is not usable."""
