@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedlap.protocol import node_messages as messages
-from fedlap.protocol.errors import FencedError, UnavailableError
+from fedlap.protocol.errors import FencedError, ForbiddenError, UnavailableError
 from tests.support.aggregators import start_stalled_upload
 from tests.support.cluster import wait_until
 
@@ -145,7 +145,28 @@ async def test_ticket_ahead_of_the_view_is_retried(leader, monkeypatch):
 async def test_upload_of_the_previous_job_is_not_added_to_the_next(leader):
     payload, ticket = leader.create_payload(1, 0), leader.sign_ticket("client", 1)
     await leader.send_upload("client", 1, payload)
+    leader.ended_job_ids = ("job-1",)
+    await leader.push_view()
     await leader.start_job(job_id="job-2")
     reply = await leader.send_upload("client", 1, payload, headers={"Fedlap-Ticket": ticket})
     assert reply.status == "round_closed"
     assert (await leader.freeze_round(1)).contributions == []
+
+
+async def test_upload_of_a_cancelled_job_gets_a_final_answer(leader):
+    leader.ended_job_ids = ("job-1",)
+    await leader.push_view()
+    assert (await leader.send_upload("client", 1, leader.create_payload(1, 0))).status == "round_closed"
+
+
+async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_update(leader):
+    payload, headers = leader.create_payload(1, 0), {"Fedlap-Ticket": leader.sign_ticket("client", 1)}
+    await leader.send_upload("client", 1, payload)
+    seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[:1])
+    leader.ended_job_ids = ("job-1",)
+    await leader.start_job(job_id="job-2")
+    assert (await leader.send_upload("client", 1, payload, headers=headers)).status == "counted"
+    with pytest.raises(ForbiddenError, match="job-1 has ended"):
+        await leader.send_upload("client", 1, payload, 1, headers=headers)

@@ -60,6 +60,7 @@ class ScriptedLeader:
         self.addresses: dict[str, AggregatorAddress] = {}
         self.paused_node_ids: set[str] = set()
         self.epoch = 1
+        self.ended_job_ids: tuple[str, ...] = ()
         self._counter = itertools.count(1)
         self._stack = stack
         self._devices: dict[str, HttpClient] = {}
@@ -118,10 +119,12 @@ class ScriptedLeader:
     async def push_view(self, urls: Sequence[str] | None = None) -> None:
         first_round = self.chain.latest_version + 1
         open_rounds = tuple(range(first_round, first_round + self.job.open_round_count))
+        if self.job.job_id in self.ended_job_ids:
+            open_rounds = ()
         job = messages.JobView(
             self.job.job_id, self.chain.descriptor_digest, tuple(self.chain.digests), open_rounds
         )
-        view = messages.ClusterView(self.epoch, next(self._counter), job)
+        view = messages.ClusterView(self.epoch, next(self._counter), job, ended_job_ids=self.ended_job_ids)
         await asyncio.gather(*(self.post(url, messages.VIEW_PATH, view) for url in urls or self.urls))
 
     async def post(self, url: str, path: str, message: object, reply_type: type | None = None):

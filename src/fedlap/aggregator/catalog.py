@@ -22,6 +22,8 @@ class JobCatalog:
         """Size of every blob that a device may download. Masters and contributor lists are absent."""
         self.patch_versions: dict[str, int] = {}
         self.revisions: dict[str, Revision] = {}
+        self.is_complete = False
+        """The job has ended, and the chain holds its last version."""
 
     def append_manifest(self, manifest_bytes: bytes) -> None:
         manifest = self.chain.append_manifest(manifest_bytes)
@@ -42,6 +44,9 @@ class JobCatalog:
             return None
         parent_digest = self.chain.manifests[revision.version - 1].blocks[revision.block]
         return self.revisions[parent_digest], change.patch
+
+    def has_outcome(self, round_number: int) -> bool:
+        return self.is_complete or round_number <= self.chain.latest_version
 
     def is_stale(self, round_number: int) -> bool:
         return self.chain.latest_version - self.job.get_base_version(round_number) > 1

@@ -44,6 +44,9 @@ class AggregatorState:
         open_round = self.rounds.get(round_number)
         return open_round if open_round is not None and open_round.job.job_id == job_id else None
 
+    def has_job_ended(self, job_id: str) -> bool:
+        return self.view is not None and job_id in self.view.ended_job_ids
+
     def get_status(self, request: StatusRequest) -> AggregatorStatus:
         view = self.view or ClusterView(epoch=0, sequence=0)
         rounds = tuple(
@@ -75,6 +78,8 @@ class AggregatorState:
             catalog = None if view.job is None else await self._load_catalog(view.job)
             # No await separates the catalog's newest manifests from the following changes.
             self._update_rounds(catalog, view.job.open_rounds if view.job else ())
+            if catalog is not None:
+                catalog.is_complete = catalog.job.job_id in view.ended_job_ids
             if catalog is not self.catalog:
                 self.previous_catalog, self.catalog = self.catalog, catalog
             self.view = view

@@ -24,7 +24,7 @@ from fedlap.protocol.device_messages import (
     UploadReply,
     UploadStatus,
 )
-from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
+from fedlap.protocol.errors import FedlapError, ForbiddenError, InvalidInputError, UnavailableError
 from fedlap.transport.request_body import receive_body
 from fedlap.transport.server import create_response, get_identity
 from fedlap.transport.tickets import TicketSigner
@@ -63,9 +63,11 @@ class UploadService:
 
     async def _process_upload(self, request: web.Request, ticket: Ticket, digest: str) -> UploadReply:
         state = self._state
-        await state.wait_until(lambda: self._find_catalog(ticket), VIEW_WAIT_SECONDS)
+        await state.wait_until(
+            lambda: self._find_catalog(ticket) or state.has_job_ended(ticket.job_id), VIEW_WAIT_SECONDS
+        )
         if (catalog := self._find_catalog(ticket)) is None:
-            raise UnavailableError(f"round {ticket.round} is not open here yet", RETRY_AFTER_SECONDS)
+            raise self._create_unknown_outcome_error(ticket)
         was_stale = catalog.is_stale(ticket.round)
         open_round = state.get_round(ticket.job_id, ticket.round)
         if open_round is not None and ticket.round > catalog.chain.latest_version:
@@ -83,12 +85,18 @@ class UploadService:
         return UploadReply(await self._classify_late(catalog, ticket, digest, was_stale), state.incarnation)
 
     def _find_catalog(self, ticket: Ticket) -> JobCatalog | None:
-        """Return the ticket's job if the view shows its round as open or as ended."""
-        current, previous = self._state.catalog, self._state.previous_catalog
-        if current is not None and current.job.job_id == ticket.job_id:
-            is_known = ticket.round <= current.chain.latest_version or ticket.round in self._state.rounds
-            return current if is_known else None
-        return previous if previous is not None and previous.job.job_id == ticket.job_id else None
+        """Return the ticket's job if its round is open, or if the outcome of that round is known."""
+        for catalog in (self._state.catalog, self._state.previous_catalog):
+            if catalog is not None and catalog.job.job_id == ticket.job_id:
+                is_open = self._state.get_round(ticket.job_id, ticket.round) is not None
+                return catalog if is_open or catalog.has_outcome(ticket.round) else None
+        return None
+
+    def _create_unknown_outcome_error(self, ticket: Ticket) -> FedlapError:
+        """An aggregator that missed the last view of a job cannot tell whether an update counted."""
+        if self._state.has_job_ended(ticket.job_id):
+            return ForbiddenError(f"the ticket's job {ticket.job_id} has ended")
+        return UnavailableError(f"round {ticket.round} is not open here yet", RETRY_AFTER_SECONDS)
 
     async def _classify_late(
         self, catalog: JobCatalog, ticket: Ticket, digest: str, was_stale: bool
@@ -97,8 +105,8 @@ class UploadService:
             change = catalog.chain.manifests[ticket.round].change
             if change and await self._contributors.is_counted(change.contributors, ticket.client_id, digest):
                 return "counted"
-        elif catalog is self._state.catalog:
-            raise UnavailableError(f"round {ticket.round} is suspended", RETRY_AFTER_SECONDS)
+        elif not catalog.has_outcome(ticket.round):
+            raise self._create_unknown_outcome_error(ticket)
         return "stale" if was_stale else "round_closed"
 
     async def _ingest_upload(

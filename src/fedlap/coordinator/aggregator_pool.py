@@ -190,4 +190,7 @@ class AggregatorPool:
         if job is not None:
             open_rounds = tuple(cohort.round for cohort in job.cohorts)
             job_view = JobView(job.job_id, job.descriptor_digest, job.manifest_digests, open_rounds)
-        return ClusterView(self._store.epoch, self._store.sequence, job_view, state.revocations)
+        ended_job_ids = tuple(record.job_id for record in state.jobs if record.has_ended)
+        return ClusterView(
+            self._store.epoch, self._store.sequence, job_view, state.revocations, ended_job_ids
+        )

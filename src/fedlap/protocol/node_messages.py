@@ -37,6 +37,8 @@ class ClusterView(Message, frozen=True):
     """The running job, or the last one that ran."""
     revocations: tuple[str, ...] = ()
     """Revoked token ids and subjects, as TokenVerifier.set_revocations takes them."""
+    ended_job_ids: tuple[Identifier, ...] = ()
+    """Finished and cancelled jobs. Their rounds never open again."""
 
 
 class StatusRequest(Message, frozen=True):
