@@ -78,8 +78,7 @@ class Client:
             await run_until_first_exit(self._serve_jobs(stop_after_job), self._availability.wait_until(False))
             if stop_after_job and self._completed_digest is not None:
                 return
-            await self._leader.release_invitation(self._create_request(is_available=False))
-            await self._http.close_connections()
+            await self._leave_cohort()
 
     async def deliver_update(self, update: PendingUpdate) -> UploadReply:
         """Send `update` even if its round is over, as a background transfer service would."""
@@ -88,12 +87,30 @@ class Client:
         return await deliver_update(self._context, update, 0)
 
     async def _serve_jobs(self, stop_after_job: bool) -> None:
+        disk_backoff = Backoff(*_DISK_FULL_RETRY_RANGE_SECONDS)
         while True:
-            reply = await self._participate_in_jobs(await self._leader.check_in(self._create_request))
+            try:
+                reply = await self._participate_in_jobs(await self._leader.check_in(self._create_request))
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                await self._wait_for_disk_space(error, disk_backoff.compute_delay())
+                continue
+            disk_backoff.reset()
             if stop_after_job and self._completed_digest is not None:
                 return
             await self._http.close_connections()
             await self._sleep_uninvited(reply.retry_after_seconds)
+
+    async def _wait_for_disk_space(self, error: OSError, delay_seconds: float) -> None:
+        """The store is as after an interruption. The leader gives the invitation to another client."""
+        self._report_event(DiskFull(str(error), delay_seconds))
+        await self._leave_cohort()
+        await asyncio.sleep(delay_seconds)
+
+    async def _leave_cohort(self) -> None:
+        await self._leader.release_invitation(self._create_request(is_available=False))
+        await self._http.close_connections()
 
     async def _participate_in_jobs(self, reply: CheckInReply) -> CheckInReply:
         """Work in the announced job, and in any job that replaces it. Return the last reply."""

@@ -75,11 +75,10 @@ class DiskStore:
 
     def __exit__(self, *exception_info: object) -> None:
         self._executor.shutdown()
-        try:
+        # Bytes that cannot be written are downloaded again.
+        with self._lock_file, contextlib.suppress(OSError):
             if self._sink is not None:
                 self._sink.append_to_file(self._sink.take_buffer())
-        finally:
-            self._lock_file.close()
 
     async def run_in_order(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         """Run `function` on the store's thread. It runs to its end even if the caller is cancelled."""
@@ -156,7 +155,7 @@ class DiskStore:
 
     def _open_sink(self, download: Download) -> "_FileSink":
         if self._sink is None or self._sink.download != download:
-            directory = self._directory / "download"
+            self._sink, directory = None, self._directory / "download"
             shutil.rmtree(directory, ignore_errors=True)
             directory.mkdir()
             (directory / "download.json").write_bytes(encode_message(download))
@@ -238,8 +237,14 @@ class _FileSink:
         return data
 
     def append_to_file(self, data: bytearray) -> None:
-        with self._path.open("ab") as file:
-            file.write(data)
+        try:
+            with self._path.open("ab") as file:
+                file.write(data)
+        except OSError:
+            # An unknown part of `data` is missing, so the download starts again.
+            self.size_bytes, self._buffer = 0, bytearray()
+            self._path.unlink(missing_ok=True)
+            raise
 
     def _build_blob(self, tail: bytearray) -> None:
         download, store = self.download, self._store

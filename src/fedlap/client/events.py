@@ -136,6 +136,14 @@ class ResyncFinished:
 
 
 @dataclass(frozen=True, slots=True)
+class DiskFull:
+    """A write failed for lack of space. The client gives up its invitation and tries again later."""
+
+    message: str
+    retry_after_seconds: float
+
+
+@dataclass(frozen=True, slots=True)
 class JobCompleted:
     """The final version is installed, and verified in the trainer if a model is loaded."""
 
@@ -158,6 +166,7 @@ Event = (
     | UploadEnded
     | ResyncStarted
     | ResyncFinished
+    | DiskFull
     | JobCompleted
 )
 Observer = Callable[[Event], None]

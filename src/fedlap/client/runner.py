@@ -86,5 +86,7 @@ def log_event(event: events.Event) -> None:
             logger.info("update of round %d: %s", event.update.round, event.reply.status)
         case events.ResyncStarted():
             logger.warning("started a resync: %s", event.reason)
+        case events.DiskFull():
+            logger.error("the disk is full, retrying in %.0f s: %s", event.retry_after_seconds, event.message)
         case events.JobCompleted():
             logger.info("job %s finished at version %d", event.job_id, event.version)

@@ -1,7 +1,6 @@
 """The life of one phone: it runs a client, vanishes, suffers faults and restarts."""
 
 import asyncio
-import errno
 import random
 import time
 from collections.abc import Callable
@@ -15,7 +14,6 @@ from fedlap.simulation.fleet.windows import ChargingWindows
 from fedlap.simulation.history import PresenceChanged, Record
 from fedlap.transport.tasks import run_until_first_exit
 
-_FULL_DISK_RESTART_SECONDS = 1.0
 _FOREVER_SECONDS = 1e7
 
 
@@ -83,13 +81,9 @@ class Phone:
                 session.sockets.silence_connections()
             return outage
 
-        outage = None
-        try:
-            outage = await run_until_first_exit(wait_for_outage(), session.run_client())
-        except* OSError as errors:
-            if any(getattr(error, "errno", None) != errno.ENOSPC for error in errors.exceptions):
-                raise
-        return outage or _Outage("fault", _FULL_DISK_RESTART_SECONDS)
+        outage = await run_until_first_exit(wait_for_outage(), session.run_client())
+        assert outage is not None, "a client runs until it is cancelled"
+        return outage
 
     def _draw_dropout(self) -> None:
         """Decide whether the phone vanishes during the round that it starts now."""
