@@ -1,0 +1,94 @@
+"""Usage: python -m benchmarks.promise_check COMMAND. docs/guarantees.md describes the commands."""
+
+import json
+import threading
+from pathlib import Path
+
+import typer
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+_MAX_PRINTED_VIOLATIONS = 20
+
+
+@app.command("local")
+def run_locally(
+    directory: Path,
+    coordinators: int = 3,
+    seed: int = 1,
+    rounds: int = 150,
+    parameters: int = 1000,
+    overlap: bool = True,
+    fault_seconds: float = 120.0,
+) -> None:
+    """Run and check a job on loopback in the new DIRECTORY, with random faults for --fault-seconds."""
+    from benchmarks.promise_check.local import LocalRun
+
+    LocalRun(directory.absolute(), coordinators, seed).run_job(rounds, parameters, overlap, fault_seconds)
+    check_run(directory / "records")
+
+
+@app.command("profiles")
+def write_profiles(cluster_directory: Path) -> None:
+    """Add the clients' access profiles to a directory from `fedlap cluster init`."""
+    from benchmarks.promise_check import job
+
+    job.write_profiles(cluster_directory)
+
+
+@app.command("server")
+def run_server(node_directory: Path, record_directory: Path) -> None:
+    """Run one node and watch its disk. After a fault, run the same command again."""
+    from benchmarks.promise_check import server
+
+    server.run_server(node_directory, record_directory)
+
+
+@app.command("device")
+def run_device(profile: Path, directory: Path, record_directory: Path) -> None:
+    """Run the shipped client with one of the profiles device-0.toml to device-3.toml."""
+    from benchmarks.promise_check import device
+
+    device.run_device(profile, directory, record_directory)
+
+
+@app.command("raw-clients")
+def run_raw_clients(cluster_directory: Path, record_directory: Path) -> None:
+    """Run the raw HTTP clients until killed. The first also reports extreme measurements."""
+    from benchmarks.promise_check.raw_client import RawClient
+
+    for index, profile in enumerate(sorted(cluster_directory.glob("raw-*.toml"))):
+        RawClient(profile, record_directory, has_extreme_reports=index == 0).start_threads()
+    threading.Event().wait()
+
+
+@app.command("submit")
+def submit_job(cluster_directory: Path, rounds: int = 150, parameters: int = 1000) -> None:
+    """Submit the job."""
+    from benchmarks.promise_check import job
+
+    job.submit_job(cluster_directory, rounds, parameters, has_overlap=True)
+
+
+@app.command("collect")
+def collect_evidence(cluster_directory: Path, record_directory: Path) -> None:
+    """On the clients' host, after the last fault: wait for the job's end and record its history."""
+    from benchmarks.promise_check import job
+
+    job.JobCollector(cluster_directory, record_directory).collect_evidence()
+
+
+@app.command("check")
+def check_run(record_directory: Path, clock_tolerance_seconds: float = 0.0) -> None:
+    """Check the records of all hosts under RECORD_DIRECTORY. Exits with status 1 on a violation."""
+    from benchmarks.promise_check.check import check_records
+    from benchmarks.promise_check.records import read_records
+
+    violations, statistics = check_records(read_records(record_directory), clock_tolerance_seconds)
+    for violation in violations[:_MAX_PRINTED_VIOLATIONS]:
+        typer.echo(violation)
+    typer.echo(json.dumps({"violations": len(violations), **statistics}))
+    raise typer.Exit(1 if violations else 0)
+
+
+app()
