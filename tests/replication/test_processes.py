@@ -13,7 +13,7 @@ import pytest
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication import state_files
 from fedlap.replication.etcd_election import EtcdElection
-from fedlap.replication.etcd_member import get_client_url
+from fedlap.replication.etcd_settings import get_client_url
 from fedlap.storage.blobs import BlobStore
 from tests.replication.process_cluster import run_replicas
 from tests.replication.replica_process import Append

@@ -10,8 +10,11 @@ import pytest
 from fedlap import failpoints
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.replication import garbage, scrub, state_files
+from fedlap.replication.disk import FileDisk
 from fedlap.replication.messages import Record
 from fedlap.replication.service import LeadershipLostError, ReplicationService
+from fedlap.storage import durable
+from fedlap.storage.blobs import BlobStore
 from fedlap.transport.node import open_node
 from fedlap.transport.provisioning import get_node_directory
 from fedlap.transport.server import serve_routes
@@ -199,6 +202,20 @@ async def test_single_coordinator_refuses_to_start_from_a_corrupt_record(tmp_pat
         (node.config.data_directory / "record.json").write_bytes(b"corrupt")
         with pytest.raises(IntegrityError, match="restore a backup"):
             await ReplicationService(node).run()
+
+
+async def test_record_of_a_killed_process_is_made_durable_before_it_is_acknowledged(tmp_path, monkeypatch):
+    record, blobs = Record(1, 2, (), b"state"), BlobStore(tmp_path / "blobs")
+    synced_inodes = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino))
+    with monkeypatch.context() as patch:
+        patch.setattr(durable, "sync_directory", lambda path: None)
+        state_files.write_record(tmp_path, record)
+    assert tmp_path.stat().st_ino not in synced_inodes
+
+    assert await FileDisk(tmp_path, blobs, has_peers=True).read_state() == (0, record)
+
+    assert tmp_path.stat().st_ino in synced_inodes
 
 
 @pytest.mark.parametrize("change", [{"index": 3}, {"payload": "AAAA"}, {"blobs": []}, {"format_version": 2}])

@@ -20,8 +20,6 @@ from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import NodeConfig, load_node_config
 from fedlap.transport.node import lock_data_directory
 
-_BLOB_DIRECTORY_NAME = "blobs"
-
 
 def create_backup(node_directory: Path, backup_directory: Path) -> ServiceState:
     """Create or update a backup, and return its state. An interrupted update keeps the previous backup."""
@@ -40,7 +38,7 @@ def create_backup(node_directory: Path, backup_directory: Path) -> ServiceState:
             if state_files.read_record(data_directory) == record:
                 raise
     state_files.write_record(backup_directory, _create_record(record.epoch, record.index, state))
-    store = BlobStore(backup_directory / _BLOB_DIRECTORY_NAME)
+    store = BlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
     for digest in store.list_digests() - state.list_live_blobs():
         store.delete_blob(digest)
     return state
@@ -77,7 +75,7 @@ def _check_backup_directory(directory: Path) -> None:
     names = (
         {name for name in os.listdir(directory) if not name.startswith(".")} if directory.exists() else set()
     )
-    if names - {state_files.RECORD_FILE_NAME, _BLOB_DIRECTORY_NAME}:
+    if names - {state_files.RECORD_FILE_NAME, state_files.BLOB_DIRECTORY_NAME}:
         raise ConflictError(f"{directory} is neither empty nor a backup")
 
 
@@ -95,8 +93,8 @@ def _create_record(epoch: int, index: int, state: ServiceState) -> Record:
 
 
 def _copy_blobs(state: ServiceState, source_directory: Path, target_directory: Path) -> None:
-    source = BlobStore(source_directory / _BLOB_DIRECTORY_NAME)
-    target = BlobStore(target_directory / _BLOB_DIRECTORY_NAME)
+    source = BlobStore(source_directory / state_files.BLOB_DIRECTORY_NAME)
+    target = BlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
     for digest in state.list_live_blobs():
         if target.verify_blob(digest):
             continue

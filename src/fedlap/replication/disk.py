@@ -36,6 +36,8 @@ class FileDisk:
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
 
     async def read_state(self) -> tuple[int, Record]:
+        # A process that died between a rename and the directory's fsync left a file that is not durable yet.
+        await self._run_blocking(lambda: sync_directory(self._directory))
         promised_epoch = await self._read_file(state_files.read_promise)
         record = await self._read_file(state_files.read_record)
         if record is None and not self._has_peers:

@@ -70,7 +70,7 @@ class EtcdElection:
             await asyncio.sleep(RENEWAL_SECONDS)
             with suppress(UnavailableError):
                 if self._lease_id is not None:
-                    reply = await self._call("lease/keepalive", {"ID": self._lease_id})
+                    reply = await self._call_gateway("lease/keepalive", {"ID": self._lease_id})
                     if reply.result is not None and int(reply.result.TTL) > 0:
                         continue
                 await self._replace_holder(epoch, epoch)
@@ -79,29 +79,29 @@ class EtcdElection:
         lease_id, self._lease_id = self._lease_id, None
         if lease_id is not None:
             with suppress(UnavailableError):
-                await self._call("lease/revoke", {"ID": lease_id})
+                await self._call_gateway("lease/revoke", {"ID": lease_id})
 
     async def check_health(self) -> None:
         """Raise UnavailableError unless a linearizable read succeeds, which needs etcd's quorum."""
-        await self._call("kv/range", {"key": self._key}, timeout_seconds=2.0)
+        await self._call_gateway("kv/range", {"key": self._key}, timeout_seconds=2.0)
 
     async def _replace_holder(self, epoch: int, superseded_epoch: int) -> bool:
         self._lease_id = None
         revision = "0"
-        for holder in (await self._call("kv/range", {"key": self._key})).kvs:
+        for holder in (await self._call_gateway("kv/range", {"key": self._key})).kvs:
             revision = holder.mod_revision
             if holder.value.isdigit() and epoch != int(holder.value) > superseded_epoch:
                 return False
-        lease_id = (await self._call("lease/grant", {"TTL": LEASE_SECONDS})).ID
+        lease_id = (await self._call_gateway("lease/grant", {"TTL": LEASE_SECONDS})).ID
         transaction = {
             "compare": [{"key": self._key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}],
             "success": [{"request_put": {"key": self._key, "value": b"%d" % epoch, "lease": lease_id}}],
         }
-        if (await self._call("kv/txn", transaction)).succeeded:
+        if (await self._call_gateway("kv/txn", transaction)).succeeded:
             self._lease_id = lease_id
         return self._lease_id is not None
 
-    async def _call(
+    async def _call_gateway(
         self, path: str, request: dict[str, Any], timeout_seconds: float = CALL_TIMEOUT_SECONDS
     ) -> _Reply:
         if self._session is None:

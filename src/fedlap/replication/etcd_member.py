@@ -6,16 +6,15 @@ adopt a higher generation and bootstrap an empty etcd cluster, which needs no qu
 
 import asyncio
 import logging
-import os
 import shutil
-import socket
 import time
 from contextlib import suppress
 
 from fedlap.protocol.errors import FedlapError, UnavailableError
 from fedlap.replication.etcd_election import EtcdElection
+from fedlap.replication.etcd_settings import build_environment
 from fedlap.replication.messages import ETCD_GENERATION_PATH, EtcdGeneration
-from fedlap.transport.config import NodeConfig, PeerConfig
+from fedlap.transport.config import PeerConfig
 from fedlap.transport.node import NodeContext
 from fedlap.transport.retry import Backoff
 from fedlap.transport.signal import ChangeSignal
@@ -29,14 +28,8 @@ MAX_FAILED_HEALTH_CHECKS = 10
 SETTLE_SECONDS = 0.05
 """Coordinators that start together agree on a generation within this time, which saves restarts."""
 
-_INHERITED_VARIABLES = ("PATH", "ETCD_UNSUPPORTED_ARCH")
 
 logger = logging.getLogger(__name__)
-
-
-def get_client_url(config: NodeConfig) -> str:
-    peer = next(peer for peer in config.coordinators if peer.node_id == config.node_id)
-    return _format_url(peer.host, peer.etcd_client_port)
 
 
 class EtcdMember:
@@ -57,8 +50,7 @@ class EtcdMember:
         return EtcdGeneration(self._generation)
 
     async def run(self) -> None:
-        config = self._node.config
-        peers = [peer for peer in config.coordinators if peer.node_id != config.node_id]
+        peers = self._node.config.other_coordinators
         await run_until_first_exit(self._supervise_process(), *map(self._announce_generations, peers))
 
     def _start_generation(self) -> None:
@@ -66,8 +58,7 @@ class EtcdMember:
         self.merge_generation(EtcdGeneration(max(time.time_ns() // 10**6, self._generation + 1)))
 
     async def _wait_until_superseded(self, generation: int) -> None:
-        while self._generation == generation:
-            await self._changes.wait_for_change()
+        await self._changes.wait_until(lambda: self._generation != generation)
 
     async def _announce_generations(self, peer: PeerConfig) -> None:
         while True:
@@ -108,7 +99,9 @@ class EtcdMember:
 
     async def _run_process(self, generation: int, backoff: Backoff) -> None:
         """Run etcd until `generation` is superseded. Raise UnavailableError if it exits or hangs."""
-        environment = await asyncio.to_thread(self._build_environment, generation)
+        environment = await asyncio.to_thread(
+            build_environment, self._node.config, self._directory, generation
+        )
         # With setpriv the kernel kills etcd when this process dies, also by SIGKILL.
         prefix = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
         process = await asyncio.create_subprocess_exec(
@@ -140,55 +133,6 @@ class EtcdMember:
                 self.is_healthy = True
                 failure_count = 0
                 backoff.reset()
-
-    def _build_environment(self, generation: int) -> dict[str, str]:
-        """Configure etcd by variables, because a release ignores the ones it lacks but refuses such flags."""
-        config = self._node.config
-        own = next(peer for peer in config.coordinators if peer.node_id == config.node_id)
-        # etcd listens on IP addresses only.
-        listen_address = str(socket.getaddrinfo(config.listen_host, None)[0][4][0])
-        settings: dict[str, object] = {
-            "name": own.node_id,
-            "data_dir": self._directory,
-            "listen_client_urls": _format_url(listen_address, own.etcd_client_port),
-            "listen_peer_urls": _format_url(listen_address, own.etcd_peer_port),
-            "advertise_client_urls": get_client_url(config),
-            "initial_advertise_peer_urls": _format_url(own.host, own.etcd_peer_port),
-            "initial_cluster": ",".join(
-                f"{peer.node_id}={_format_url(peer.host, peer.etcd_peer_port)}"
-                for peer in config.coordinators
-            ),
-            "initial_cluster_token": f"fedlap-{generation}",
-            "heartbeat_interval": 100,
-            "election_timeout": 500,
-            "pre_vote": "true",
-            # No start reads the data again, and an fsync would wait behind those of large blobs.
-            "unsafe_no_fsync": "true",
-            "snapshot_count": 1000,
-            "max_snapshots": 1,
-            "max_wals": 1,
-            "auto_compaction_retention": 1,
-            "logger": "zap",
-            "log_level": "error",
-            # The source address of a peer need not be in its certificate. The second name is that of 3.6.
-            "experimental_peer_skip_client_san_verification": "true",
-            "peer_skip_client_san_verification": "true",
-        }
-        for prefix in ("", "peer_"):
-            settings[f"{prefix}client_cert_auth"] = "true"
-            settings[f"{prefix}trusted_ca_file"] = config.ca_path
-            settings[f"{prefix}cert_file"] = config.certificate_path
-            settings[f"{prefix}key_file"] = config.key_path
-        inherited = {name: value for name, value in os.environ.items() if name in _INHERITED_VARIABLES}
-        return (
-            inherited
-            | {"GOMAXPROCS": "1"}
-            | {f"ETCD_{name.upper()}": str(value) for name, value in settings.items()}
-        )
-
-
-def _format_url(host: str, port: int) -> str:
-    return PeerConfig("etcd", host, port).url
 
 
 async def _watch_output(process: asyncio.subprocess.Process) -> None:

@@ -43,7 +43,7 @@ class Participant:
     async def run(self) -> None:
         await self.replica.load_state()
         try:
-            await run_until_first_exit(self._watch_leader(), self._participate())
+            await run_until_first_exit(self._watch_leader(), self._recover_and_campaign())
         finally:
             self.replica.fetcher.cancel_downloads()
 
@@ -87,12 +87,12 @@ class Participant:
         leader_id = None if epoch is None else self._membership.get_epoch_owner(epoch)
         return None if leader_id == self._membership.own_id else leader_id
 
-    async def _participate(self) -> None:
+    async def _recover_and_campaign(self) -> None:
         while True:
             async with open_broadcaster(self.replica.network, self._membership.peer_ids) as broadcaster:
                 self._broadcaster = broadcaster
                 await recover_replica(self.replica, broadcaster)
-            await run_until_first_exit(backfill_blobs(self.replica), self._campaign_forever())
+            await run_until_first_exit(backfill_blobs(self.replica), self._repeat_campaigns())
 
     async def _watch_leader(self) -> None:
         """Forget a leader that is silent, whose port refuses connections, or whose process restarted."""
@@ -119,18 +119,17 @@ class Participant:
         except UnavailableError:
             return True
 
-    async def _campaign_forever(self) -> None:
+    async def _repeat_campaigns(self) -> None:
         while True:
-            while self.replica.leader_epoch is not None:
-                await self.replica.changes.wait_for_change()
+            await self.replica.changes.wait_until(lambda: self.replica.leader_epoch is None)
             async with open_broadcaster(self.replica.network, self._membership.peer_ids) as broadcaster:
                 self._broadcaster = broadcaster
-                has_led = await self._campaign(broadcaster)
+                has_led = await self._run_campaign(broadcaster)
             await asyncio.sleep(
                 CAMPAIGN_DELAY_SECONDS if has_led and self._membership.peer_ids else TICK_SECONDS
             )
 
-    async def _campaign(self, broadcaster: Broadcaster) -> bool:
+    async def _run_campaign(self, broadcaster: Broadcaster) -> bool:
         """Start an epoch if a majority has no leader and the lease is free. Return whether one started."""
 
         def is_decided(replies: Replies) -> bool:

@@ -63,7 +63,7 @@ class Poll:
 
 
 class Broadcaster:
-    """Keeps one request in flight per peer, and delivers the latest request to slow peers eventually."""
+    """Keeps one request in flight per peer, and retries the latest request until slow peers answer."""
 
     def __init__(self, network: Network) -> None:
         self._network = network

@@ -149,7 +149,7 @@ class Replica:
         await self.run_exclusively(write_record)
 
     async def _find_missing_blobs(self, record: Record) -> set[str]:
-        """Check the disk only for blobs that the current record does not vouch for."""
+        """Check the disk only for blobs that are new in `record` or were missing."""
         blobs = set(record.blobs)
         unchecked = blobs.difference(self.record.blobs) | (blobs & self.missing_blobs)
         return await self._disk.find_missing_blobs(unchecked) if unchecked else set()

@@ -13,7 +13,8 @@ from fedlap.protocol.operator_messages import ReplicaStatus
 from fedlap.replication.disk import FileDisk
 from fedlap.replication.environment import Membership
 from fedlap.replication.etcd_election import EtcdElection
-from fedlap.replication.etcd_member import EtcdMember, get_client_url
+from fedlap.replication.etcd_member import EtcdMember
+from fedlap.replication.etcd_settings import get_client_url
 from fedlap.replication.garbage import GarbageCollector
 from fedlap.replication.leadership import Leadership, LeadershipLostError
 from fedlap.replication.messages import ETCD_GENERATION_PATH, REPLICA_PATH, Envelope, EtcdGeneration
@@ -22,9 +23,11 @@ from fedlap.replication.network import HttpNetwork
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
 from fedlap.replication.scrub import Scrubber
+from fedlap.replication.state_files import BLOB_DIRECTORY_NAME
 from fedlap.storage.blobs import BlobStore
+from fedlap.transport.file_response import send_file
 from fedlap.transport.node import NodeContext
-from fedlap.transport.server import create_response, read_message, send_file
+from fedlap.transport.server import create_response, read_message
 from fedlap.transport.tasks import run_until_first_exit
 
 __all__ = ["Leadership", "LeadershipLostError", "ReplicationService"]
@@ -38,7 +41,7 @@ logger = logging.getLogger(__name__)
 class ReplicationService:
     def __init__(self, node: NodeContext) -> None:
         config = node.config
-        self.blobs = BlobStore(config.data_directory / "blobs")
+        self.blobs = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
         self.routes = [
             web.post(REPLICA_PATH, self._handle_request),
             web.post(ETCD_GENERATION_PATH, self._merge_etcd_generation),

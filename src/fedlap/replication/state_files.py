@@ -11,6 +11,7 @@ from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.storage.durable import write_file_durably
 
 RECORD_FILE_NAME = "record.json"
+BLOB_DIRECTORY_NAME = "blobs"
 PROMISE_FILE_NAME = "promise.json"
 FORMAT_VERSION = 1
 

@@ -16,6 +16,10 @@ _Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 _HttpsUrl = Annotated[str, msgspec.Meta(pattern=r"^https://\S+[^/\s]$")]
 
 
+def format_url(host: str, port: int) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
 class PeerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The address of a node. Aggregators have no etcd ports."""
 
@@ -31,9 +35,7 @@ class PeerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 
     @property
     def url(self) -> str:
-        return (
-            f"https://[{self.host}]:{self.port}" if ":" in self.host else f"https://{self.host}:{self.port}"
-        )
+        return format_url(self.host, self.port)
 
 
 class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -71,6 +73,10 @@ class NodeConfig(NodeSettings, frozen=True, kw_only=True):
     @property
     def data_directory(self) -> Path:
         return self.directory / self.data_path
+
+    @property
+    def other_coordinators(self) -> list[PeerConfig]:
+        return [peer for peer in self.coordinators if peer.node_id != self.node_id]
 
     @property
     def thread_count(self) -> int:
