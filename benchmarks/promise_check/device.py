@@ -1,18 +1,29 @@
 """The shipped client with a tiny trainer that records the checksums of its own tensors."""
 
+import asyncio
+import random
 import time
 import traceback
 from pathlib import Path
 
 import numpy as np
+import uvloop
 
 from benchmarks.promise_check.formats import hash_bytes, round_to_bfloat16, widen_to_float32
 from benchmarks.promise_check.records import Recorder
 from fedlap.client import events
-from fedlap.client.runner import run_client
-from fedlap.transport.config import load_access_profile
+from fedlap.client.client import Client
+from fedlap.client.disk_store import DiskStore
+from fedlap.client.interfaces import PendingUpdate
+from fedlap.client.learner import TrainerLearner
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.transport.config import AccessProfile, load_access_profile
+from fedlap.transport.http_client import HttpClient, create_client_context
 from fedlap.transport.logs import configure_logging
 from tests.support.trainer import TinyTrainer
+
+_DELAYED_SHARE = 0.08
+_MAX_DELAY_SECONDS = 2.0
 
 
 class RecordingTrainer(TinyTrainer):
@@ -74,13 +85,37 @@ class RecordingTrainer(TinyTrainer):
                 write_record("completed", version=event.version, digests=self._hash_blocks())
 
 
+async def _serve_device(profile: AccessProfile, directory: Path, recorder: Recorder) -> None:
+    trainer = RecordingTrainer(recorder)
+
+    async def deliver_later(update: PendingUpdate) -> None:
+        await asyncio.sleep(random.uniform(0, _MAX_DELAY_SECONDS))
+        await client.deliver_update(update)
+
+    def admit_upload(update: PendingUpdate) -> bool:
+        """Hold some updates back, as a background transfer service may, so that they become stale."""
+        if random.random() >= _DELAYED_SHARE:
+            return True
+        tasks.create_task(deliver_later(update))
+        return False
+
+    with DiskStore(directory) as store, TrainerLearner(trainer, store) as learner:
+        async with (
+            HttpClient(create_client_context(profile.ca_certificate), profile.token) as http,
+            asyncio.TaskGroup() as tasks,
+        ):
+            options = {"observer": trainer.record_event, "upload_gate": admit_upload}
+            client = Client(recorder.source, profile.coordinator_urls, http, store, learner, **options)
+            await client.run()
+
+
 def run_device(profile_path: Path, directory: Path, record_directory: Path) -> None:
     configure_logging()
+    compile_kernels()
     recorder = Recorder(record_directory, profile_path.stem)
     recorder.write_record("started")
-    trainer = RecordingTrainer(recorder)
     try:
-        run_client(load_access_profile(profile_path), directory, trainer, observer=trainer.record_event)
+        uvloop.run(_serve_device(load_access_profile(profile_path), directory, recorder))
     except Exception:
         recorder.write_record("failure", detail=traceback.format_exc())
         raise
