@@ -5,10 +5,12 @@ import random
 
 import pytest
 
+from fedlap.coordinator.fleet_timing import FleetTiming
 from fedlap.coordinator.state import Cohort, TimingHints
 from fedlap.protocol.device_messages import CheckIn, LossReport, PaceReport
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
+from tests.coordinator.jobs import create_job
 from tests.coordinator.test_scheduler import Fleet
 
 
@@ -65,6 +67,12 @@ def test_one_client_that_reports_first_does_not_set_the_deadline(seed, client_co
         assert open_round.train_seconds == pytest.approx(4.0)
         assert open_round.deadline < fleet.now + 20
         fleet.commit_round()
+
+
+def test_one_client_does_not_rescale_the_estimates_when_the_cohort_changes():
+    timing = FleetTiming(create_job()[0], TimingHints({0: 4.0, 1: 4.0}))
+    timing.update_slowness(0, {"honest": 4.0, "extreme": 1e7}, {"honest", "extreme", "new-1", "new-2"})
+    assert timing.block_seconds == {0: 4.0, 1: 4.0}
 
 
 def test_extensions_grow_until_a_slow_client_fits():

@@ -78,7 +78,8 @@ class FleetTiming:
             previous = slowness_by_client.get(client_id, slowness)
             slowness_by_client[client_id] = previous + _SLOWNESS_GAIN * (slowness - previous)
         known = {key: value for key, value in slowness_by_client.items() if key in cohort_ids}
-        scale = median(known.values()) if 2 * len(known) >= max(len(cohort_ids), 1) else 1.0
+        is_representative = 2 * len(known) >= len(cohort_ids) and _has_quorum(known, len(cohort_ids))
+        scale = median(known.values()) if is_representative else 1.0
         self._slowness_by_client = {
             key: _clamp_value(value / scale, _SLOWNESS_RANGE) for key, value in known.items()
         }

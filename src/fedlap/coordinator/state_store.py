@@ -38,7 +38,10 @@ class StateStore:
 
     async def update_state(self, transition: Callable[[ServiceState], ServiceState]) -> None:
         # A cancelled caller must not leave `state` behind a record that the replicas accepted.
-        await asyncio.shield(self._apply_transition(transition))
+        task = asyncio.create_task(self._apply_transition(transition))
+        # Without a caller, a failure is the end of the epoch, which the leadership logs.
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        await asyncio.shield(task)
 
     async def update_job(self, job_id: str, transition: Callable[[JobRecord], JobRecord]) -> None:
         await self.update_state(lambda state: state.replace_job(transition(state.get_job(job_id))))
