@@ -54,7 +54,7 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
         devices = job.create_devices(DEVICE_COUNT)
         profile = devices[0].profile
 
-        async def fetch(path: str, token: str, **headers: str) -> bytes:
+        async def fetch_from_cache(path: str, token: str, **headers: str) -> bytes:
             async with (
                 HttpClient(create_client_context(profile.ca_certificate), token) as http,
                 http.request("GET", cache_url + path, headers=headers) as response,
@@ -64,7 +64,7 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
         async def is_refused(path: str, token: str, error_type: type[Exception]) -> bool:
             with contextlib.suppress(UnavailableError):
                 try:
-                    await fetch(path, token)
+                    await fetch_from_cache(path, token)
                 except error_type:
                     return True
             return False
@@ -78,12 +78,12 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
 
                 change = (await job.get_manifests())[-1].change
                 patch, path = await job.read_blob(change.patch), f"/v1/blobs/{change.patch}"
-                assert await fetch(path, profile.token) == patch
-                assert await fetch(path, profile.token, Range="bytes=100-") == patch[100:]
+                assert await fetch_from_cache(path, profile.token) == patch
+                assert await fetch_from_cache(path, profile.token, Range="bytes=100-") == patch[100:]
                 assert await is_refused(path, "not-a-token", UnauthenticatedError)
                 assert await is_refused(path, cluster.create_profile("operator", "x").token, ForbiddenError)
                 with pytest.raises(UnavailableError):
-                    await fetch(f"/v1/blobs/{change.master}", profile.token)
+                    await fetch_from_cache(f"/v1/blobs/{change.master}", profile.token)
                 await devices[0].stop()
                 await job.operator.revoke(f"subject:{devices[0].client_id}")
                 await wait_until(lambda: is_refused(path, profile.token, UnauthenticatedError))

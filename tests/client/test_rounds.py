@@ -204,20 +204,20 @@ async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJo
             return RoundResult(super().finish_round().delta, self._claimed_count)
 
     await job.submit(rounds=2, clients_per_round=3, min_updates=2)
-    empty, negative, huge, honest = job.create_devices(4)
+    empty, negative, huge, valid = job.create_devices(4)
     empty.trainer = TinyTrainer(example_count=0)
     negative.trainer, huge.trainer = MiscountingTrainer(-5), MiscountingTrainer(10**18)
     async with run_devices(empty):
         await empty.wait_for_event(events.CheckInAnswered, lambda event: not event.reply.is_invited)
         assert (await job.operator.get_job(job.job_id)).latest_version == 0
-        honest.client_options["upload_gate"] = lambda update: update.round > 1
-        async with run_devices(negative, huge, honest):
+        valid.client_options["upload_gate"] = lambda update: update.round > 1
+        async with run_devices(negative, huge, valid):
             assert (await negative.wait_for_event(events.UpdateDiscarded)).reason == "no_examples"
-            held = await honest.wait_for_event(events.UpdateEncoded, lambda event: event.update.round == 1)
-            await honest.client.deliver_update(held.update)
-            await job.verify_completion(huge, honest)
+            held = await valid.wait_for_event(events.UpdateEncoded, lambda event: event.update.round == 1)
+            await valid.client.deliver_update(held.update)
+            await job.verify_completion(huge, valid)
     contributions = await job.get_contributions(1)
-    assert contributions.keys() == {huge.client_id, honest.client_id}
+    assert contributions.keys() == {huge.client_id, valid.client_id}
     assert contributions[huge.client_id].weight == 3
     assert empty.list_events(events.TrainingStarted) == []
-    assert np.isfinite(honest.trainer.evaluate_held_out())
+    assert np.isfinite(valid.trainer.evaluate_held_out())

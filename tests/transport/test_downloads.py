@@ -6,9 +6,10 @@ from aiohttp import web
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.storage.blobs import BlobStore
+from fedlap.transport.file_response import send_file
 from fedlap.transport.operator_client import OperatorClient
 from fedlap.transport.provisioning import create_access_profile
-from fedlap.transport.server import create_response, send_file
+from fedlap.transport.server import create_response
 from fedlap.transport.tls import transfers
 from tests.support.cluster import wait_until
 

@@ -1,14 +1,17 @@
 import asyncio
+import contextlib
 import hashlib
 import os
 import random
+import ssl
+from http.client import HTTPSConnection
 
 import pytest
 from aiohttp import web
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.transport.file_response import send_file
 from fedlap.transport.request_body import receive_body
-from fedlap.transport.server import send_file
 from tests.support.cluster import wait_until
 
 
@@ -71,6 +74,28 @@ async def test_body_in_short_records_arrives_whole(servers):
         writer.write(body[offset : offset + 1001])
         await asyncio.sleep(0)
     assert await read_reply(reader) == hashlib.sha256(body).hexdigest().encode()
+
+
+@pytest.mark.parametrize("tls_version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+async def test_another_http_client_can_upload_after_100_continue_and_download(servers, tmp_path, tls_version):
+    body = os.urandom(3_000_000)
+    (tmp_path / "file").write_bytes(body)
+
+    async def send_download(request):
+        return await send_file(request, tmp_path / "file", "etag")
+
+    node = await servers.start_node([web.put("/hash", hash_body), web.get("/file", send_download)])
+    context = ssl.create_default_context(cafile=node.config.ca_path)
+    context.maximum_version = tls_version
+
+    def transfer_body():
+        with contextlib.closing(HTTPSConnection("127.0.0.1", node.config.port, context=context)) as client:
+            client.request("PUT", "/hash", body, {"Expect": "100-continue"})
+            digest = client.getresponse().read().decode()
+            client.request("GET", "/file")
+            return digest, client.getresponse().read()
+
+    assert await asyncio.to_thread(transfer_body) == (hashlib.sha256(body).hexdigest(), body)
 
 
 async def test_connection_is_reusable_after_the_consumer_refuses_a_body(servers):

@@ -1,33 +1,27 @@
-"""The HTTPS server of a node: authentication, error replies, limits, health and metrics."""
+"""The HTTPS server of a node: timeouts, message limits, health and metrics."""
 
 import asyncio
 import contextlib
 import logging
-import math
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterable
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
-from aiohttp.typedefs import Handler, Middleware
-from prometheus_client import CONTENT_TYPE_LATEST, Counter, Gauge, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST, Gauge, generate_latest
 
 from fedlap.protocol.encoding import MessageT, decode_message, encode_message
 from fedlap.protocol.errors import (
-    ErrorReply,
-    FedlapError,
-    ForbiddenError,
     InvalidInputError,
-    NotFoundError,
-    UnauthenticatedError,
     UnavailableError,
 )
 from fedlap.transport.config import NodeConfig
 from fedlap.transport.file_response import send_file
+from fedlap.transport.middleware import IDENTITY_KEY, create_middleware
 from fedlap.transport.node import NodeContext
 from fedlap.transport.streams import read_limited
 from fedlap.transport.tls.listener import listen_tls
-from fedlap.transport.tokens import Identity, Role
+from fedlap.transport.tokens import Identity
 
 __all__ = ["create_response", "get_identity", "read_message", "send_file", "serve_routes"]
 
@@ -39,15 +33,7 @@ DEFAULT_MESSAGE_SIZE_BYTES = 2**20
 # After an early reply, the rest of the body is discarded for this long so that no reset overtakes the reply.
 _LINGER_SECONDS = 2.0
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
-_ROLES_BY_PREFIX: dict[str, Role] = {
-    "v1": "device",
-    "node": "node",
-    "operator": "operator",
-    "metrics": "operator",
-}
-_IDENTITY_KEY = web.RequestKey("identity", Identity)
-
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
@@ -55,7 +41,7 @@ async def serve_routes(
     node: NodeContext, routes: Iterable[web.AbstractRouteDef], is_ready: Callable[[], bool]
 ) -> AsyncIterator[None]:
     """Serve `routes`. The first path segment selects the required role; other paths are public."""
-    application = web.Application(middlewares=[_create_middleware(node)])
+    application = web.Application(middlewares=[create_middleware(node)])
     application.add_routes([*routes, *_create_monitoring_routes(node, is_ready)])
     runner = web.AppRunner(
         application,
@@ -78,14 +64,14 @@ async def serve_routes(
         async with listen_tls(
             protocol_factory, config.listen_host, config.port, context, config.thread_count
         ):
-            _logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
+            logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
             yield
     finally:
         await runner.cleanup()
 
 
 def get_identity(request: web.Request) -> Identity:
-    return request[_IDENTITY_KEY]
+    return request[IDENTITY_KEY]
 
 
 async def read_message(
@@ -121,72 +107,6 @@ def _create_server_context(config: NodeConfig) -> ssl.SSLContext:
 def _is_server_failure(record: logging.LogRecord) -> bool:
     """Drop aiohttp's traceback for a malformed request: it quotes the request, which may hold a token."""
     return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
-
-
-def _create_middleware(node: NodeContext) -> Middleware:
-    requests = Counter("fedlap_http_requests", "Requests received.", registry=node.metrics)
-    failures = Counter("fedlap_http_errors", "Error replies by code.", ["code"], registry=node.metrics)
-
-    @web.middleware
-    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        requests.inc()
-        try:
-            _authenticate_request(node, request)
-            return await handler(request)
-        except Exception as cause:
-            if isinstance(cause, web.HTTPException) and cause.status not in (404, 405):
-                raise
-            error = _convert_error(request, cause)
-            failures.labels(error.code).inc()
-            if request.writer.output_size and request.transport is not None:
-                # Part of a response is sent, so only a reset can report the failure.
-                request.transport.abort()
-            return _create_error_response(error)
-
-    return handle_request
-
-
-def _authenticate_request(node: NodeContext, request: web.Request) -> None:
-    # The matched route decides, so no spelling of a path can reach a handler under another role.
-    resource = request.match_info.route.resource
-    role = None if resource is None else _ROLES_BY_PREFIX.get(resource.canonical[1:].partition("/")[0])
-    if role is None:
-        return
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
-        raise UnauthenticatedError("the request has no Authorization header with a bearer token")
-    identity = node.verifier.verify_token(token)
-    if identity.role != role:
-        raise ForbiddenError(f"this endpoint needs role {role}; the token has role {identity.role}")
-    request[_IDENTITY_KEY] = identity
-
-
-def _convert_error(request: web.Request, cause: Exception) -> FedlapError:
-    if isinstance(cause, FedlapError):
-        return cause
-    if isinstance(cause, web.HTTPException):
-        return NotFoundError(f"this node has no endpoint {request.method} {request.raw_path[:200]}")
-    if isinstance(cause, web.RequestPayloadError | HttpProcessingError):
-        return InvalidInputError("the framing of the request body is malformed")
-    if isinstance(cause, ConnectionError | TimeoutError):
-        return UnavailableError("the request timed out or lost its connection")
-    _logger.error("request failed", exc_info=cause, extra={"method": request.method, "path": request.path})
-    return FedlapError("internal error; the server's log has the details")
-
-
-def _create_error_response(error: FedlapError) -> web.Response:
-    if isinstance(error, UnavailableError):
-        response = create_response(
-            ErrorReply(error.code, str(error), error.retry_after_seconds, error.leader_url)
-        )
-        response.headers["Retry-After"] = str(math.ceil(error.retry_after_seconds or 1))
-    else:
-        response = create_response(ErrorReply(error.code, str(error)))
-    if isinstance(error, UnauthenticatedError):
-        response.headers["WWW-Authenticate"] = "Bearer"
-    response.headers["Cache-Control"] = "no-store"
-    response.set_status(error.http_status)
-    return response
 
 
 def _create_monitoring_routes(node: NodeContext, is_ready: Callable[[], bool]) -> list[web.RouteDef]:
