@@ -2,9 +2,12 @@
 
 import os
 import platform
+import re
 import socket
+import subprocess
 from pathlib import Path
 
+from fedlap.protocol.errors import UnavailableError
 from fedlap.transport.config import NodeConfig, PeerConfig, format_url
 
 _INHERITED_VARIABLES = ("PATH", "ETCD_UNSUPPORTED_ARCH")
@@ -16,7 +19,7 @@ def get_client_url(config: NodeConfig) -> str:
 
 
 def build_environment(config: NodeConfig, directory: Path, generation: int) -> dict[str, str]:
-    """Configure etcd by variables, because a release ignores the ones it lacks but refuses such flags."""
+    """Configure etcd by variables: a release ignores the ones it lacks, but refuses such flags. Blocks."""
     own = _get_own_peer(config)
     # etcd listens on IP addresses only.
     listen_address = str(socket.getaddrinfo(config.listen_host, None)[0][4][0])
@@ -42,21 +45,28 @@ def build_environment(config: NodeConfig, directory: Path, generation: int) -> d
         "auto_compaction_retention": 1,
         "logger": "zap",
         "log_level": "error",
-        # The source address of a peer need not be in its certificate. The second name is that of 3.6.
-        "experimental_peer_skip_client_san_verification": "true",
-        "peer_skip_client_san_verification": "true",
     }
     for prefix in ("", "peer_"):
         settings[f"{prefix}client_cert_auth"] = "true"
         settings[f"{prefix}trusted_ca_file"] = config.ca_path
         settings[f"{prefix}cert_file"] = config.certificate_path
         settings[f"{prefix}key_file"] = config.key_path
-    variables = {f"ETCD_{name.upper()}": str(value) for name, value in settings.items()}
+    environment = {name: value for name, value in os.environ.items() if name in _INHERITED_VARIABLES}
+    environment["GOMAXPROCS"] = "1"
     if platform.machine() == "aarch64":
         # Without this, etcd 3.4 exits at once on that architecture.
-        variables["ETCD_UNSUPPORTED_ARCH"] = "arm64"
-    inherited = {name: value for name, value in os.environ.items() if name in _INHERITED_VARIABLES}
-    return inherited | variables | {"GOMAXPROCS": "1"}
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+    # A peer's source address need not be in its certificate. 3.6 renamed this and refuses both names.
+    name_prefix = "experimental_" if _read_etcd_version(environment) < (3, 6) else ""
+    settings[f"{name_prefix}peer_skip_client_san_verification"] = "true"
+    return environment | {f"ETCD_{name.upper()}": str(value) for name, value in settings.items()}
+
+
+def _read_etcd_version(environment: dict[str, str]) -> tuple[int, int]:
+    output = subprocess.run(["etcd", "--version"], env=environment, capture_output=True, text=True).stdout
+    if (match := re.search(r"etcd Version: (\d+)\.(\d+)", output)) is None:
+        raise UnavailableError(f"`etcd --version` printed no version: {output[:200]!r}")
+    return int(match[1]), int(match[2])
 
 
 def _get_own_peer(config: NodeConfig) -> PeerConfig:
