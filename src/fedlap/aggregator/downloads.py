@@ -58,7 +58,7 @@ class DownloadService:
     async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]
         with self._limiter.admit_request(get_identity(request).subject):
-            await self._state.wait_until(
+            await self._state.changed.wait_until(
                 lambda: self._state.catalog and digest in self._state.catalog.blob_sizes, VIEW_WAIT_SECONDS
             )
             catalog = self._get_catalog()
@@ -75,7 +75,7 @@ class DownloadService:
         digest, source_name = request.match_info["digest"], request.match_info["source"]
         digests = {digest} if source_name in ("raw", "full") else {digest, source_name}
         with self._limiter.admit_request(get_identity(request).subject):
-            await self._state.wait_until(
+            await self._state.changed.wait_until(
                 lambda: self._state.catalog and digests <= self._state.catalog.revisions.keys(),
                 VIEW_WAIT_SECONDS,
             )

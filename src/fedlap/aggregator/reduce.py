@@ -60,7 +60,7 @@ class SealService:
                 state.view.epoch > label.epoch or state.get_round(label.job_id, label.round) is not None
             )
 
-        if not await state.wait_until(has_view, VIEW_WAIT_SECONDS):
+        if not await state.changed.wait_until(has_view, VIEW_WAIT_SECONDS):
             raise UnavailableError(f"round {label.round} of job {label.job_id} is not in the view")
         contributions = self._get_round(label).contributions
         candidates = state.fence.freeze(label, contributions)

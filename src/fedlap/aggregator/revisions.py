@@ -84,7 +84,7 @@ class RevisionBuilder:
             paths = [(await stack.enter_async_context(self.open_blob(digest))).path for digest in digests]
             chunks = _apply_patches(paths[0], paths[1:], catalog.job.layout.dtype)
             try:
-                return await asyncio.to_thread(self._write_blob, chunks, revision.digest)
+                return await asyncio.to_thread(self._cache.store.write_chunks, chunks, revision.digest)
             except (IntegrityError, InvalidInputError) as error:
                 for digest in digests:
                     self._cache.delete_entry(digest)
@@ -95,13 +95,7 @@ class RevisionBuilder:
             entries = [self.open_raw(catalog, revision) for revision in (source, target) if revision]
             paths = [(await stack.enter_async_context(entry)).path for entry in entries]
             chunks = _encode_patch(paths[0] if source else None, paths[-1], catalog.job.layout.dtype)
-            return await asyncio.to_thread(self._write_blob, chunks, None)
-
-    def _write_blob(self, chunks: Iterable[bytes | memoryview], expected_digest: str | None) -> str:
-        with self._cache.store.open_writer() as writer:
-            for chunk in chunks:
-                writer.write(chunk)
-            return writer.finish(expected_digest)
+            return await asyncio.to_thread(self._cache.store.write_chunks, chunks)
 
 
 def _apply_patches(raw_path: Path, patch_paths: Iterable[Path], dtype: BlockDtype) -> Iterator[memoryview]:

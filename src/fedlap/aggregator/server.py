@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -45,6 +46,8 @@ async def run_aggregator(directory: Path) -> None:
         ]
         # A compilation during a seal would stall it, so the node registers only afterwards.
         await asyncio.to_thread(compile_kernels)
+        # Full garbage collections would otherwise traverse Numba's objects on the event loop.
+        gc.freeze()
         address = AggregatorAddress(node.config.node_id, node.config.url, state.incarnation)
         async with serve_routes(node, routes, lambda: state.view is not None), asyncio.TaskGroup() as tasks:
             tasks.create_task(coordinators.register_continuously(address))

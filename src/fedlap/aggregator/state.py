@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import secrets
-from collections.abc import Callable
 from concurrent.futures import Executor
 
 from fedlap.aggregator.catalog import JobCatalog
@@ -56,15 +55,6 @@ class AggregatorState:
         return AggregatorStatus(
             self.incarnation, view.epoch, view.sequence, rounds, self.spool.reserved_bytes
         )
-
-    async def wait_until(self, condition: Callable[[], object], timeout_seconds: float) -> bool:
-        """Return whether `condition` became true within `timeout_seconds`."""
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_seconds
-        while not condition():
-            if not await self.changed.wait_for_change(max(deadline - loop.time(), 0.0)):
-                return bool(condition())
-        return True
 
     def is_newer(self, view: ClusterView) -> bool:
         return self.view is None or (view.epoch, view.sequence) > (self.view.epoch, self.view.sequence)

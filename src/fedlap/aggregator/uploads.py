@@ -63,7 +63,7 @@ class UploadService:
 
     async def _process_upload(self, request: web.Request, ticket: Ticket, digest: str) -> UploadReply:
         state = self._state
-        await state.wait_until(
+        await state.changed.wait_until(
             lambda: self._find_catalog(ticket) or state.has_job_ended(ticket.job_id), VIEW_WAIT_SECONDS
         )
         if (catalog := self._find_catalog(ticket)) is None:
@@ -76,7 +76,7 @@ class UploadService:
             except InvalidUpdateError as error:
                 reply = UploadReply("invalid", state.incarnation, reason=error.reason, message=str(error))
             # A seal may commit without this update, so "received" waits for its outcome.
-            if reply.status == "received" and not await state.wait_until(
+            if reply.status == "received" and not await state.changed.wait_until(
                 lambda: not state.fence.is_frozen(ticket.job_id, ticket.round), MAX_WAIT_SECONDS
             ):
                 raise UnavailableError(f"round {ticket.round} is being sealed", RETRY_AFTER_SECONDS)
