@@ -75,6 +75,15 @@ def test_one_client_does_not_rescale_the_estimates_when_the_cohort_changes():
     assert timing.block_seconds == {0: 4.0, 1: 4.0}
 
 
+def test_one_client_does_not_set_the_rates_while_the_others_are_away():
+    fleet = Fleet(11)
+    first_id, *other_ids = fleet.contributions
+    for client_id in other_ids:
+        report_measurements(fleet, client_id, CheckIn("job", is_available=False))
+    report_measurements(fleet, first_id, CheckIn("job", 0, 0, upload_bytes_per_second=1.0))
+    assert fleet.scheduler.timing.upload_bytes_per_second is None
+
+
 def test_extensions_grow_until_a_slow_client_fits():
     fleet = Fleet(11)
     open_round = fleet.scheduler.open_rounds[0]

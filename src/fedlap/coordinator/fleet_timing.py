@@ -1,7 +1,6 @@
 """Estimates of the median client's training and transfer times, from the clients' reports."""
 
 import math
-from collections.abc import Sized
 from statistics import median, quantiles
 
 from fedlap.codec.update import compute_update_size
@@ -25,6 +24,10 @@ _MIN_REPORT_COUNT = 3
 class FleetTiming:
     def __init__(self, descriptor: JobDescriptor, hints: TimingHints) -> None:
         self._descriptor = descriptor
+        # A job with fewer clients per round could not afford to wait for that many reports.
+        self._min_report_count = (
+            _MIN_REPORT_COUNT if descriptor.spec.clients_per_round > _MIN_REPORT_COUNT else 1
+        )
         self._patch_ratio = _INITIAL_PATCH_RATIO
         self.block_seconds = dict(hints.block_seconds)
         """Per block, the training time of the cohort's median client."""
@@ -41,10 +44,10 @@ class FleetTiming:
         """Silence after which a peer counts as failed: a quarter of a round, within fixed bounds."""
         return _clamp_value((self.typical_train_seconds or math.inf) / 4, _STALL_TIMEOUT_RANGE_SECONDS)
 
-    def record_rates(self, upload_rates: list[float], download_rates: list[float], client_count: int) -> None:
-        if _has_quorum(upload_rates, client_count):
+    def record_rates(self, upload_rates: list[float], download_rates: list[float]) -> None:
+        if len(upload_rates) >= self._min_report_count:
             self.upload_bytes_per_second = median(upload_rates)
-        if _has_quorum(download_rates, client_count):
+        if len(download_rates) >= self._min_report_count:
             self.download_bytes_per_second = median(download_rates)
 
     def record_patch(self, block: int, patch_size_bytes: int) -> None:
@@ -61,8 +64,8 @@ class FleetTiming:
             for client_id, seconds in reports.items()
             if client_id in self._slowness_by_client
         ]
-        if 4 * len(samples) <= cohort_size or not _has_quorum(samples, cohort_size):
-            if 2 * len(reports) < cohort_size or not _has_quorum(reports, cohort_size):
+        if 4 * len(samples) <= cohort_size or len(samples) < self._min_report_count:
+            if 2 * len(reports) < cohort_size or len(reports) < self._min_report_count:
                 return None
             samples = list(reports.values())
         self.block_seconds[block] = _clamp_value(median(samples), _TRAIN_RANGE_SECONDS)
@@ -78,7 +81,7 @@ class FleetTiming:
             previous = slowness_by_client.get(client_id, slowness)
             slowness_by_client[client_id] = previous + _SLOWNESS_GAIN * (slowness - previous)
         known = {key: value for key, value in slowness_by_client.items() if key in cohort_ids}
-        is_representative = 2 * len(known) >= len(cohort_ids) and _has_quorum(known, len(cohort_ids))
+        is_representative = len(known) >= max(len(cohort_ids) / 2, self._min_report_count)
         scale = median(known.values()) if is_representative else 1.0
         self._slowness_by_client = {
             key: _clamp_value(value / scale, _SLOWNESS_RANGE) for key, value in known.items()
@@ -114,11 +117,6 @@ class FleetTiming:
             bits = 2 if is_smallest else 4
         size_bytes = compute_update_size(self._descriptor.layout.blocks[block].parameter_count, bits)
         return size_bytes / self.upload_bytes_per_second if self.upload_bytes_per_second else 0.0
-
-
-def _has_quorum(reports: Sized, client_count: int) -> bool:
-    """A cohort of at most _MIN_REPORT_COUNT clients could not afford to wait for all of them."""
-    return len(reports) >= (_MIN_REPORT_COUNT if client_count > _MIN_REPORT_COUNT else 1)
 
 
 def _clamp_value(value: float, bounds: tuple[float, float]) -> float:

@@ -64,7 +64,6 @@ class Roster:
         self._timing.record_rates(
             [report.upload_bytes_per_second for report in reports if report.upload_bytes_per_second],
             [report.download_bytes_per_second for report in reports if report.download_bytes_per_second],
-            sum(client.has_served for client in self.clients.values()),
         )
 
     def is_ready(
