@@ -42,18 +42,18 @@ def simulate_seals(seed):
     highest = [(0, 0) for _ in fences]
     results, delayed = [], []
 
-    def deliver(operation, index, label, argument):
+    def deliver_request(operation, index, label, argument):
         fence = fences[index]
         try:
             match operation:
                 case "freeze":
-                    reply = fence.freeze(label, updates[index])
+                    reply = fence.freeze_round(label, updates[index])
                 case "select":
-                    reply = fence.select(label, argument)
+                    reply = fence.select_updates(label, argument)
                 case "read":
                     reply = fence.get_selection(label)
                 case "unfreeze":
-                    reply = fence.unfreeze(label)
+                    reply = fence.unfreeze_round(label)
         except FencedError:
             return None
         assert (label.epoch, label.attempt) >= highest[index]
@@ -76,12 +76,12 @@ def simulate_seals(seed):
             # A delayed request meets a restarted aggregator only if its connection survived, which it cannot.
             fence, message = generator.choice(delayed)
             if fence is fences[message[1]]:
-                deliver(*message)
+                deliver_request(*message)
         else:
             leader_index = generator.randrange(2) if step >= takeover_step else 0
             message = pending[leader_index]
             delayed.append((fences[message[1]], message))
-            reply = deliver(*message) if generator.random() > 0.03 else None
+            reply = deliver_request(*message) if generator.random() > 0.03 else None
             pending[leader_index] = leaders[leader_index].send(reply)
     return results
 
@@ -97,22 +97,22 @@ def test_every_reduced_range_holds_exactly_its_selection():
 
 def test_label_cannot_be_bound_to_a_second_or_unknown_selection():
     fence, label = SealFence(), SealLabel("job", 1, 1, 1, "digest")
-    fence.freeze(msgspec.structs.replace(label, selection_digest=""), ["a", "b"])
+    fence.freeze_round(msgspec.structs.replace(label, selection_digest=""), ["a", "b"])
     with pytest.raises(InvalidInputError):
-        fence.select(label, ["c"])
-    fence.select(label, ["a"])
+        fence.select_updates(label, ["c"])
+    fence.select_updates(label, ["a"])
     for other_label, client_ids in (
         (label, ["b"]),
         (msgspec.structs.replace(label, selection_digest="x"), ["a"]),
     ):
         with pytest.raises(FencedError):
-            fence.select(other_label, client_ids)
+            fence.select_updates(other_label, client_ids)
     assert fence.get_selection(label) == {"a"}
 
 
 def test_freeze_that_arrives_after_its_unfreeze_is_refused():
     fence, label = SealFence(), SealLabel("job", 1, 1, 1)
-    fence.unfreeze(label)
+    fence.unfreeze_round(label)
     with pytest.raises(FencedError):
-        fence.freeze(label, [])
+        fence.freeze_round(label, [])
     assert not fence.is_frozen("job", 1)

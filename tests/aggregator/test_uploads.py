@@ -111,8 +111,8 @@ async def test_second_payload_never_replaces_a_complete_one(leader):
 
 @pytest.mark.parametrize("bits", [4, 16])
 async def test_failure_case_14_non_finite_or_huge_update_leaves_the_sum_unchanged(leader, bits):
-    honest = leader.create_payload(1, 0)
-    await leader.send_upload("honest", 1, honest)
+    valid = leader.create_payload(1, 0)
+    await leader.send_upload("valid", 1, valid)
     for index, value in enumerate([np.nan, np.inf, -np.inf, 1e3]):
         delta = np.zeros(70_001, np.float32)
         delta[-1] = value
@@ -121,7 +121,7 @@ async def test_failure_case_14_non_finite_or_huge_update_leaves_the_sum_unchange
         )
         assert (reply.status, reply.reason) == ("invalid", "values")
     assert (await leader.get_status(leader.urls[0])).rounds[0].refusal_counts == {"values": 4}
-    await assert_round_counts(leader, [honest])
+    await assert_round_counts(leader, [valid])
 
 
 async def test_failure_case_15_weight_outside_the_cap_is_refused(leader):
@@ -193,7 +193,7 @@ async def test_full_spool_sheds_load_and_reclaims_an_interrupted_upload(tmp_path
         payloads = [leader.create_payload(1, seed) for seed in range(3)]
         await leader.send_upload("complete", 1, payloads[0])
         await leader.send_upload("interrupted", 1, payloads[1], body=payloads[1][:100])
-        with pytest.raises(UnavailableError, match="no room") as error:
+        with pytest.raises(UnavailableError, match="no capacity") as error:
             await leader.send_upload("third", 1, payloads[2])
         assert error.value.retry_after_seconds > 0
         await wait_for_spool_size(leader, len(payloads[0]))

@@ -71,7 +71,7 @@ def hash_with_blake3():
     """Pay for BLAKE3 instead of SHA-256. The clients still name SHA-256 digests, so the result is unused."""
     import blake3
 
-    finish_upload = spool.SpooledUpload._finish
+    finish_upload = spool.SpooledUpload._finish_payload
 
     def finish_unchecked(upload):
         upload._hash.hexdigest()
@@ -79,7 +79,7 @@ def hash_with_blake3():
         finish_upload(upload)
 
     spool.hashlib = types.SimpleNamespace(sha256=blake3.blake3)
-    spool.SpooledUpload._finish = finish_unchecked
+    spool.SpooledUpload._finish_payload = finish_unchecked
 
 
 VARIANTS = {

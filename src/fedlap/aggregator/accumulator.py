@@ -38,14 +38,14 @@ class Segment:
 
     def set_uploads(self, uploads: UploadSet) -> None:
         with self._lock:
-            self._synchronize(uploads)
+            self._update_sums(uploads)
 
     def read_sums(self, uploads: UploadSet, start: int, stop: int) -> NDArray[np.int64]:
         """Return a copy of the sum of exactly `uploads`, whatever other threads fold meanwhile."""
         with self._lock:
-            return self._synchronize(uploads)[start - self.start : stop - self.start].copy()
+            return self._update_sums(uploads)[start - self.start : stop - self.start].copy()
 
-    def _synchronize(self, uploads: UploadSet) -> NDArray[np.int64]:
+    def _update_sums(self, uploads: UploadSet) -> NDArray[np.int64]:
         if uploads is self.uploads and self._sums is not None:
             return self._sums
         # A fold that fails midway leaves the segment empty.

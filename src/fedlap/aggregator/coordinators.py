@@ -23,7 +23,7 @@ _STALL_TIMEOUTS_SECONDS = (0.5, 2.0, 8.0)
 
 ResultT = TypeVar("ResultT")
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class CoordinatorClient:
@@ -64,7 +64,7 @@ class CoordinatorClient:
                 try:
                     result = await fetch(peer.url + NODE_BLOB_PATH.format(digest=digest), timeout)
                 except FedlapError as error:
-                    _logger.info("blob fetch failed", extra={"peer": peer.node_id, "error": str(error)})
+                    logger.info("blob fetch failed", extra={"peer": peer.node_id, "error": str(error)})
                 else:
                     self.prefer_coordinator(peer.node_id)
                     return result

@@ -13,7 +13,8 @@ from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.failpoints import reach_step
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
-from fedlap.transport.server import get_identity, send_file
+from fedlap.transport.file_response import send_file
+from fedlap.transport.server import get_identity
 
 # The cache holds a multiple of the model's size, leaves most of the disk to the spool, and fits a build.
 _CACHE_MODEL_COUNT = 8

@@ -63,7 +63,7 @@ class SealService:
         if not await state.changed.wait_until(has_view, VIEW_WAIT_SECONDS):
             raise UnavailableError(f"round {label.round} of job {label.job_id} is not in the view")
         contributions = self._get_round(label).contributions
-        candidates = state.fence.freeze(label, contributions)
+        candidates = state.fence.freeze_round(label, contributions)
         # The freeze may have replaced the seal of another round.
         state.changed.notify()
         self._metrics.seals.inc()
@@ -73,11 +73,11 @@ class SealService:
 
     async def _handle_select(self, request: web.Request) -> web.Response:
         message = await read_message(request, SelectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
-        self._state.fence.select(message.label, message.client_ids)
+        self._state.fence.select_updates(message.label, message.client_ids)
         return create_response()
 
     async def _handle_unfreeze(self, request: web.Request) -> web.Response:
-        self._state.fence.unfreeze(await read_message(request, SealLabel))
+        self._state.fence.unfreeze_round(await read_message(request, SealLabel))
         self._state.changed.notify()
         return create_response()
 

@@ -20,7 +20,7 @@ from fedlap.protocol.node_messages import RoundProgress
 # Planning a pass takes time in proportion to the segment count, so the interval grows with it.
 _FOLD_INTERVAL_SECONDS_PER_SEGMENT = 0.01
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class OpenRound:
@@ -57,13 +57,13 @@ class OpenRound:
             raise UnavailableError("this client's earlier uploads are being deleted", RETRY_AFTER_SECONDS)
         if not self._spool.has_capacity(size_bytes):
             self._discard_interrupted_upload()
-            raise UnavailableError(f"the spool has no room for {size_bytes} bytes", RETRY_AFTER_SECONDS)
+            raise UnavailableError(f"the spool has no capacity for {size_bytes} bytes", RETRY_AFTER_SECONDS)
         self._spool.reserved_bytes += size_bytes
         upload = SpooledUpload(self._spool.directory, client_id, digest, size_bytes, validator)
         self.uploads[client_id] = upload
         return upload
 
-    def record_verdict(self, upload: SpooledUpload) -> None:
+    def record_validation(self, upload: SpooledUpload) -> None:
         """Admit `upload` if it is complete, or discard it if it failed."""
         if self.uploads.get(upload.client_id) is not upload:
             return
@@ -98,7 +98,7 @@ class OpenRound:
                 return_exceptions=True,
             )
             for error in filter(None, results):
-                _logger.error("fold failed", exc_info=error, extra={"round": self.number})
+                logger.error("fold failed", exc_info=error, extra={"round": self.number})
             # No segment contains these any more, and no later plan includes them.
             self._delete_uploads(discarded)
             del self._discarded[: len(discarded)]

@@ -27,16 +27,16 @@ class SealFence:
     def is_frozen(self, job_id: str, round_number: int) -> bool:
         return self._label is not None and (self._label.job_id, self._label.round) == (job_id, round_number)
 
-    def freeze(self, label: SealLabel, client_ids: Collection[str]) -> frozenset[str]:
+    def freeze_round(self, label: SealLabel, client_ids: Collection[str]) -> frozenset[str]:
         """Start the seal of `label` and return its candidates. A repeat returns the first answer."""
         if (label.epoch, label.attempt) > self._highest:
-            self._advance(label.epoch, label.attempt)
+            self._reset_seal(label.epoch, label.attempt)
             self._label = label
             self._candidates = frozenset(client_ids)
         self._require_attempt(label)
         return self._candidates
 
-    def select(self, label: SealLabel, client_ids: Collection[str]) -> frozenset[str]:
+    def select_updates(self, label: SealLabel, client_ids: Collection[str]) -> frozenset[str]:
         """Bind `label` to a subset of the candidates."""
         self._require_attempt(label)
         selection = frozenset(client_ids)
@@ -54,22 +54,22 @@ class SealFence:
             raise FencedError(f"{_format_label(label)} is not the selected seal")
         return self._selection
 
-    def unfreeze(self, label: SealLabel) -> None:
+    def unfreeze_round(self, label: SealLabel) -> None:
         """End the seal of `label`. If its freeze is still in transit, that freeze is refused."""
         if (label.epoch, label.attempt) < self._highest:
             raise self._create_fenced_error(label)
-        self._advance(label.epoch, label.attempt)
+        self._reset_seal(label.epoch, label.attempt)
 
     def observe_view(self, epoch: int, job_id: str | None, open_rounds: Collection[int]) -> None:
         """End a seal of a lower epoch or of a round that is no longer open."""
         if epoch > self._highest[0]:
-            self._advance(epoch, -1)
+            self._reset_seal(epoch, -1)
         elif self._label is not None and not (
             self._label.job_id == job_id and self._label.round in open_rounds
         ):
-            self._advance(*self._highest)
+            self._reset_seal(*self._highest)
 
-    def _advance(self, epoch: int, attempt: int) -> None:
+    def _reset_seal(self, epoch: int, attempt: int) -> None:
         self._highest = (epoch, attempt)
         self._label, self._candidates, self._selection = None, frozenset(), None
 

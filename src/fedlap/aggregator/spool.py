@@ -74,7 +74,7 @@ class SpooledUpload:
             data = data[self.received_bytes - offset :]
             try:
                 if data:
-                    self._append(data)
+                    self._append_bytes(data)
             except (InvalidUpdateError, OSError) as error:
                 # The traceback would keep `data` alive.
                 self.error = error.with_traceback(None)
@@ -95,7 +95,7 @@ class SpooledUpload:
         if file is not None:
             file.close()
 
-    def _append(self, data: memoryview) -> None:
+    def _append_bytes(self, data: memoryview) -> None:
         if self._file is None:
             self._file = tempfile.TemporaryFile(buffering=0, dir=self._directory)  # noqa: SIM115
             # A full disk refuses the upload now, instead of failing all uploads near their ends.
@@ -107,16 +107,16 @@ class SpooledUpload:
             written_bytes += self._file.write(data[written_bytes:])
         received_bytes = self.received_bytes + written_bytes
         if received_bytes == self.size_bytes:
-            self._finish()
+            self._finish_payload()
         elif received_bytes >= HEADER_SIZE_BYTES:
             self._header = self._header or parse_header(os.pread(self._file.fileno(), HEADER_SIZE_BYTES, 0))
             chunk_bytes = compute_chunk_size(UPDATE_CHUNK_PARAMETERS, self._header.bits)
             chunk_count = (received_bytes - HEADER_SIZE_BYTES) // chunk_bytes
             self.validated_parameter_count = chunk_count * UPDATE_CHUNK_PARAMETERS
-        # Assigned last, so that a reader that sees a whole payload also sees its verdict.
+        # Assigned last, so that a reader that sees a whole payload also sees `contribution`.
         self.received_bytes = received_bytes
 
-    def _finish(self) -> None:
+    def _finish_payload(self) -> None:
         if (digest := self._hash.hexdigest()) != self.digest:
             raise InvalidUpdateError("digest", f"the payload has digest {digest}, not {self.digest}")
         header = self._validator.finish()

@@ -29,7 +29,7 @@ from fedlap.transport.request_body import receive_body
 from fedlap.transport.server import create_response, get_identity
 from fedlap.transport.tickets import TicketSigner
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class UploadService:
@@ -116,7 +116,7 @@ class UploadService:
             raise InvalidUpdateError("base", f"round {ticket.round} has base {open_round.base_digest}")
         if upload := open_round.uploads.get(ticket.client_id):
             # The connection that delivered its last bytes may have been lost.
-            open_round.record_verdict(upload)
+            open_round.record_validation(upload)
         if upload is not None and (upload.digest != digest or upload.is_discarded):
             upload = None
         if request.method == "PUT" and ticket.client_id not in open_round.contributions:
@@ -165,10 +165,10 @@ class UploadService:
         finally:
             if open_round.transfers.get(upload.client_id) is transport:
                 del open_round.transfers[upload.client_id]
-            open_round.record_verdict(upload)
+            open_round.record_validation(upload)
             self._metrics.upload_bytes.inc(offset - start_offset)
         if isinstance(upload.error, OSError):
-            _logger.warning("spool write failed", extra={"error": str(upload.error)})
+            logger.warning("spool write failed", extra={"error": str(upload.error)})
             self._count_refusal("overloaded")
             raise UnavailableError(f"the spool failed: {upload.error.strerror}", RETRY_AFTER_SECONDS)
         if upload.error is not None:

@@ -23,7 +23,7 @@ _ACCEPT_RETRY_SECONDS = 0.5
 # Each TLS record passes through the interpreter lock, so more threads only contend for it.
 _MAX_WORKER_COUNT = 4
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class TlsListener:
@@ -93,7 +93,7 @@ class TlsListener:
             except (BlockingIOError, ConnectionError):
                 return
             except OSError as error:
-                _logger.warning("accept failed", extra={"error": str(error)})
+                logger.warning("accept failed", extra={"error": str(error)})
                 self._loop.remove_reader(listening_socket.fileno())
                 self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting, listening_socket)
                 return

@@ -15,7 +15,7 @@ BUFFER_SIZE_BYTES = 2**19
 
 
 @dataclasses.dataclass(frozen=True)
-class _Transfer:
+class _RegisteredStep:
     step: Step
     result: asyncio.Future[BaseException | None]
 
@@ -27,7 +27,7 @@ class TransferWorkers:
         self._loop = asyncio.get_running_loop()
         # One-shot events give each socket to one thread at a time.
         self._event_mask = event_mask | select.EPOLLONESHOT
-        self._transfers: dict[int, _Transfer] = {}
+        self._transfers: dict[int, _RegisteredStep] = {}
         self._epoll = select.epoll()
         self._stop_descriptor = os.eventfd(0)
         self._epoll.register(self._stop_descriptor, select.EPOLLIN)
@@ -37,7 +37,7 @@ class TransferWorkers:
 
     def start_transfer(self, descriptor: int, step: Step) -> asyncio.Future[BaseException | None]:
         """Return a future of the exception that ended `step`, if any. `descriptor` stays open until then."""
-        transfer = self._transfers[descriptor] = _Transfer(step, self._loop.create_future())
+        transfer = self._transfers[descriptor] = _RegisteredStep(step, self._loop.create_future())
         self._epoll.register(descriptor, self._event_mask)
         return transfer.result
 
