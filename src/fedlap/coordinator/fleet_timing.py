@@ -1,6 +1,5 @@
 """Estimates of the median client's training and transfer times, from the clients' reports."""
 
-import math
 from statistics import median, quantiles
 
 from fedlap.codec.update import compute_update_size
@@ -13,7 +12,8 @@ _EQUAL_COST_RATIO = 1.1
 # Size of a patch relative to its block, until the first one exists.
 _INITIAL_PATCH_RATIO = 0.25
 _SLOWNESS_GAIN = 0.3
-_STALL_TIMEOUT_RANGE_SECONDS = (1.0, 10.0)
+_STALL_TIMEOUT_RANGE_SECONDS = (1.0, 20.0)
+_UNMEASURED_STALL_TIMEOUT_SECONDS = 10.0
 # Reports are untrusted. These bounds keep every quotient, and the replicated hints, finite and above 0.
 _SLOWNESS_RANGE = (1e-3, 1e3)
 _TRAIN_RANGE_SECONDS = (1e-6, 1e7)
@@ -42,7 +42,13 @@ class FleetTiming:
     @property
     def stall_timeout_seconds(self) -> float:
         """Silence after which a peer counts as failed: a quarter of a round, within fixed bounds."""
-        return _clamp_value((self.typical_train_seconds or math.inf) / 4, _STALL_TIMEOUT_RANGE_SECONDS)
+        if (train_seconds := self.typical_train_seconds) is None:
+            return _UNMEASURED_STALL_TIMEOUT_SECONDS
+        return _clamp_value(train_seconds / 4, _STALL_TIMEOUT_RANGE_SECONDS)
+
+    def get_slowness(self, client_id: str) -> float:
+        """Return the client's training time / the median client's, or 1 until it is known."""
+        return self._slowness_by_client.get(client_id, 1.0)
 
     def record_rates(self, upload_rates: list[float], download_rates: list[float]) -> None:
         if len(upload_rates) >= self._min_report_count:

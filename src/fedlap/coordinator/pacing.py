@@ -17,6 +17,8 @@ _PERIOD_FACTOR = 1.01
 _TRANSFER_FACTOR = 1.1
 # Time after the median delivery for slower clients and reconnects, as a share of the training time.
 _MARGIN_SHARE = 0.15
+# The same when the margin would lengthen every round.
+_MIN_MARGIN_SHARE = 0.08
 # Transfers that take up to this share of the training time leave room for the commit, so they are hidden.
 _HIDDEN_TRANSFER_SHARE = 0.85
 # A measured training time replaces the predicted one only beyond this error: it wakes every client.
@@ -142,11 +144,12 @@ class Pacer:
     def _compute_transfer_allowance(self, block: int, train_seconds: float) -> float:
         """Return the time for the download before a round and the upload after it."""
         download_seconds = self._timing.predict_download_seconds(block)
-        preferred, smallest = (
-            _TRANSFER_FACTOR
-            * (download_seconds + self._timing.predict_upload_seconds(block, is_smallest=flag))
-            + _MARGIN_SHARE * train_seconds
-            for flag in (False, True)
+        upload_seconds = self._timing.predict_upload_seconds(block)
+        smallest_upload_seconds = self._timing.predict_upload_seconds(block, is_smallest=True)
+        preferred = _TRANSFER_FACTOR * (download_seconds + upload_seconds) + _MARGIN_SHARE * train_seconds
+        smallest = (
+            _TRANSFER_FACTOR * (download_seconds + smallest_upload_seconds)
+            + _MIN_MARGIN_SHARE * train_seconds
         )
         if not self._descriptor.spec.overlap:
             return preferred + _MARGIN_SHARE * train_seconds

@@ -8,7 +8,6 @@ from fedlap.protocol.device_messages import CheckIn
 
 # Above 1, because a current client still lacks a patch when two commits follow each other at once.
 _READY_PATCH_COUNT = 1.25
-_WORK_SHARE_GAIN = 0.25
 
 
 @dataclass(slots=True)
@@ -21,8 +20,6 @@ class InvitedClient:
     """The client counts as present until this time, or while it has a check-in open."""
     open_check_in_count: int = 0
     has_served: bool = False
-    work_share: float = 1.0
-    """Moving average of its counted steps / local_steps."""
     report: CheckIn | None = None
     reported_at: float = 0.0
 
@@ -50,11 +47,6 @@ class Roster:
             client = self.add_client(client_id, now)
             client.has_served = True
             client.present_until += 2 * self._timing.stall_timeout_seconds
-
-    def record_work(self, work_shares: dict[str, float]) -> None:
-        for client_id, work_share in work_shares.items():
-            if client := self.clients.get(client_id):
-                client.work_share += _WORK_SHARE_GAIN * (work_share - client.work_share)
 
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [client for client in self.clients.values() if client.is_present(now)]

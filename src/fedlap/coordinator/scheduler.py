@@ -150,12 +150,8 @@ class Scheduler:
         number = history[-1].round + self.descriptor.open_round_count
         if number > self.descriptor.spec.rounds:
             return []
-        work_shares = {
-            item.client_id: min(item.step_count / self.descriptor.spec.local_steps, 1.0) for item in counted
-        }
-        self.roster.record_work(work_shares)
-        self.pacer.record_work(list(work_shares.values()))
-        missed_ids = self.open_rounds[0].client_ids - work_shares.keys()
+        self.pacer.record_work([item.step_count / self.descriptor.spec.local_steps for item in counted])
+        missed_ids = self.open_rounds[0].client_ids - {item.client_id for item in counted}
         return [Cohort(number, self.selector.select_cohort(history, missed_ids, population, now))]
 
     def create_timing_hints(self, population: int) -> TimingHints:

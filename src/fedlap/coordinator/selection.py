@@ -25,7 +25,8 @@ _STANDBY_SHARE = 0.5
 _MIN_DEFAULT_TENURE_ROUNDS = 7
 # An absent client keeps its position in the rotation for this long.
 _ABSENCE_ROUNDS = 8
-# A client that delivers a share s of its steps loses this times (1 - s) of a tenure.
+# A client whose processor manages a share s of its steps loses this times (1 - s) of a tenure. A slow link
+# costs no tenure: it already needs longer to catch up, and would otherwise contribute too little.
 _TENURE_PENALTY = 2.0
 _CANDIDATE_WINDOW = 32
 _START_SETTLE_SECONDS = 3.0
@@ -136,8 +137,9 @@ class Selector:
         return _enrol_clients(additions)
 
     def _rank_client(self, client: InvitedClient) -> float:
-        """Return a key that sorts late invitations first, and shortens the tenure of a client with few steps."""
-        return _TENURE_PENALTY * (1 - client.work_share) * self.cohort_size - client.invitation_number
+        """Return a key that sorts late invitations first, and shortens the tenure of a slow processor."""
+        missing_share = max(1 - 1 / self._timing.get_slowness(client.client_id), 0.0)
+        return _TENURE_PENALTY * missing_share * self.cohort_size - client.invitation_number
 
     def _adapt_cohort_size(self, summaries: tuple[RoundSummary, ...]) -> None:
         assigned_steps = (
