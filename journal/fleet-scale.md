@@ -41,6 +41,17 @@ took 4-5 s.
 ## What limits it now
 
 During a download burst the machine has 2-3% idle time and spends half of all CPU time in softirqs. A 1.3 Mbit/s
-link may burst only two packets, so every packet crosses the router, an ifb device and an HTB timer alone. Those
-six rounds gave an `effective_ratio` of 1.26, which also includes the last round's transfers, spread over so short a
-job. Not tried: GSO packets of two segments, and an idle machine.
+link may burst only two packets, so every packet crosses the router, an ifb device and an HTB timer alone. Not
+tried: GSO packets of two segments, and an idle machine.
+
+| Run | Result |
+|---|---|
+| `wide.toml`, 8,000 phones, 6 rounds | Median round 12.9 s, `effective_ratio` 1.26, `counted_work` 1.00, commit p99 3.9 s |
+| `wide.toml`, 20,000 phones, 3 rounds | 137 s of set-up; rounds of 12.1 and 15.4 s, `effective_ratio` 1.46, `counted_work` 1.00 |
+| `large_blocks.toml`, 3 rounds | `counted_work` 0.99, 0.60 server CPU seconds per update, 1.3 GB per aggregator, 1.4 fleet CPU seconds per update |
+
+No run had a violation. The ratios of such short jobs include the last round's transfers and commit in full.
+
+In `large_blocks.toml` a 16 s upload took 38 s. The aggregators fell more than 10 s behind their socket buffers,
+so 23 of 220 clients took a delivered update for a stall and sent it to the other aggregator too. A client now
+waits three stall timeouts for the answer to a fully acknowledged body. The gain of that change is not measured.

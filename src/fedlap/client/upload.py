@@ -32,6 +32,8 @@ from fedlap.transport.tasks import run_until_first_exit
 
 _CHUNK_BYTES = 128 * 1024
 _MAX_REPLY_BYTES = 64 * 1024
+_ANSWER_TIMEOUT_FACTOR = 3
+"""A busy aggregator may still be reading an acknowledged body. Sending it again would add to the load."""
 _MIN_POLL_SECONDS = 0.05
 _POLL_FRACTION = 0.1
 """Poll interval / elapsed time: the relative error of a rate whose answer was held."""
@@ -118,11 +120,14 @@ class UploadRequest(aiohttp.Payload):
         return reply
 
     async def _watch_progress(self, stall_timeout_seconds: float) -> UploadReply:
-        while time.monotonic() - self._progressed_at < stall_timeout_seconds:
+        while time.monotonic() - self._progressed_at < stall_timeout_seconds * self._get_timeout_factor():
             poll_seconds = max(_POLL_FRACTION * (time.monotonic() - self._started_at), _MIN_POLL_SECONDS)
             await asyncio.sleep(min(poll_seconds, stall_timeout_seconds / 4))
             self._poll_socket()
         raise UnavailableError(f"the upload made no progress for {stall_timeout_seconds:.1f} s")
+
+    def _get_timeout_factor(self) -> int:
+        return _ANSWER_TIMEOUT_FACTOR if 0 < self._length_bytes == self.delivered_bytes else 1
 
     def _poll_socket(self) -> None:
         connection = self._get_socket()
