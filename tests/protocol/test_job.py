@@ -2,8 +2,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import create_schedule
+from fedlap.protocol.job import JobDescriptor, create_schedule
 from tests.coordinator.jobs import create_job
 
 
@@ -22,3 +23,10 @@ def test_overlap_needs_two_blocks():
     with pytest.raises(InvalidInputError, match="at least 2 blocks"):
         create_job(block_count=1)
     assert create_job(block_count=1, overlap=False)[0].get_base_version(5) == 4
+
+
+def test_a_client_reads_a_descriptor_with_a_later_setting():
+    descriptor = create_job()[0]
+    encoded = encode_message(descriptor).replace(b'"spec":{', b'"spec":{"later_setting":1,')
+    assert b"later_setting" in encoded
+    assert decode_message(encoded, JobDescriptor) == descriptor

@@ -28,8 +28,8 @@ _MIN_RELATIVE_RMS_LIMIT = 0.04
 _Rate = Annotated[float, msgspec.Meta(gt=0, le=10)]
 
 
-class JobSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The settings of a job, as written in a job file."""
+class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
+    """The settings of a job. A client ignores the ones that a later release adds."""
 
     name: Annotated[str, msgspec.Meta(max_length=200)] = ""
     rounds: Annotated[int, msgspec.Meta(ge=1, le=MAX_ROUNDS)]
@@ -64,6 +64,13 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
             )
         if self.local_steps * self.batch_size > MAX_UPDATE_WEIGHT:
             raise ValueError(f"local_steps x batch_size exceeds {MAX_UPDATE_WEIGHT}")
+
+
+class WrittenJobSpec(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Settings that a person wrote, in which an unknown key is a mistake."""
+
+    def get_spec(self) -> JobSpec:
+        return JobSpec(**{name: getattr(self, name) for name in JobSpec.__struct_fields__})
 
 
 class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
