@@ -5,11 +5,11 @@ from pathlib import Path
 from fedlap.model.importer import import_checkpoint
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
+from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_descriptor
 from fedlap.transport.toml_files import load_toml_file
 
 
-class _JobFile(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class _JobFile(WrittenJobSpec, frozen=True, kw_only=True):
     model: str | None = None
 
 
@@ -19,7 +19,7 @@ def load_job_file(path: Path) -> tuple[JobSpec, str | None]:
     model = job_file.model
     if model and (directory := path.parent / Path(model).expanduser()).exists():
         model = str(directory)
-    return JobSpec(**{name: getattr(job_file, name) for name in JobSpec.__struct_fields__}), model
+    return job_file.get_spec(), model
 
 
 def require_model(path: Path, model: str | None) -> str:

@@ -8,7 +8,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import JobSpec, WrittenJobSpec
 from fedlap.protocol.layout import MAX_BLOCK_PARAMETERS
 
 FaultPhase = Literal["upload", "seal", "commit", "download"]
@@ -107,7 +107,7 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
 
     def create_job_spec(self) -> JobSpec:
         sizes = {"rounds": self.rounds, "clients_per_round": self.fleet.clients_per_round}
-        return msgspec.convert({"seed": self.seed, **self.job, **sizes}, JobSpec)
+        return msgspec.convert({"seed": self.seed, **self.job, **sizes}, WrittenJobSpec).get_spec()
 
     def _check_fault(self, index: int, fault: Fault) -> None:
         if fault.round > self.rounds:
