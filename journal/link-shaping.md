@@ -72,3 +72,20 @@ segments, and the downlink is shaped one hop later, on an ifb device. In a profi
 The test hosts route only their own addresses and are slow with 1500-byte packets, so each link ends at a
 relay on its fleet host. The first run there connected no phone: a new namespace inherits `arp_ignore = 1`
 from the host, and the router's address is on its loopback device. The links now use no ARP.
+
+At 10 Mbps per phone on 4-core virtual machines, uploads then took twice as long as the link allows. The relay
+looked guilty, and it now runs as one process per worker, but its effect alone was not measured. The cause was
+the start: the host whose workers came up first supplied 212 of the 263 counted phones. All hosts now start
+their phones at the same moment, spread over T/2.
+
+| Uploading phones on the host | Median upload, MB/s (the link allows 1.195) |
+|---|---|
+| 11 | 1.16-1.19 |
+| 51 | 1.06 |
+| 75, the slower host | 0.78-1.07 |
+| 80, the faster host | 1.16-1.19 |
+| 145 | 0.55-0.90 |
+| 212 | 0.60 |
+
+A saturated host moved 154 MB/s and spent 57% of its cores in softirqs, on timers and locks for each 1500-byte
+packet. Allowing GSO packets up to the burst size should cut that cost, but was not tried.

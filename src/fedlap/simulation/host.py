@@ -71,7 +71,7 @@ class HostRunner:
             for server in plan.list_servers(options.host_index)
         }
         self._fleet = Fleet(run, plan, options.host_index, self._router)
-        self._relay = ChildProcess(f"relay-{options.host_index}", run.log_directory)
+        self._relays: list[ChildProcess] = []
         self._samplers = [self._create_sampler(server) for server in self._servers.values()]
         if self._fleet.profiles:
             usage = NodeUsage(f"fleet-{options.host_index}", "fleet")
@@ -103,7 +103,7 @@ class HostRunner:
             finally:
                 await asyncio.to_thread(self._take_samples)
                 await self._fleet.stop_workers()
-                for child in (self._relay, *self._servers.values()):
+                for child in (*self._relays, *self._servers.values()):
                     await child.kill_processes()
 
     async def _run_job(self, operator: OperatorClient, tasks: asyncio.TaskGroup) -> None:
@@ -113,7 +113,7 @@ class HostRunner:
         _print_progress(Progress("starting servers and phones"))
         await injector.start_servers()
         if self._router is not None and plan.host_addresses:
-            await self._start_relay(self._router)
+            await self._start_relays(self._router)
         if plan.host_addresses and self._fleet.profiles:
             # Idle check-ins would slow the submission of a large model, and then sleep through its start.
             async with contextlib.aclosing(monitor.follow_job()) as statuses:
@@ -138,11 +138,13 @@ class HostRunner:
             await self._fleet.stop_workers()
             await real_training.export_models(operator, self._run)
 
-    async def _start_relay(self, router: Router) -> None:
+    async def _start_relays(self, router: Router) -> None:
         endpoints = [(socket.gethostbyname(server.address), server.port) for server in self._plan.servers]
         router.add_local_addresses({address for address, _ in endpoints})
         arguments = [self._options.host_namespace_path, *(f"{address}:{port}" for address, port in endpoints)]
-        await self._relay.start_module(relay.__name__, arguments)
+        for index in self._plan.list_workers(self._options.host_index):
+            self._relays.append(ChildProcess(f"relay-{index + 1}", self._run.log_directory))
+            await self._relays[-1].start_module(relay.__name__, arguments)
 
     async def _wait_for_phones(self) -> None:
         """Wait for the last round's phones. A host without phones waits as long as a download can take."""
@@ -162,7 +164,7 @@ class HostRunner:
         while True:
             await asyncio.to_thread(self._take_samples)
             healthy_servers = [server for server in self._servers.values() if not server.fault_count]
-            for child in (*healthy_servers, *self._fleet.workers, self._relay):
+            for child in (*healthy_servers, *self._fleet.workers, *self._relays):
                 if child.has_exited:
                     raise FedlapError(child.describe_exit())
             await asyncio.sleep(_SAMPLE_SECONDS)

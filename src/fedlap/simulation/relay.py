@@ -2,6 +2,7 @@
 
 The phones' shaped links end here, so the network between hosts carries large segments from the host's own
 address. TLS stays end to end. The buffers are small, so that a phone's transfer keeps the timing of its link.
+Several relay processes can share the same addresses.
 
 Usage: python -m fedlap.simulation.relay HOST_NAMESPACE_PATH ADDRESS:PORT...
 """
@@ -75,6 +76,7 @@ def main() -> None:
     for endpoint in endpoints:
         address, _, port = endpoint.rpartition(":")
         listeners.append(_create_socket())
+        listeners[-1].setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         listeners[-1].bind((address, int(port)))
         listeners[-1].listen(socket.SOMAXCONN)
     with open(namespace_path) as namespace:

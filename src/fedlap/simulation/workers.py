@@ -1,6 +1,7 @@
 """The fleet workers of one host, their links, and what their history says about the run so far."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -18,6 +19,7 @@ from fedlap.transport.provisioning import load_authority
 _TOKEN_LIFETIME_SECONDS = 30 * 86_400
 _STOP_TIMEOUT_SECONDS = 30.0
 _ARRIVALS_PER_SECOND = 1000
+_START_DELAY_SECONDS = 15.0
 
 
 class Fleet:
@@ -29,6 +31,8 @@ class Fleet:
         }
         self.profiles = {phone.client_id: phone for phones in self._phones.values() for phone in phones}
         self.workers: list[ChildProcess] = []
+        self._start_time = 0.0
+        self._arrival_seconds = plan.scenario.fleet.population / _ARRIVALS_PER_SECOND
         self._history = History(run.results_directory)
         self._history_lock = asyncio.Lock()
         self._assigned_ids: defaultdict[int, set[str]] = defaultdict(set)
@@ -37,6 +41,10 @@ class Fleet:
 
     async def start_workers(self) -> None:
         """Start every worker on its shaped links, and wait until its phones run."""
+        if self._plan.host_addresses:
+            # The earliest phones fill the cohort, so every host starts its own at the same moment.
+            self._start_time = time.time() + min(_START_DELAY_SECONDS, 5 * self._plan.train_seconds)
+            self._arrival_seconds = max(self._arrival_seconds, self._plan.train_seconds / 2)
         async with asyncio.TaskGroup() as tasks:
             for index, phones in self._phones.items():
                 worker = await asyncio.to_thread(self._create_worker, index, phones)
@@ -120,7 +128,8 @@ class Fleet:
                 for phone in phones
             ),
             behaviour=msgspec.convert(fleet_keys, Behaviour),
-            arrival_seconds=scenario.fleet.population / _ARRIVALS_PER_SECOND,
+            arrival_seconds=self._arrival_seconds,
+            start_time=self._start_time,
             history_directory=str(run.results_directory),
             initial_blob_directory=str(run.initial_blob_directory),
             scratch_directory=str(run.scratch_directory / "fleet"),

@@ -59,6 +59,7 @@ class Phone:
             self._outages.put_nowait(_Outage("fault", duration_seconds, damage))
 
     async def _run_sessions(self) -> None:
+        await asyncio.sleep(self._context.worker.start_time - time.time())
         await asyncio.sleep(self._generator.random() * self._context.worker.arrival_seconds)
         while True:
             outage = await self._run_session()

@@ -51,6 +51,8 @@ class WorkerSpec(msgspec.Struct, frozen=True, kw_only=True):
     """One directory for all workers of a host."""
     arrival_seconds: float = 0.0
     """The phones' first check-ins are spread over this time."""
+    start_time: float = 0.0
+    """Unix time before which no phone checks in."""
 
 
 class ClientFault(msgspec.Struct, frozen=True, kw_only=True):
