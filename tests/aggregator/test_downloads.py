@@ -26,9 +26,9 @@ async def commit_rounds(leader, round_count):
 async def test_blob_is_fetched_once_for_many_clients(leader):
     digest = leader.chain.manifests[0].blocks[0]
     path = BLOB_PATH.format(digest=digest)
-    bodies = await asyncio.gather(*(leader.download(path, f"client-{index}") for index in range(20)))
+    bodies = await asyncio.gather(*(leader.download_path(path, f"client-{index}") for index in range(20)))
     assert set(bodies) == {leader.blobs[digest]}
-    assert await leader.download(path, headers={"Range": "bytes=1000-"}) == leader.blobs[digest][1000:]
+    assert await leader.download_path(path, headers={"Range": "bytes=1000-"}) == leader.blobs[digest][1000:]
     assert leader.fetch_counts[digest] == 1
 
 
@@ -42,12 +42,12 @@ async def test_raw_full_and_jump_revisions_are_exact_and_built_once(leader, monk
     )
     for source, old_bits in [("full", None), *history]:
         path = REVISION_PATH.format(digest=digest, source=source)
-        for patch in await asyncio.gather(*(leader.download(path) for _ in range(3))):
+        for patch in await asyncio.gather(*(leader.download_path(path) for _ in range(3))):
             np.testing.assert_array_equal(apply_patch(old_bits, patch, len(bits), DTYPE), bits)
     # The patch from the previous revision is the round's own.
     assert len(builds) == len(history)
     for digest, bits in history:
-        assert await leader.download(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
+        assert await leader.download_path(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
 
 
 async def test_masters_contributor_lists_and_unknown_names_are_not_served(leader, monkeypatch):
@@ -61,7 +61,7 @@ async def test_masters_contributor_lists_and_unknown_names_are_not_served(leader
             REVISION_PATH.format(digest=manifest.blocks[0], source=name),
         ):
             with pytest.raises(NotFoundError):
-                await leader.download(path)
+                await leader.download_path(path)
 
 
 async def test_download_waits_for_the_view_that_names_it(leader, monkeypatch):
@@ -71,7 +71,7 @@ async def test_download_waits_for_the_view_that_names_it(leader, monkeypatch):
     await leader.select_updates(seal)
     await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[1:])
     digest = leader.chain.manifests[1].change.patch
-    request = asyncio.create_task(leader.download(BLOB_PATH.format(digest=digest)))
+    request = asyncio.create_task(leader.download_path(BLOB_PATH.format(digest=digest)))
     assert not (await asyncio.wait([request], timeout=0.1))[0]
     await leader.push_view()
     assert await request == leader.blobs[digest]
@@ -82,35 +82,35 @@ async def test_fetch_skips_a_paused_coordinator(tmp_path):
         await leader.start_job()
         leader.paused_node_ids.add("coordinator-1")
         digest = leader.chain.manifests[0].blocks[0]
-        assert await leader.download(BLOB_PATH.format(digest=digest)) == leader.blobs[digest]
+        assert await leader.download_path(BLOB_PATH.format(digest=digest)) == leader.blobs[digest]
 
 
 async def test_corrupt_blob_of_a_coordinator_is_never_served(leader):
     digest = leader.chain.manifests[0].blocks[0]
     data, leader.blobs[digest] = leader.blobs[digest], b"corrupt"
     with pytest.raises(UnavailableError):
-        await leader.download(BLOB_PATH.format(digest=digest))
+        await leader.download_path(BLOB_PATH.format(digest=digest))
     leader.blobs[digest] = data
-    assert await leader.download(BLOB_PATH.format(digest=digest)) == data
+    assert await leader.download_path(BLOB_PATH.format(digest=digest)) == data
 
 
 async def test_corrupt_cache_entry_is_replaced_when_a_build_detects_it(leader, tmp_path):
     (first_digest, first_bits), (digest, bits) = await commit_rounds(leader, 2)
-    await leader.download(BLOB_PATH.format(digest=first_digest))
+    await leader.download_path(BLOB_PATH.format(digest=first_digest))
     next(tmp_path.glob(f"nodes/aggregator-1/data/cache/{first_digest}*")).write_bytes(
         bytes(first_bits.nbytes)
     )
     path = REVISION_PATH.format(digest=digest, source="raw")
     with pytest.raises(UnavailableError, match="corrupt"):
-        await leader.download(path)
-    assert await leader.download(path) == bits.tobytes()
+        await leader.download_path(path)
+    assert await leader.download_path(path) == bits.tobytes()
 
 
 async def test_cache_size_is_bounded_and_evicted_files_are_rebuilt(leader, tmp_path, monkeypatch):
     monkeypatch.setattr(downloads, "_CACHE_MODEL_COUNT", 1)
     history = await commit_rounds(leader, 24)
     for digest, bits in history * 2:
-        assert await leader.download(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
+        assert await leader.download_path(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
 
     def is_within_limit():
         with contextlib.suppress(FileNotFoundError):

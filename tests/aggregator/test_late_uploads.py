@@ -102,7 +102,7 @@ async def test_held_upload_counts_when_the_seal_is_abandoned(leader, ending):
     request = asyncio.create_task(leader.send_upload("late", 1, payloads[1]))
     await wait_for_update(leader, 0, "late")
     if ending == "unfreeze":
-        await leader.post(leader.urls[0], messages.UNFREEZE_PATH, seal.label)
+        await leader.post_message(leader.urls[0], messages.UNFREEZE_PATH, seal.label)
     else:
         leader.epoch += 1
         await leader.push_view()

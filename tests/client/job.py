@@ -22,7 +22,7 @@ class TinyJob:
         self.operator = OperatorClient(cluster.create_profile("operator", "test"), retry_seconds=120)
         self.blobs = BlobStore(directory / "operator", is_durable=False)
 
-    async def submit(self, rounds: int, parameter_count: int = 5000, **settings: Any) -> None:
+    async def submit_job(self, rounds: int, parameter_count: int = 5000, **settings: Any) -> None:
         """By default a round needs exactly two updates, so it waits for both devices of a test."""
         spec = JobSpec(rounds=rounds, **{"clients_per_round": 2, "local_steps": 3} | settings)
         self.model = await submit_tiny_job(

@@ -25,7 +25,7 @@ from tests.support.clients import run_devices
 async def test_client_with_a_full_disk_retries_and_finishes_the_job(
     job: TinyJob, monkeypatch, owner, function_name, failing_call
 ) -> None:
-    await job.submit(rounds=4)
+    await job.submit_job(rounds=4)
     original_function, calls = getattr(owner, function_name), []
 
     def fail_once(*arguments):

@@ -71,7 +71,7 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
 
         with run_nginx(tmp_path / "nginx", cluster, port):
             await wait_until(lambda: is_refused("/metrics", profile.token, NotFoundError))
-            await job.submit(4, 200_000, clients_per_round=DEVICE_COUNT, min_updates=DEVICE_COUNT)
+            await job.submit_job(4, 200_000, clients_per_round=DEVICE_COUNT, min_updates=DEVICE_COUNT)
             async with job.operator, run_devices(*devices):
                 await job.verify_completion(*devices)
                 log_lines = (tmp_path / "nginx" / "access.log").read_text().splitlines()
@@ -84,7 +84,7 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
                 assert await is_refused(path, cluster.create_profile("operator", "x").token, ForbiddenError)
                 with pytest.raises(UnavailableError):
                     await fetch_from_cache(f"/v1/blobs/{change.master}", profile.token)
-                await devices[0].stop()
+                await devices[0].stop_client()
                 await job.operator.revoke(f"subject:{devices[0].client_id}")
                 await wait_until(lambda: is_refused(path, profile.token, UnauthenticatedError))
 

@@ -38,7 +38,7 @@ async def test_block_corrupted_in_memory_is_detected_before_an_update_is_sent(
                 self.blocks[block][1234] ^= 1
             return super().finish_round()
 
-    await job.submit(rounds=6)
+    await job.submit_job(rounds=6)
     device, peer = job.create_devices()
     device.trainer = CorruptedTrainer()
     async with run_devices(device, peer):
@@ -63,7 +63,7 @@ async def test_block_corrupted_in_memory_is_detected_before_an_update_is_sent(
 async def test_block_corrupted_on_disk_is_downloaded_in_full(
     job: TinyJob, damage: str, is_restarted: bool
 ) -> None:
-    await job.submit(rounds=7)
+    await job.submit_job(rounds=7)
     device, peer = job.create_devices()
     held_updates = []
     peer.client_options["upload_gate"] = lambda update: update.round != 3 or bool(held_updates.append(update))
@@ -72,7 +72,7 @@ async def test_block_corrupted_on_disk_is_downloaded_in_full(
         await device.wait_for_event(events.UpdateEncoded, lambda event: event.update.round == 3)
         (held_update,) = await wait_until(lambda: held_updates)
         if is_restarted:
-            await device.stop()
+            await device.stop_client()
         path = device.directory / "blobs" / installed.block_digests[held_update.block]
         data = path.read_bytes()
         path.unlink()
@@ -80,7 +80,7 @@ async def test_block_corrupted_on_disk_is_downloaded_in_full(
             path.write_bytes(data[:-2] if damage == "truncate" else bytes([data[0] ^ 1]) + data[1:])
         device.events.append(marker := object())
         if is_restarted:
-            device.start()
+            device.start_client()
         await peer.client.deliver_update(held_update)
         await job.verify_completion(device, peer)
     del device.events[: device.events.index(marker)]
@@ -90,7 +90,7 @@ async def test_block_corrupted_on_disk_is_downloaded_in_full(
 
 
 async def test_failure_case_11_stale_update_forces_a_full_resync_before_two_more_rounds(job: TinyJob) -> None:
-    await job.submit(rounds=8)
+    await job.submit_job(rounds=8)
     device, peer = job.create_devices()
     held_updates = []
     peer.client_options["upload_gate"] = lambda update: update.round != 4 or bool(held_updates.append(update))
@@ -121,7 +121,7 @@ async def test_invalid_update_forces_verification_and_is_trained_again(job: Tiny
             result = super().finish_round()
             return dataclasses.replace(result, delta=result.delta * next(self.factors, 1.0))
 
-    await job.submit(rounds=3)
+    await job.submit_job(rounds=3)
     device, peer = job.create_devices()
     device.trainer = ExplodingTrainer()
     async with run_devices(device, peer):

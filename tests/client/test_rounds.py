@@ -41,7 +41,7 @@ def list_download_kinds(device: Device) -> list[str]:
     [({}, "patch"), ({"overlap": False, "upload_bits": 16, "download": "raw"}, "raw")],
 )
 async def test_job_runs_to_a_verified_final_model(job: TinyJob, settings: dict, expected_kind: str) -> None:
-    await job.submit(rounds=6, **settings)
+    await job.submit_job(rounds=6, **settings)
     devices = job.create_devices()
     async with run_devices(*devices):
         await job.verify_completion(*devices)
@@ -57,7 +57,7 @@ async def test_job_runs_to_a_verified_final_model(job: TinyJob, settings: dict, 
 
 
 async def test_next_round_trains_while_the_previous_update_is_undelivered(job: TinyJob) -> None:
-    await job.submit(rounds=2)
+    await job.submit_job(rounds=2)
     device, peer = job.create_devices()
     held_updates = []
     device.client_options["upload_gate"] = lambda update: held_updates.append(update) or False
@@ -70,7 +70,7 @@ async def test_next_round_trains_while_the_previous_update_is_undelivered(job: T
 
 
 async def test_client_that_missed_versions_catches_up_with_jump_patches(job: TinyJob) -> None:
-    await job.submit(rounds=14)
+    await job.submit_job(rounds=14)
     device, *peers = job.create_devices(3)
     shutil.copytree(job.blobs.directory, device.directory / "blobs")
     async with run_devices(peers[0]):
@@ -95,21 +95,21 @@ async def test_interrupted_install_leaves_one_whole_version(job: TinyJob, step: 
             failpoints.install_handler(None)
             raise CrashError
 
-    await job.submit(rounds=6)
+    await job.submit_job(rounds=6)
     devices = job.create_devices()
     failpoints.install_handler(crash_at_step)
     try:
         async with run_devices(*devices):
             (crashed,) = await wait_until(lambda: [device for device in devices if device.task.done()])
             with pytest.raises(CrashError):
-                await crashed.stop()
+                await crashed.stop_client()
             with DiskStore(crashed.directory) as store:
                 stored_job = await store.load_job()
                 digests = stored_job.chain.manifests[stored_job.installed_version].blocks
                 assert all([await store.verify_blob(digest) for digest in digests])
             reported_version = crashed.list_events(events.VersionInstalled)[-1].version
             assert (stored_job.installed_version > reported_version) == (step == "install.version_durable")
-            crashed.start()
+            crashed.start_client()
             await job.verify_completion(*devices)
     finally:
         failpoints.install_handler(None)
@@ -117,7 +117,7 @@ async def test_interrupted_install_leaves_one_whole_version(job: TinyJob, step: 
 
 @pytest.mark.parametrize("signal_name", ["terminate", "kill"])
 async def test_failure_case_07_restarted_client_contributes_again(job: TinyJob, signal_name: str) -> None:
-    await job.submit(rounds=8)
+    await job.submit_job(rounds=8)
     device, peer = job.create_devices()
     write_access_profile(job.directory / "device.toml", device.profile)
     command = [sys.executable, "-c", CLIENT_PROGRAM, job.directory / "device.toml", device.directory]
@@ -139,7 +139,7 @@ async def test_failure_case_07_restarted_client_contributes_again(job: TinyJob, 
 
 
 async def test_blocking_entry_point_returns_after_the_job(job: TinyJob) -> None:
-    await job.submit(rounds=2)
+    await job.submit_job(rounds=2)
     device, peer = job.create_devices()
     write_access_profile(job.directory / "device.toml", device.profile)
     async with run_devices(peer):
@@ -158,7 +158,7 @@ async def test_unplugging_interrupts_training_and_replugging_resumes(job: TinyJo
             step_released.wait(120)
             return super().train_step()
 
-    await job.submit(rounds=3)
+    await job.submit_job(rounds=3)
     device, peer = job.create_devices()
     device.trainer = BlockedTrainer()
     device.client_options["availability"] = PolledAvailability(is_charging.is_set, 0.01)
@@ -179,7 +179,7 @@ async def test_unplugging_interrupts_training_and_replugging_resumes(job: TinyJo
 
 
 async def test_seeded_and_continued_jobs_download_no_full_block(job: TinyJob) -> None:
-    await job.submit(rounds=2)
+    await job.submit_job(rounds=2)
     devices = job.create_devices()
     for device in devices:
         shutil.copytree(job.blobs.directory, device.directory / "blobs")
@@ -203,7 +203,7 @@ async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJo
         def finish_round(self) -> RoundResult:
             return RoundResult(super().finish_round().delta, self._claimed_count)
 
-    await job.submit(rounds=2, clients_per_round=3, min_updates=2)
+    await job.submit_job(rounds=2, clients_per_round=3, min_updates=2)
     empty, negative, huge, valid = job.create_devices(4)
     empty.trainer = TinyTrainer(example_count=0)
     negative.trainer, huge.trainer = MiscountingTrainer(-5), MiscountingTrainer(10**18)

@@ -123,7 +123,7 @@ def is_cut(event: events.Event) -> bool:
 async def test_failure_case_02_download_resumes_after_the_server_dropped_it(
     job: TinyJob, proxy: Proxy
 ) -> None:
-    await job.submit(rounds=2, parameter_count=400_000)
+    await job.submit_job(rounds=2, parameter_count=400_000)
     device, peer = job.create_devices()
     proxy.silence_after_bytes = 300_000
     device.http_type = functools.partial(ProxiedHttpClient, proxy)
@@ -156,7 +156,7 @@ async def test_failure_case_03_lost_acknowledgement_is_recovered_without_payload
                     raise UnavailableError("the answer was lost") from ConnectionResetError()
                 yield response
 
-    await job.submit(rounds=1)
+    await job.submit_job(rounds=1)
     device, peer = job.create_devices()
     device.http_type = AnswerLosingClient
     held_updates = []
@@ -174,7 +174,7 @@ async def test_failure_case_06_update_counts_after_a_proxy_drops_idle_connection
     job: TinyJob, proxy: Proxy
 ) -> None:
     loop = asyncio.get_running_loop()
-    await job.submit(rounds=2)
+    await job.submit_job(rounds=2)
     device, peer = job.create_devices()
 
     class InterruptedTrainer(TinyTrainer):
@@ -192,7 +192,7 @@ async def test_failure_case_06_update_counts_after_a_proxy_drops_idle_connection
 
 
 async def test_broken_upload_resumes_at_the_reported_offset(job: TinyJob) -> None:
-    await job.submit(rounds=1, parameter_count=400_000, upload_bits=16)
+    await job.submit_job(rounds=1, parameter_count=400_000, upload_bits=16)
     device, peer = job.create_devices()
     device.client_options["upload_gate"] = lambda update: False
     async with run_devices(device, peer):
@@ -208,7 +208,7 @@ async def test_broken_upload_resumes_at_the_reported_offset(job: TinyJob) -> Non
 
 
 async def test_upload_without_progress_moves_to_another_aggregator(job: TinyJob) -> None:
-    await job.submit(rounds=1)
+    await job.submit_job(rounds=1)
     device, peer = job.create_devices()
     device.client_options["upload_gate"] = lambda update: False
     async with run_devices(device, peer):
@@ -222,7 +222,7 @@ async def test_upload_without_progress_moves_to_another_aggregator(job: TinyJob)
 
 
 async def test_update_is_sent_again_when_its_aggregator_restarts(job: TinyJob) -> None:
-    await job.submit(rounds=1)
+    await job.submit_job(rounds=1)
     device, peer = job.create_devices()
     peer.client_options["upload_gate"] = lambda update: False
     async with run_devices(device, peer):

@@ -23,9 +23,9 @@ class ClientGroup:
     async def restart_clients(self) -> None:
         """Restart with new profiles. This also skips the delay before an idle client checks in again."""
         for device in self.devices:
-            await device.stop()
+            await device.stop_client()
             device.profile = self._cluster.create_profile("device", device.client_id)
-            device.start()
+            device.start_client()
 
     def list_events(self, event_type: type) -> list:
         return [event for device in self.devices for event in device.list_events(event_type)]

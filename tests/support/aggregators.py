@@ -125,19 +125,21 @@ class ScriptedLeader:
             self.job.job_id, self.chain.descriptor_digest, tuple(self.chain.digests), open_rounds
         )
         view = messages.ClusterView(self.epoch, next(self._counter), job, ended_job_ids=self.ended_job_ids)
-        await asyncio.gather(*(self.post(url, messages.VIEW_PATH, view) for url in urls or self.urls))
+        await asyncio.gather(*(self.post_message(url, messages.VIEW_PATH, view) for url in urls or self.urls))
 
-    async def post(self, url: str, path: str, message: object, reply_type: type | None = None):
+    async def post_message(self, url: str, path: str, message: object, reply_type: type | None = None):
         return await self.node.http.call("POST", url + path, message, reply_type, timeout_seconds=120)
 
     async def get_status(self, url: str) -> messages.AggregatorStatus:
-        return await self.post(url, messages.STATUS_PATH, messages.StatusRequest(), messages.AggregatorStatus)
+        return await self.post_message(
+            url, messages.STATUS_PATH, messages.StatusRequest(), messages.AggregatorStatus
+        )
 
     async def freeze_round(self, round_number: int) -> Seal:
         """Freeze every aggregator and choose the first holder of each client's update."""
         label = messages.SealLabel(self.job.job_id, round_number, self.epoch, next(self._counter))
         replies = await asyncio.gather(
-            *(self.post(url, messages.FREEZE_PATH, label, messages.FreezeReply) for url in self.urls)
+            *(self.post_message(url, messages.FREEZE_PATH, label, messages.FreezeReply) for url in self.urls)
         )
         holders, client_ids = {}, set()
         for url, reply in zip(self.urls, replies, strict=True):
@@ -150,7 +152,9 @@ class ScriptedLeader:
             url: messages.SelectRequest(seal.label, tuple(each.client_id for each in contributions))
             for url, contributions in seal.holders.items()
         }
-        await asyncio.gather(*(self.post(url, messages.SELECT_PATH, each) for url, each in requests.items()))
+        await asyncio.gather(
+            *(self.post_message(url, messages.SELECT_PATH, each) for url, each in requests.items())
+        )
 
     async def reduce_mean(self, seal: Seal, range_size: int = 2**20) -> np.ndarray:
         mean = np.empty(len(self.blocks[0]), np.float32)
@@ -256,7 +260,7 @@ class ScriptedLeader:
         async with self.get_device(client_id).request(method, url, headers=headers, data=body) as response:
             return decode_message(await response.read(), UploadReply)
 
-    async def download(self, path: str, client_id: str = "reader", **options: object) -> bytes:
+    async def download_path(self, path: str, client_id: str = "reader", **options: object) -> bytes:
         async with self.get_device(client_id).request("GET", self.urls[0] + path, **options) as response:
             return await response.read()
 

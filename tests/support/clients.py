@@ -22,7 +22,7 @@ EventT = TypeVar("EventT")
 
 
 class Device:
-    """One client directory. Set the attributes before `start`; `events` accumulates across restarts."""
+    """One client directory. Set the attributes before `start_client`; `events` outlives restarts."""
 
     def __init__(self, profile: AccessProfile, directory: Path) -> None:
         self.profile = profile
@@ -35,10 +35,10 @@ class Device:
         self.events: list[events.Event] = []
         self.task: asyncio.Task[None] | None = None
 
-    def start(self) -> None:
-        self.task = asyncio.create_task(self._run(), name=self.client_id)
+    def start_client(self) -> None:
+        self.task = asyncio.create_task(self._run_client(), name=self.client_id)
 
-    async def stop(self) -> None:
+    async def stop_client(self) -> None:
         task, self.task = self.task, None
         if task is not None:
             task.cancel()
@@ -67,7 +67,7 @@ class Device:
         self.events.append(event)
         self.on_event(event)
 
-    async def _run(self) -> None:
+    async def _run_client(self) -> None:
         profile = self.profile
         with DiskStore(self.directory) as store, TrainerLearner(self.trainer, store) as learner:
             async with self.http_type(create_client_context(profile.ca_certificate), profile.token) as http:
@@ -87,8 +87,8 @@ class Device:
 async def run_devices(*devices: Device) -> AsyncIterator[None]:
     async with contextlib.AsyncExitStack() as stack:
         for device in devices:
-            device.start()
-            stack.push_async_callback(device.stop)
+            device.start_client()
+            stack.push_async_callback(device.stop_client)
         try:
             yield
         except BaseException:

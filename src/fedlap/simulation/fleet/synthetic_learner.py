@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedlap.client.interfaces import RoundPlan, UpdatePayload
-from fedlap.codec.floats import convert_to_float32, round_to_bits
+from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.kernels import Bits
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, UpdateHeader
 from fedlap.protocol.errors import IntegrityError, NotFoundError
@@ -107,13 +107,14 @@ class SyntheticLearner:
         return _GeneratedUpdate(payload, time.thread_time() - start_seconds)
 
     def _compute_provisional_block(self, recipe: UpdateRecipe, block: int) -> Bits:
-        dtype, factor = self._job.layout.dtype, np.float32(self._job.spec.server_learning_rate)
+        dtype, scale = self._job.layout.dtype, self._job.spec.server_learning_rate
         revision = self._store.blobs.map_blob(self._block_digests[block]).view(np.uint16)
         provisional_block = np.empty_like(revision)
         for chunk in range(recipe.chunk_count):
             part = slice(chunk * UPDATE_CHUNK_PARAMETERS, (chunk + 1) * UPDATE_CHUNK_PARAMETERS)
-            values = convert_to_float32(revision[part], dtype) + factor * recipe.generate_delta(chunk)
-            provisional_block[part] = round_to_bits(values, dtype)
+            add_scaled_delta(
+                revision[part], recipe.generate_delta(chunk), scale, dtype, provisional_block[part]
+            )
         return provisional_block
 
 
