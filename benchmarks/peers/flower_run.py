@@ -17,7 +17,7 @@ from fedlap.protocol.encoding import decode_message
 from fedlap.simulation.network import Namespace, Router, get_link_address
 from fedlap.simulation.plan import get_worker_network
 from fedlap.simulation.scenario import Scenario
-from fedlap.simulation.shaping import shape_links
+from fedlap.simulation.shaping import compute_max_segment_count, shape_links
 
 SAMPLE_FILE_NAME = "samples.json"
 _NODE_SCRIPT = Path(__file__).with_name("flower_node.py")
@@ -35,7 +35,8 @@ def run_flower(flower_python: str, scenario: Scenario, output_directory: Path, s
         "train_seconds": fleet.train_seconds,
         "sample_path": str(output_directory / SAMPLE_FILE_NAME),
     }
-    router = Router(stack)
+    rate = fleet.transfer_ratio and 2 * parameter_count / (fleet.transfer_ratio * fleet.train_seconds)
+    router = Router(stack, compute_max_segment_count(rate * min(fleet.uplink_factor, 1)))
     log_file = stack.enter_context((output_directory / "flower.log").open("w"))
 
     def start_node(role: str, namespace: Namespace) -> subprocess.Popen:
@@ -56,8 +57,7 @@ def run_flower(flower_python: str, scenario: Scenario, output_directory: Path, s
     for index in range(1, fleet.clients_per_round + 1):
         # gRPC cannot bind a source address, so each client has its own namespace.
         namespace = router.create_namespace(index, get_worker_network(index))
-        if fleet.transfer_ratio:
-            rate = 2 * parameter_count / (fleet.transfer_ratio * fleet.train_seconds)
+        if rate:
             address = get_link_address(index)
             shape_links(namespace, {address: rate * fleet.uplink_factor}, {address: rate})
         nodes.append(start_node("client", namespace))

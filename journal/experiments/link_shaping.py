@@ -67,7 +67,7 @@ def run_router(options):
         shaping._QUEUE_PACKETS = options.queue_packets
         shaping._RECEIVE_BUFFER_RANGE_BYTES = (2**22, 2**22)
     with contextlib.ExitStack() as stack:
-        router = network.Router(stack)
+        router = network.Router(stack, options.segments or shaping.compute_max_segment_count(options.rate))
         server, worker = router.create_namespace(0), router.create_namespace(1, get_worker_network(0))
         rates = {str(get_worker_network(0)[index + 1]): options.rate for index in range(options.phones)}
         start_time = time.monotonic()
@@ -88,6 +88,7 @@ if __name__ == "__main__":
     parser.add_argument("--phones", type=int, default=12)
     parser.add_argument("--congestion-control", default="reno")
     parser.add_argument("--queue-packets", type=int, help="bound the queue instead of the receive buffer")
+    parser.add_argument("--segments", type=int, help="per GSO packet; default: half a burst")
     parser.add_argument("--single-queue", action="store_true", help="no priority for small packets")
     parser.add_argument("--role", default="router", help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -12,23 +12,27 @@ import pytest
 
 from fedlap.simulation.network import Router, get_isolation_command, is_isolation_permitted
 from fedlap.simulation.plan import get_worker_network
-from fedlap.simulation.shaping import shape_links
+from fedlap.simulation.shaping import compute_max_segment_count, read_shaped_bytes, shape_links
 
-SIZE_BYTES = 60_000
+SIZE_BYTES = 240_000
 SERVER = ("198.18.0.1", 9000)
 # The two addresses share a bucket of the u32 hash.
-UPLINKS = {"240.0.0.1": 100_000, "240.0.1.1": 400_000}
-DOWNLINKS = {"240.0.0.1": 400_000, "240.0.1.1": 100_000}
+UPLINKS = {"240.0.0.1": 800_000, "240.0.1.1": 3_200_000}
+DOWNLINKS = {"240.0.0.1": 3_200_000, "240.0.1.1": 800_000}
 
 
 @pytest.mark.skipif(not is_isolation_permitted(), reason="needs namespaces")
-def test_no_transfer_exceeds_its_link_and_a_partition_drops_packets():
-    output = subprocess.check_output([*get_isolation_command(), sys.executable, __file__, "router"])
-    shaped, partitioned, healed = map(json.loads, output.splitlines())
+@pytest.mark.parametrize("segment_count", [1, compute_max_segment_count(min(UPLINKS.values()))])
+def test_no_transfer_exceeds_its_link_and_a_partition_drops_packets(segment_count):
+    command = [*get_isolation_command(), sys.executable, __file__, "router", str(segment_count)]
+    output = subprocess.check_output(command)
+    shaped, byte_counts, partitioned, healed = map(json.loads, output.splitlines())
     for address, durations in shaped.items():
         for seconds, rate in zip(durations, (UPLINKS[address], DOWNLINKS[address]), strict=True):
             burst_bytes = max(0.02 * rate, 2 * 1514)
             assert seconds >= (SIZE_BYTES - burst_bytes) / rate
+    # Each segment carries at most 1,460 bytes in a frame of 1,514.
+    assert min(byte_counts) >= len(UPLINKS) * SIZE_BYTES * 1514 / 1460
     assert (list(partitioned), list(healed)) == (["240.0.1.1"], list(UPLINKS))
 
 
@@ -58,18 +62,19 @@ def time_transfers(unreachable_address=None):
     print(json.dumps(durations))
 
 
-def run_router():
+def run_router(segment_count):
     with contextlib.ExitStack() as stack:
-        router = Router(stack)
+        router = Router(stack, segment_count)
         namespace = router.create_namespace(0, get_worker_network(0))
         shape_links(namespace, UPLINKS, DOWNLINKS)
         threading.Thread(target=serve_transfers, args=[socket.create_server(SERVER)], daemon=True).start()
         command = [*namespace.command_prefix, sys.executable, __file__, "phones"]
         subprocess.run(command, check=True)
+        print(json.dumps(read_shaped_bytes(namespace)), flush=True)
         with router.drop_packets(["240.0.0.1"]):
             subprocess.run([*command, "240.0.0.1"], check=True)
         subprocess.run(command, check=True)
 
 
 if __name__ == "__main__":
-    run_router() if sys.argv[1] == "router" else time_transfers(*sys.argv[2:])
+    run_router(int(sys.argv[2])) if sys.argv[1] == "router" else time_transfers(*sys.argv[2:])

@@ -30,6 +30,7 @@ from fedlap.simulation.processes import ChildProcess
 from fedlap.simulation.progress import Progress
 from fedlap.simulation.results import HostResult, NodeUsage, write_host_result
 from fedlap.simulation.servers import Server
+from fedlap.simulation.shaping import compute_max_segment_count
 from fedlap.simulation.usage import UsageSampler, read_interface_traffic
 from fedlap.simulation.workers import Fleet
 from fedlap.transport.config import load_access_profile
@@ -60,7 +61,9 @@ class HostRunner:
         self._options = options
         self._run = run = RunDirectory(Path(options.run_directory))
         self._plan = plan = run.load_plan()
-        self._router = Router(exit_stack) if plan.needs_router(options.host_index) else None
+        self._router = None
+        if plan.needs_router(options.host_index):
+            self._router = Router(exit_stack, compute_max_segment_count(plan.compute_slowest_link_rate()))
         self._servers = {
             server.node_id: Server(
                 server,
@@ -102,6 +105,8 @@ class HostRunner:
                 self.result.errors += _list_messages(errors)
             finally:
                 await asyncio.to_thread(self._take_samples)
+                for sampler in self._samplers:
+                    await asyncio.to_thread(sampler.record_traffic)
                 await self._fleet.stop_workers()
                 for child in (*self._relays, *self._servers.values()):
                     await child.kill_processes()

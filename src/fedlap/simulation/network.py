@@ -50,7 +50,7 @@ def is_isolation_permitted() -> bool:
     return True
 
 
-def run_tool(command: Sequence[str], input_lines: Iterable[str] = ()) -> None:
+def run_tool(command: Sequence[str], input_lines: Iterable[str] = ()) -> str:
     result = subprocess.run(
         command,
         input="".join(f"{line}\n" for line in input_lines),
@@ -60,12 +60,15 @@ def run_tool(command: Sequence[str], input_lines: Iterable[str] = ()) -> None:
     )
     if result.returncode:
         raise FedlapError(f"`{' '.join(command)}` failed: {result.stderr.strip()[-500:]}")
+    return result.stdout
 
 
 class Namespace:
     """A network namespace that a child process holds open until `close` or the end of this process."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_segment_count: int) -> None:
+        self.max_segment_count = max_segment_count
+        """The most 1500-byte packets that cross a phone's link together, as one GSO packet."""
         self._holder = subprocess.Popen(
             ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
@@ -81,11 +84,12 @@ class Namespace:
     def run_batch(self, tool: str, commands: Iterable[str]) -> None:
         run_tool([*self.command_prefix, tool, "-batch", "-"], commands)
 
-    def set_tcp_option(self, name: str, value: str) -> None:
-        run_tool([*self.command_prefix, "tee", f"/proc/sys/net/ipv4/{name}"], [value])
+    def set_option(self, name: str, value: str) -> None:
+        """Write the file `name` under /proc/sys/net."""
+        run_tool([*self.command_prefix, "tee", f"/proc/sys/net/{name}"], [value])
 
     def read_byte_counts(self, device: str) -> tuple[int, int]:
-        """Return the bytes that `device` has received and sent, with all headers."""
+        """Return the bytes that `device` has received and sent. A GSO packet has one set of headers."""
         for line in Path(f"/proc/{self.pid}/net/dev").read_text().splitlines():
             name, _, counters = line.partition(":")
             if name.strip() == device:
@@ -93,29 +97,45 @@ class Namespace:
         return 0, 0
 
 
+def _steer_packets(namespace: Namespace, link_index: int) -> None:
+    """Process all packets that arrive at the future devices of `namespace` on one CPU.
+
+    The shapers' timers and the replies that a packet causes then stay on that CPU. Steering by flow would
+    interrupt another CPU for each packet, and no steering would shape inside the servers' system calls.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    # The process ID makes concurrent runs start at different CPUs.
+    cpu = cpus[(os.getpid() + link_index) % len(cpus)]
+    namespace.set_option("core/rps_default_mask", (1 << cpu).to_bytes(4 * (cpu // 32 + 1)).hex(",", 4))
+
+
 class Router:
     """Forwards between the namespaces that it creates, and cuts addresses off."""
 
-    def __init__(self, exit_stack: ExitStack) -> None:
+    def __init__(self, exit_stack: ExitStack, max_segment_count: int = 1) -> None:
         self._exit_stack = exit_stack
+        self._max_segment_count = max_segment_count
         self._drop_counts: Counter[str] = Counter()
         self._run_batch(["link set lo up", f"address add {_ROUTER_ADDRESS}/32 dev lo"])
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         # With reverse-path filtering, a blackhole route also drops the packets from its address.
         Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("1")
-        # Without packet steering, forwarding and shaping run inside the sending server's system call.
-        with suppress(OSError):
-            cpu_mask = sum(1 << cpu for cpu in os.sched_getaffinity(0))
-            words = cpu_mask.to_bytes(4 * (cpu_mask.bit_length() + 31 >> 5))
-            Path("/proc/sys/net/core/rps_default_mask").write_text(words.hex(",", 4))
 
     def create_namespace(self, link_index: int, subnet: ipaddress.IPv4Network | None = None) -> Namespace:
         """Create a namespace that owns get_link_address(link_index) and every address of `subnet`."""
-        namespace = Namespace()
+        namespace = Namespace(self._max_segment_count)
         self._exit_stack.callback(namespace.close)
         address, device = get_link_address(link_index), f"link{link_index}"
-        # Toward phones, one segment per packet: a shaper would pass a 64 kB GSO packet as one burst.
-        options = _LINK_OPTIONS + (" gso_max_segs 1" if subnet else "")
+        # A shaper passes a GSO packet as one burst. The router splits a larger one into single segments.
+        options = _LINK_OPTIONS + (f" gso_max_segs {self._max_segment_count}" if subnet else "")
+        # Older kernels lack these options, which only save CPU time.
+        with suppress(FedlapError):
+            if subnet:
+                _steer_packets(namespace, link_index)
+            elif self._max_segment_count > 1:
+                # TCP then sizes a GSO packet by the larger of this count and 1 ms of its connection's rate.
+                namespace.set_option("ipv4/tcp_min_tso_segs", str(self._max_segment_count))
+                namespace.set_option("ipv4/tcp_tso_rtt_log", "0")
         router_commands = [
             f"link add name {device} {options} type veth peer name {DEVICE} {options} netns {namespace.pid}",
             f"link set {device} up",

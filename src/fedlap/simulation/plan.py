@@ -116,6 +116,13 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
             for index in range(phone_count)
         ]
 
+    def compute_slowest_link_rate(self) -> float:
+        """Return the lowest rate of any phone in either direction, or 0 if links are not shaped."""
+        return min(
+            min(phone.downlink_bytes_per_second, phone.uplink_bytes_per_second)
+            for phone in self.create_phone_profiles()
+        )
+
     def _compute_median_downlink_rate(self) -> float:
         if self.shaping == "none":
             return 0.0

@@ -46,12 +46,14 @@ class UsageSampler:
         usage.cpu_samples.append((round(time.time(), 3), round(sum(self._cpu_seconds.values()), 2)))
         usage.peak_rss_bytes = max(usage.peak_rss_bytes, rss_bytes)
         usage.disk_written_bytes = sum(self._written_bytes.values())
-        received_bytes, sent_bytes = self._read_traffic()
-        usage.received_bytes = received_bytes - self._initial_traffic[0]
-        usage.sent_bytes = sent_bytes - self._initial_traffic[1]
         if time.monotonic() >= self._next_disk_sample_time:
             self._next_disk_sample_time = time.monotonic() + _DISK_SAMPLE_SECONDS
             usage.peak_disk_bytes = max(usage.peak_disk_bytes, self._measure_disk_bytes(processes))
+
+    def record_traffic(self) -> None:
+        received_bytes, sent_bytes = self._read_traffic()
+        self.usage.received_bytes = received_bytes - self._initial_traffic[0]
+        self.usage.sent_bytes = sent_bytes - self._initial_traffic[1]
 
     def _measure_disk_bytes(self, processes: Sequence[psutil.Process]) -> int:
         """Return the space of the data directory's files and of open unlinked files, such as spools."""

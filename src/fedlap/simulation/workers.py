@@ -13,7 +13,7 @@ from fedlap.simulation.history import AssignmentReceived, History, PresenceChang
 from fedlap.simulation.network import DEVICE, Router
 from fedlap.simulation.plan import PhoneProfile, RunDirectory, RunPlan, get_worker_network
 from fedlap.simulation.processes import ChildProcess
-from fedlap.simulation.shaping import MAX_PRIORITISED_PHONES, shape_links
+from fedlap.simulation.shaping import MAX_PRIORITISED_PHONES, read_shaped_bytes, shape_links
 from fedlap.transport.provisioning import load_authority
 
 _TOKEN_LIFETIME_SECONDS = 30 * 86_400
@@ -60,7 +60,11 @@ class Fleet:
 
     def read_traffic(self) -> tuple[int, int]:
         """Return the bytes that the phones have received and sent, or zeros without namespaces."""
-        counts = [worker.namespace.read_byte_counts(DEVICE) for worker in self.workers if worker.namespace]
+        counts = [
+            read_shaped_bytes(namespace) if self._plan.shaping == "tc" else namespace.read_byte_counts(DEVICE)
+            for worker in self.workers
+            if (namespace := worker.namespace)
+        ]
         return sum(count[0] for count in counts), sum(count[1] for count in counts)
 
     async def follow_history(self) -> None:
