@@ -5,8 +5,8 @@ import pytest
 
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.simulation.fault_schedule import choose_targets, create_fault_groups
-from fedlap.simulation.plan import RunDirectory
 from fedlap.simulation.prepare import prepare_run
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import load_scenario
 from tests.support.scenarios import create_hosts, create_plan, format_fault, write_scenario
 

@@ -23,8 +23,8 @@ def simulate_scenario(
 ) -> None:
     """Run a cluster and an emulated fleet on shaped links, inject faults, audit and write a report."""
     from fedlap.simulation.console import ProgressPrinter, print_outcome
-    from fedlap.simulation.plan import RunDirectory
     from fedlap.simulation.run import run_simulation
+    from fedlap.simulation.run_directory import RunDirectory
     from fedlap.simulation.scenario import load_scenario
 
     report = run_simulation(load_scenario(scenario, overrides or ()), output_directory, ProgressPrinter())
@@ -43,8 +43,8 @@ def prepare_hosts(
 ) -> None:
     """Write the small directory that every host needs a copy of. It holds the cluster's keys."""
     from fedlap.simulation.console import ProgressPrinter
-    from fedlap.simulation.plan import RunDirectory
     from fedlap.simulation.prepare import Hosts, prepare_run
+    from fedlap.simulation.run_directory import RunDirectory
     from fedlap.simulation.scenario import load_scenario
 
     hosts = Hosts(
@@ -67,8 +67,8 @@ def run_one_host(
 ) -> None:
     """Run this host's servers or phones until the job ends, and write DIRECTORY/results."""
     from fedlap.simulation.console import ProgressPrinter
-    from fedlap.simulation.plan import RunDirectory
     from fedlap.simulation.run import run_host
+    from fedlap.simulation.run_directory import RunDirectory
 
     run = RunDirectory(directory.absolute())
     host_index = run.load_plan().get_host_index(host)
@@ -79,8 +79,8 @@ def run_one_host(
 def merge_hosts(directory: RunArgument) -> None:
     """Audit the results of all hosts, copied anywhere below DIRECTORY/results, and write the report."""
     from fedlap.simulation.console import ProgressPrinter, print_outcome
-    from fedlap.simulation.plan import RunDirectory
     from fedlap.simulation.run import merge_results
+    from fedlap.simulation.run_directory import RunDirectory
 
     run = RunDirectory(directory.absolute())
     print_outcome(merge_results(run, ProgressPrinter()), run)

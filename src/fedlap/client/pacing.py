@@ -12,7 +12,6 @@ UPLOAD_SAFETY_FACTOR = 1.1
 _PREFERRED_BITS_SAFETY_FACTOR = 1.2
 # Time kept before the deadline for jitter that does not grow with the upload, as a share of a round.
 _JITTER_SHARE = 0.03
-_AUTO_BITS = (4, 2)
 _ASSUMED_UPLINK_FACTOR = 0.5
 _MIN_SAMPLE_BYTES = 64 * 1024
 _MIN_SAMPLE_SECONDS = 1.0
@@ -38,7 +37,7 @@ class Pacer:
 
     def __init__(self, job: JobDescriptor) -> None:
         self._job = job
-        self._bit_choices = _AUTO_BITS if job.spec.upload_bits == "auto" else (job.spec.upload_bits,)
+        self._bit_choices = job.spec.bit_choices
         self.upload_rate = RateEstimator()
         self.download_rate = RateEstimator()
         self.pace: PaceReport | None = None

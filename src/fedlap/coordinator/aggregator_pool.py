@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.aggregator_registry import AggregatorRegistry
 from fedlap.coordinator.state_store import StateStore
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.errors import FedlapError
@@ -21,36 +22,12 @@ from fedlap.protocol.node_messages import (
 )
 from fedlap.protocol.operator_messages import AggregatorHealth
 from fedlap.transport.http_client import HttpClient
-from fedlap.transport.signal import ChangeSignal
 
 logger = logging.getLogger(__name__)
 
 _IDLE_POLL_SECONDS = 0.5
 _RECONNECT_SECONDS = 0.2
 _FIRST_POLL_SECONDS = 0.3
-# `cluster status` lists an aggregator for this long after its last registration.
-_REGISTRATION_SECONDS = 600.0
-
-
-class AggregatorRegistry:
-    """Registrations, kept on every coordinator so that a new leader knows the aggregators at once."""
-
-    def __init__(self) -> None:
-        self._entries: dict[str, tuple[AggregatorAddress, float]] = {}
-        self.changed = ChangeSignal()
-
-    def register_aggregator(self, address: AggregatorAddress) -> None:
-        is_new = address != self.get_address(address.node_id)
-        self._entries[address.node_id] = (address, time.monotonic())
-        if is_new:
-            self.changed.notify()
-
-    def get_address(self, node_id: str) -> AggregatorAddress | None:
-        address, registered_at = self._entries.get(node_id, (None, 0.0))
-        return address if time.monotonic() < registered_at + _REGISTRATION_SECONDS else None
-
-    def list_addresses(self) -> list[AggregatorAddress]:
-        return [address for node_id in sorted(self._entries) if (address := self.get_address(node_id))]
 
 
 @dataclass

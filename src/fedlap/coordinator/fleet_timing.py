@@ -118,9 +118,7 @@ class FleetTiming:
 
     def predict_upload_seconds(self, block: int, *, is_smallest: bool = False) -> float:
         """Return the upload time at the preferred width, or at the smallest that the job permits."""
-        bits = self._descriptor.spec.upload_bits
-        if bits == "auto":
-            bits = 2 if is_smallest else 4
+        bits = self._descriptor.spec.bit_choices[-1 if is_smallest else 0]
         size_bytes = compute_update_size(self._descriptor.layout.blocks[block].parameter_count, bits)
         return size_bytes / self.upload_bytes_per_second if self.upload_bytes_per_second else 0.0
 

@@ -4,7 +4,8 @@ import contextlib
 import itertools
 from collections.abc import Callable
 
-from fedlap.coordinator.aggregator_pool import AggregatorPool, AggregatorRegistry
+from fedlap.coordinator.aggregator_pool import AggregatorPool
+from fedlap.coordinator.aggregator_registry import AggregatorRegistry
 from fedlap.coordinator.check_in import CheckInHandler
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_runner import JobRunner
@@ -102,8 +103,7 @@ class Leader:
                 # A pause or a cancellation makes the runner's next transition fail.
                 with contextlib.suppress(ConflictError):
                     await self.runner.run()
-            while not self._has_job_to_run():
-                await self.store.changed.wait_for_change()
+            await self.store.changed.wait_until(self._has_job_to_run)
 
     def _has_job_to_run(self) -> bool:
         job = start_next_job(self.store.state).get_current_job()

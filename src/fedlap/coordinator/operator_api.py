@@ -12,7 +12,8 @@ from fedlap.coordinator.state import ServiceState, add_job, control_job
 from fedlap.coordinator.submission import create_job_record
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
-from fedlap.transport.server import create_response, read_message, send_file
+from fedlap.transport.file_response import send_file
+from fedlap.transport.server import create_response, read_message
 from fedlap.transport.streams import copy_to_blob
 
 _MAX_SUBMISSION_SIZE_BYTES = 16 * 2**20

@@ -24,7 +24,7 @@ _MAX_REFRESH_SECONDS = 0.1
 _MAX_TRUSTED_EXTENSIONS = 3
 # A cohort grows beyond max_cohort_size only after this many rounds' time in which its own clients could
 # not reach min_updates. Without that exception, a job would wait for ever for clients that are gone.
-_DESERTION_LIMIT_ROUNDS = 10
+_SHORTAGE_LIMIT_ROUNDS = 10
 # For this long, a new leader honours the invitations of its predecessor.
 _TAKEOVER_STALL_TIMEOUTS = 3
 # For this long, a new leader lets clients find it and send their updates again before it judges a round.
@@ -128,12 +128,12 @@ class Scheduler:
         if len(viable_ids) >= self.descriptor.min_updates:
             self._last_viable_at = now
             return []
-        deserted_seconds = now - self._last_viable_at
+        shortage_seconds = now - self._last_viable_at
         stall_seconds = self.timing.stall_timeout_seconds
-        if deserted_seconds < stall_seconds or now < self._next_addition_at:
+        if shortage_seconds < stall_seconds or now < self._next_addition_at:
             return []
         missing_count = max(self.descriptor.max_cohort_size - len(open_round.client_ids), 0)
-        if deserted_seconds > _DESERTION_LIMIT_ROUNDS * (open_round.train_seconds or stall_seconds):
+        if shortage_seconds > _SHORTAGE_LIMIT_ROUNDS * (open_round.train_seconds or stall_seconds):
             missing_count = max(missing_count, self.descriptor.min_updates - len(viable_ids))
         additions = self.selector.select_additions(
             open_round.client_ids, missing_count, self.latest_version, now

@@ -27,8 +27,8 @@ def select_contributions(offers: Mapping[str, Sequence[Contribution]]) -> dict[s
     best: dict[str, tuple[Contribution, str]] = {}
     for node_id, contributions in offers.items():
         for contribution in contributions:
-            rival = best.get(contribution.client_id)
-            if rival is None or _rank_contribution(contribution) > _rank_contribution(rival[0]):
+            chosen = best.get(contribution.client_id)
+            if chosen is None or _rank_contribution(contribution) > _rank_contribution(chosen[0]):
                 best[contribution.client_id] = (contribution, node_id)
     parts: dict[str, list[Contribution]] = {node_id: [] for node_id in offers}
     for contribution, node_id in best.values():

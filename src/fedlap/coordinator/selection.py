@@ -54,7 +54,7 @@ class Selector:
     def describe_readiness(self) -> str:
         return (
             f"{self._ready_count} clients are ready and {self.prefetching_count} are loading the model; "
-            f"round 1 wants {self.cohort_size} and needs min_updates = {self._descriptor.min_updates}"
+            f"round 1 expects {self.cohort_size} and needs min_updates = {self._descriptor.min_updates}"
         )
 
     def list_ready_clients(self, latest_version: int, now: float) -> list[InvitedClient]:
@@ -93,7 +93,7 @@ class Selector:
         has_settled = now >= self._last_ready_at + settle_seconds
         if len(ready_clients) < (self._descriptor.min_updates if has_settled else self.cohort_size):
             return None
-        return _enrol_clients(ready_clients[: self.cohort_size])
+        return _assign_clients(ready_clients[: self.cohort_size])
 
     def select_cohort(
         self, history: tuple[RoundSummary, ...], missed_ids: Collection[str], population: int, now: float
@@ -104,8 +104,8 @@ class Selector:
         """
         self._adapt_cohort_size(history[-_YIELD_WINDOW_ROUNDS:])
         ready_clients = self.list_ready_clients(history[-1].round - 1, now)
-        reliable_clients = [client for client in ready_clients if client.client_id not in missed_ids]
-        doubtful_clients = [client for client in ready_clients if client.client_id in missed_ids]
+        delivering_clients = [client for client in ready_clients if client.client_id not in missed_ids]
+        missed_clients = [client for client in ready_clients if client.client_id in missed_ids]
         # An otherwise unused ticket costs nothing, and a former member may be back in time for it.
         ready_ids = {client.client_id for client in ready_clients}
         former_members = sorted(
@@ -116,16 +116,16 @@ class Selector:
             ),
             key=lambda client: not client.is_present(now),
         )
-        cohort = [*reliable_clients, *doubtful_clients, *former_members][: self.cohort_size]
+        cohort = [*delivering_clients, *missed_clients, *former_members][: self.cohort_size]
 
         standby_count = int(_STANDBY_SHARE * (self.cohort_size - self._required_count))
-        for client in reliable_clients[self.cohort_size + standby_count :]:
+        for client in delivering_clients[self.cohort_size + standby_count :]:
             del self._roster.clients[client.client_id]
         self._release_absent_clients(now)
         self._add_rotation_credit(
             history[-1].round, population, max(self.cohort_size - len(ready_clients), 0)
         )
-        return _enrol_clients(sorted(cohort, key=self._rank_client))
+        return _assign_clients(sorted(cohort, key=self._rank_client))
 
     def select_additions(
         self, assigned_ids: Collection[str], count: int, latest_version: int, now: float
@@ -134,7 +134,7 @@ class Selector:
         ready_clients = self.list_ready_clients(latest_version, now)
         additions = [client for client in ready_clients if client.client_id not in assigned_ids][:count]
         self._rotation_credit = max(self._rotation_credit, count - len(additions) - self.prefetching_count)
-        return _enrol_clients(additions)
+        return _assign_clients(additions)
 
     def _rank_client(self, client: InvitedClient) -> float:
         """Return a key that sorts late invitations first, and shortens the tenure of a slow processor."""
@@ -181,7 +181,7 @@ class Selector:
                 del self._roster.clients[client.client_id]
 
 
-def _enrol_clients(clients: list[InvitedClient]) -> tuple[str, ...]:
+def _assign_clients(clients: list[InvitedClient]) -> tuple[str, ...]:
     for client in clients:
         client.has_served = True
     return tuple(client.client_id for client in clients)

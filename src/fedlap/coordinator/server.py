@@ -7,7 +7,7 @@ from pathlib import Path
 from aiohttp import web
 
 from fedlap.codec.warm_up import compile_kernels
-from fedlap.coordinator.aggregator_pool import AggregatorRegistry
+from fedlap.coordinator.aggregator_registry import AggregatorRegistry
 from fedlap.coordinator.dashboard import create_dashboard_routes
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.local_blobs import LocalBlobs
@@ -126,8 +126,7 @@ class Coordinator:
         return create_response()
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
-        config = self._node.config
-        peer_ids = tuple(peer.node_id for peer in config.coordinators if peer.node_id != config.node_id)
+        peer_ids = tuple(peer.node_id for peer in self._node.config.other_coordinators)
         aggregators = self._leader.pool.list_health() if self._leader else ()
         return create_response(
             CoordinatorStatus(

@@ -57,6 +57,11 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     divergence_factor: Annotated[float, msgspec.Meta(gt=1)] = 1.5
     """The job pauses when the training loss stays above its best level times this factor."""
 
+    @property
+    def bit_choices(self) -> tuple[int, ...]:
+        """The permitted bits per parameter of an update, from the preferred to the smallest."""
+        return (4, 2) if self.upload_bits == "auto" else (self.upload_bits,)
+
     def __post_init__(self) -> None:
         if self.min_updates is not None and self.min_updates > self.clients_per_round:
             raise ValueError(

@@ -4,9 +4,9 @@ import sys
 import time
 
 from fedlap.protocol.errors import FedlapError
-from fedlap.simulation.plan import RunDirectory
 from fedlap.simulation.progress import Progress
 from fedlap.simulation.report import Report
+from fedlap.simulation.run_directory import RunDirectory
 
 
 class ProgressPrinter:

@@ -7,10 +7,10 @@ from pathlib import Path
 from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.demo_data import write_demo_chats
 from fedlap.simulation.network import is_isolation_permitted
-from fedlap.simulation.plan import RunDirectory
 from fedlap.simulation.progress import ProgressCallback
 from fedlap.simulation.report import Report
 from fedlap.simulation.run import run_simulation
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import ClusterTable, DataTable, FleetTable, ModelTable, Scenario
 
 _JOB_SETTINGS = {"name": "demo", "local_steps": 6, "max_length": 64}

@@ -25,10 +25,10 @@ from fedlap.simulation.faults import FaultInjector
 from fedlap.simulation.history import FILE_SUFFIX
 from fedlap.simulation.job_monitor import JobMonitor
 from fedlap.simulation.network import DEVICE, Router
-from fedlap.simulation.plan import RunDirectory
 from fedlap.simulation.processes import ChildProcess
 from fedlap.simulation.progress import Progress
 from fedlap.simulation.results import HostResult, NodeUsage, write_host_result
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.servers import Server
 from fedlap.simulation.shaping import compute_max_segment_count
 from fedlap.simulation.usage import UsageSampler, read_interface_traffic

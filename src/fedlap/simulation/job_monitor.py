@@ -7,8 +7,10 @@ from collections.abc import AsyncGenerator
 
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, JobStatus, JobSubmission
-from fedlap.simulation.plan import JOB_ID, RunDirectory, RunPlan
+from fedlap.simulation.plan import JOB_ID, RunPlan
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.transport.operator_client import OperatorClient
+from fedlap.transport.tasks import run_until_first_exit
 
 _POLL_SECONDS = 0.5
 _START_TIMEOUT_SECONDS = 120.0
@@ -37,16 +39,13 @@ class JobMonitor:
                 await asyncio.sleep(0.1)
 
         urls = [server.url for server in self._plan.servers if server.role == "coordinator"]
-        polls = [asyncio.create_task(poll_coordinator(url)) for url in urls]
         try:
-            return await next(asyncio.as_completed(polls, timeout=self._start_timeout_seconds))
+            async with asyncio.timeout(self._start_timeout_seconds):
+                return await run_until_first_exit(*map(poll_coordinator, urls))
         except TimeoutError:
             raise UnavailableError(
                 f"no leader with {aggregator_count} aggregators within {self._start_timeout_seconds:g} s"
             ) from None
-        finally:
-            for poll in polls:
-                poll.cancel()
 
     async def submit_job(self, run: RunDirectory) -> None:
         await self.find_leader(self._plan.scenario.cluster.aggregators)

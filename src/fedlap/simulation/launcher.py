@@ -1,6 +1,6 @@
 """Runs one real server with a failpoint handler that stops at the steps of scheduled faults.
 
-Usage: python -m fedlap.simulation.launcher NODE_DIRECTORY ROLE TRIGGERS_JSON
+Usage: python -m fedlap.simulation.launcher NODE_DIRECTORY TRIGGERS_JSON
 
 At a trigger the process prints it and blocks until it reads a line. At the end of its input it kills its
 process group, so that no server outlives its runner.
@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from fedlap import failpoints
-from fedlap.transport.node import run_until_signalled
+from fedlap.operations.roles import run_node
 
 
 class Trigger(msgspec.Struct, frozen=True):
@@ -51,16 +51,9 @@ def _install_triggers(triggers: set[Trigger]) -> None:
 
 
 def main() -> None:
-    directory, role, triggers = sys.argv[1:]
+    directory, triggers = sys.argv[1], sys.argv[-1]
     _install_triggers(msgspec.json.decode(triggers, type=set[Trigger]))
-    if role == "coordinator":
-        from fedlap.coordinator.server import run_coordinator
-
-        run_until_signalled(run_coordinator(Path(directory)))
-    else:
-        from fedlap.aggregator.server import run_aggregator
-
-        run_until_signalled(run_aggregator(Path(directory)))
+    run_node(Path(directory))
 
 
 if __name__ == "__main__":

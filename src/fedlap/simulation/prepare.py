@@ -15,8 +15,9 @@ from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.simulation import real_training
 from fedlap.simulation.initial_model import create_initial_model
 from fedlap.simulation.network import get_link_address, is_isolation_permitted
-from fedlap.simulation.plan import MAX_PHONES_PER_WORKER, MAX_WORKERS, RunDirectory, RunPlan, ServerPlan
+from fedlap.simulation.plan import MAX_PHONES_PER_WORKER, MAX_WORKERS, RunPlan, ServerPlan
 from fedlap.simulation.progress import Progress, ProgressCallback
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
 from fedlap.transport.addresses import create_peers
 from fedlap.transport.config import NodeRole, PeerConfig
@@ -29,7 +30,7 @@ _MAX_COHORT_PER_WORKER = 10
 
 @dataclass(frozen=True)
 class Hosts:
-    """Names or IPv4 addresses per role. Servers and workers are dealt to their hosts in turn."""
+    """Names or IPv4 addresses per role. Servers and workers are assigned to their hosts round-robin."""
 
     coordinators: Sequence[str]
     aggregators: Sequence[str]
@@ -78,7 +79,7 @@ def prepare_run(
         is_isolated=is_isolated,
         host_addresses=host_addresses,
         servers=servers,
-        worker_host_indices=_place_workers(scenario, hosts),
+        worker_host_indices=_assign_workers(scenario, hosts),
     )
     plan.create_job_descriptor()
     run.plan_path.write_bytes(encode_message(plan))
@@ -157,7 +158,7 @@ def _find_free_ports(count: int) -> list[int]:
         return [listener.getsockname()[1] for listener in listeners]
 
 
-def _place_workers(scenario: Scenario, hosts: Hosts | None) -> tuple[int, ...]:
+def _assign_workers(scenario: Scenario, hosts: Hosts | None) -> tuple[int, ...]:
     fleet = scenario.fleet
     host_indices = [hosts.list_addresses().index(address) for address in hosts.fleet] if hosts else [0]
     if hosts is not None:

@@ -1,7 +1,6 @@
 """What a run with a real model adds: chats per phone, the measurement of T, export and evaluation."""
 
 import statistics
-import time
 from collections import defaultdict
 from pathlib import Path
 
@@ -12,7 +11,8 @@ from fedlap.operations.jobs import export_job
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
-from fedlap.simulation.plan import JOB_ID, RunDirectory, get_client_id
+from fedlap.simulation.plan import JOB_ID, get_client_id
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
 from fedlap.training.chats import read_chats
 from fedlap.transport.operator_client import OperatorClient
@@ -40,8 +40,7 @@ def split_chats(scenario: Scenario, run: RunDirectory) -> None:
 
 def measure_train_seconds(scenario: Scenario, model: ImportedModel, run: RunDirectory) -> tuple[float, ...]:
     """Time one round per scheduled block on one thread, like a phone's. Other blocks get the mean."""
-    import torch
-
+    from fedlap.training.timing import measure_round_seconds
     from fedlap.training.trainer import TransformersTrainer
 
     job = create_descriptor(JOB_ID, scenario.create_job_spec(), model.layout)
@@ -54,18 +53,7 @@ def measure_train_seconds(scenario: Scenario, model: ImportedModel, run: RunDire
     if not trainer.load_model(job, asset_directory, lambda block: np.fromfile(block_paths[block], np.uint16)):
         raise InvalidInputError(f"{scenario.data.train} has no assistant reply to train on")
 
-    def time_round(block: int, step_limit: int) -> float:
-        start_time = time.perf_counter()
-        trainer.start_round(block, seed=block)
-        step_count = sum(trainer.train_step() for _ in range(step_limit))
-        trainer.finish_round()
-        return (time.perf_counter() - start_time) * step_limit / step_count
-
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)
-    time_round(0, 2)  # warm-up
-    seconds = {block: time_round(block, job.spec.local_steps) for block in sorted(set(job.schedule))}
-    torch.set_num_threads(thread_count)
+    seconds = measure_round_seconds(trainer, sorted(set(job.schedule)), job.spec.local_steps)
     return tuple(seconds.get(block, statistics.mean(seconds.values())) for block in range(len(block_paths)))
 
 

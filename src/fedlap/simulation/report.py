@@ -20,7 +20,7 @@ from fedlap.simulation.history import (
 )
 from fedlap.simulation.plan import RunPlan
 from fedlap.simulation.results import FiredFault, HostResult, NodeUsage, list_round_summaries
-from fedlap.simulation.work import WorkFigures, divide, measure_work
+from fedlap.simulation.work import WorkFigures, compute_ratio, measure_work
 
 _SLOWEST_ROUND_COUNT = 5
 
@@ -95,7 +95,7 @@ def create_report(
     start_time, end_time = _find_wall_interval(history, rounds_committed)
     wall_seconds = end_time - start_time or None
     train_seconds = [plan.block_train_seconds[block] for block in job.schedule]
-    time_ratio = divide(wall_seconds, sum(train_seconds[:rounds_committed]))
+    time_ratio = compute_ratio(wall_seconds, sum(train_seconds[:rounds_committed]))
     periods = list_round_periods(history)
     usage = _sum_usage([node for result in results for node in result.usages], start_time, end_time)
     server_usage = {role: figures for role, figures in usage.items() if role != "fleet"}
@@ -117,18 +117,20 @@ def create_report(
     server_cpu_seconds = sum(figures.cpu_seconds for figures in server_usage.values())
     return Report(
         **msgspec.structs.asdict(work),
-        effective_ratio=divide(time_ratio, work.counted_work),
+        effective_ratio=compute_ratio(time_ratio, work.counted_work),
         time_ratio=time_ratio,
         wall_seconds=wall_seconds,
         train_seconds=statistics.fmean(train_seconds),
         rounds_committed=rounds_committed,
         round_seconds=_compute_percentiles([period.seconds for period in periods]),
         commit_seconds=_compute_percentiles([summary.commit_seconds for summary in summaries]),
-        mean_upload_bits=divide(sum(upload_bits), len(upload_bits)),
-        mean_patch_bits=16.0 if job.spec.download == "raw" else divide(sum(patch_bits), len(patch_bits)),
-        upload_bytes_per_update=divide(sent_bytes, work.counted_updates),
-        download_bytes_per_update=divide(received_bytes, work.counted_updates),
-        server_cpu_seconds_per_update=divide(server_cpu_seconds, work.counted_updates),
+        mean_upload_bits=compute_ratio(sum(upload_bits), len(upload_bits)),
+        mean_patch_bits=16.0
+        if job.spec.download == "raw"
+        else compute_ratio(sum(patch_bits), len(patch_bits)),
+        upload_bytes_per_update=compute_ratio(sent_bytes, work.counted_updates),
+        download_bytes_per_update=compute_ratio(received_bytes, work.counted_updates),
+        server_cpu_seconds_per_update=compute_ratio(server_cpu_seconds, work.counted_updates),
         peak_rss_bytes={role: figures.peak_rss_bytes for role, figures in server_usage.items()},
         stale_refusals=sum(upload.status == "stale" for upload in uploads),
         full_resyncs=len(history.get_records(BlockResynced)),

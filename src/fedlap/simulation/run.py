@@ -17,11 +17,11 @@ from fedlap.simulation.history import History, get_payload_directory
 from fedlap.simulation.html_report import render_report
 from fedlap.simulation.initial_model import require_initial_blobs
 from fedlap.simulation.network import get_isolation_command
-from fedlap.simulation.plan import RunDirectory
 from fedlap.simulation.prepare import prepare_run
 from fedlap.simulation.progress import Progress, ProgressCallback
 from fedlap.simulation.report import Report, create_report
 from fedlap.simulation.results import list_round_summaries, load_host_results
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
 
 # Hosts' clocks may differ by this much without the audit reporting a wrong order of events.

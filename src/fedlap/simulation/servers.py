@@ -8,8 +8,9 @@ import msgspec
 
 from fedlap.simulation import launcher
 from fedlap.simulation.network import Namespace
-from fedlap.simulation.plan import RunDirectory, ServerPlan
+from fedlap.simulation.plan import ServerPlan
 from fedlap.simulation.processes import ChildProcess
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.transport.config import update_node_settings
 from fedlap.transport.provisioning import get_node_directory
 
@@ -40,6 +41,6 @@ class Server(ChildProcess):
                 await handle_trigger(self, msgspec.json.decode(line, type=launcher.Trigger))
                 self.write_line()
 
-        arguments = [str(self._node_directory), self.plan.role, msgspec.json.encode(list(triggers)).decode()]
+        arguments = [str(self._node_directory), msgspec.json.encode(list(triggers)).decode()]
         await self.start_module(launcher.__name__, arguments)
         tasks.create_task(read_triggers())

@@ -23,7 +23,7 @@ class WorkFigures(msgspec.Struct, frozen=True, kw_only=True):
     slow_compute_share: float | None
 
 
-def divide(numerator: float | None, denominator: float | None) -> float | None:
+def compute_ratio(numerator: float | None, denominator: float | None) -> float | None:
     return numerator / denominator if numerator is not None and denominator else None
 
 
@@ -47,14 +47,14 @@ def measure_work(plan: RunPlan, history: History, summaries: Sequence[RoundSumma
 
     def compute_slow_share(get_speed: Callable[[PhoneProfile], float]) -> float | None:
         slow_phones = sorted(phones, key=get_speed)[: len(phones) // 4]
-        return divide(sum(steps_by_phone[phone.client_id] for phone in slow_phones), counted_steps)
+        return compute_ratio(sum(steps_by_phone[phone.client_id] for phone in slow_phones), counted_steps)
 
     expected_update_count = spec.rounds * spec.clients_per_round
     return WorkFigures(
         counted_work=sum(largest_step_counts) / (expected_update_count * spec.local_steps),
         participation=len(largest_step_counts) / expected_update_count,
         counted_updates=update_count,
-        discarded_work=divide(trained_steps - counted_steps, trained_steps),
+        discarded_work=compute_ratio(trained_steps - counted_steps, trained_steps),
         max_selection_factor=max(cohort_sizes, default=0) / spec.clients_per_round,
         training_duty=_compute_training_duty(history.get_records(RoundTrained), assignments),
         coverage=len(steps_by_phone) / len(phones),
@@ -71,7 +71,7 @@ def _compute_training_duty(spans: Sequence[RoundTrained], assignments: set[tuple
     tenures: defaultdict[tuple[str, int], list[RoundTrained]] = defaultdict(list)
     for span in spans:
         tenures[span.client_id, first_rounds.get((span.client_id, span.round), span.round)].append(span)
-    return divide(
+    return compute_ratio(
         sum(span.time - span.start_time for span in spans),
         sum(tenure[-1].time - tenure[0].start_time for tenure in tenures.values()),
     )

@@ -11,8 +11,9 @@ from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.fleet.spec import READY_LINE, Behaviour, ClientFault, PhoneSpec, WorkerSpec
 from fedlap.simulation.history import AssignmentReceived, History, PresenceChanged, VersionInstalled
 from fedlap.simulation.network import DEVICE, Router
-from fedlap.simulation.plan import PhoneProfile, RunDirectory, RunPlan, get_worker_network
+from fedlap.simulation.plan import PhoneProfile, RunPlan, get_worker_network
 from fedlap.simulation.processes import ChildProcess
+from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.shaping import MAX_PRIORITISED_PHONES, read_shaped_bytes, shape_links
 from fedlap.transport.provisioning import load_authority
 

@@ -23,7 +23,8 @@ def choose_compute_dtype(block_dtype: BlockDtype) -> torch.dtype:
 
     Emulated bfloat16 is several times slower than float32, and float16 gradients underflow.
     """
-    is_native = torch.cpu._is_avx512_bf16_supported() or torch.cpu._is_amx_tile_supported()
+    capabilities = torch.cpu.get_capabilities()
+    is_native = capabilities.get("avx512_bf16") or capabilities.get("amx_tile")
     return torch.bfloat16 if block_dtype == "bfloat16" and is_native else torch.float32
 
 

@@ -12,7 +12,7 @@ import torch
 
 from fedlap.training.chats import Chat
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 _Span = tuple[int, int]
 
@@ -95,7 +95,7 @@ def create_examples(tokenizer: Any, chats: Iterable[Chat], max_length: int) -> l
         if not chat_examples:
             skipped_lines.append(chat.line_number)
     if skipped_lines:
-        _logger.warning(
+        logger.warning(
             "skipped %d chats that have no assistant reply or that the chat template refuses, "
             "the first on line %d",
             len(skipped_lines),

@@ -16,14 +16,11 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.transport.config import NodeConfig
-from fedlap.transport.file_response import send_file
 from fedlap.transport.middleware import IDENTITY_KEY, create_middleware
 from fedlap.transport.node import NodeContext
 from fedlap.transport.streams import read_limited
 from fedlap.transport.tls.listener import listen_tls
 from fedlap.transport.tokens import Identity
-
-__all__ = ["create_response", "get_identity", "read_message", "send_file", "serve_routes"]
 
 IDLE_TIMEOUT_SECONDS = 75.0
 """A connection without a complete request header for this long is closed."""

@@ -63,7 +63,7 @@ class SyntheticLearner:
         spec = self._job.spec
         self._next_step_time = max(time.monotonic(), self._resume_time)
         generation_step = int(random.Random(plan.seed).random() * _GENERATION_WINDOW * spec.local_steps)
-        expected_bits: int = 4 if spec.upload_bits == "auto" else spec.upload_bits
+        expected_bits = spec.bit_choices[0]
         generation = None
         step_count = 0
         while plan.should_continue(step_count):

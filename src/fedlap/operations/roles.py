@@ -1,0 +1,18 @@
+"""The entry point of a server process."""
+
+from pathlib import Path
+
+from fedlap.transport.config import load_node_config
+from fedlap.transport.node import run_until_signalled
+
+
+def run_node(directory: Path) -> None:
+    """Run the node in `directory` until a signal ends it. Only its own role's code is imported."""
+    if load_node_config(directory).role == "coordinator":
+        from fedlap.coordinator.server import run_coordinator
+
+        run_until_signalled(run_coordinator(directory))
+    else:
+        from fedlap.aggregator.server import run_aggregator
+
+        run_until_signalled(run_aggregator(directory))
