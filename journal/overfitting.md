@@ -1,0 +1,48 @@
+# Few chats and a long tenure
+
+**Problem.** A client trains `local_steps` examples in each of tens of consecutive rounds. One with a few
+chats repeats them every round. With 4 clients of 4 chats each, 24 rounds left distilgpt2 *worse* than it
+started: held-out loss 4.098 before, 4.447 after. Stopping a round after one pass over the data, and
+weighting by distinct examples, was already in place and is not enough.
+
+**Method.** `benchmarks/quality.py`, one seed per cell, so differences below about 0.1 in the small-data
+columns mean little: two runs without a guard that differed in which chat was held out gave 3.369 and 3.222.
+
+    model="distilbert/distilgpt2" rounds=24 clients_per_round=4 population=4 evaluation_stride=3
+    learning_rate=5.5e-4 max_chats=4
+
+The rejected guards run through `experiments/training/losing_guards.py`. The first table was measured when
+clients held out every tenth chat from the eighth, so a client of 4 chats trained on all of them.
+
+| Step size factor | 4 chats | 16 chats | All chats (8 clients) |
+|---|---|---|---|
+| None | 4.447 | 3.369 | 2.804 |
+| 4 / epoch, after 4 epochs | 5.014 | | |
+| 1 / epoch | 3.570 | | |
+| (loss / (0.5 x first loss))^4 | 4.537 | | |
+| (loss / (0.7 x first loss))^6 | 3.842 | 3.323 | |
+| (loss / (0.8 x first loss))^8 | 3.494 | | |
+| (loss / (0.8 x first loss))^20 | 3.271 | | |
+| (loss / (0.9 x first loss))^12 | 3.273 | 3.101 | 2.803 |
+
+**Wrong guess.** I expected about four epochs to be harmless and a decay after them to be enough. It was
+worse than nothing. Adam's step does not shrink with the gradient, and a decaying rate is the textbook way
+to converge on the training set. A rule by epoch also cannot tell 4 clients from 2,000, where one client's
+examples hardly move the model and repeating them does no harm.
+
+**Flaw of the best row.** An example's loss also falls when the model learns in general. On a task where
+the loss can halve, the factor would be 0.001 on every repeated example and the job would stall. This is an
+argument, not a measurement: these data sets improve by only 20 to 30%.
+
+**Choice.** The same factor, but the first loss is scaled by how far the client's held-out loss has moved
+since. That needs a held-out example on small clients too, so the fourth chat is held out, and always the
+same window of it is evaluated.
+
+| Step size factor | 4 chats (3 trained) | 16 chats |
+|---|---|---|
+| None | 4.839 | 3.222 |
+| Relative to the held-out loss (shipped) | 3.363 | 3.204 |
+
+It removes the damage, and gains little at 16 chats. The likely cause is that the held-out loss is measured
+about every fifth round: examples first seen during the fast early fall are recorded against a stale, high
+value, which makes the guard lenient. The guard's state is in memory, so a restarted client starts over.
