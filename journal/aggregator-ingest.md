@@ -45,7 +45,7 @@ alternating, three runs each and six of the shipped design. Each variant changes
 ## Choice
 
 - **Worker threads on the socket** (`transport/tls/`). The listener owns plain `SSLSocket`s. A handler
-  lends its socket to a pool, where one thread decrypts, validates, hashes and writes a buffer while it is
+  passes its socket to a pool, where one thread decrypts, validates, hashes and writes a buffer while it is
   in the processor's cache. Nothing is buffered per connection in the process, which is the clearest gain:
   150 MB less at 64 clients, and 280-300 MB against 258 MB for 550 and 275 small uploads.
 - **`SO_RCVLOWAT`** saves 38%. Without it, threads are worse than aiohttp: a thread that is free wakes for

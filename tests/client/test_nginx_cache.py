@@ -85,7 +85,7 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
                 with pytest.raises(UnavailableError):
                     await fetch_from_cache(f"/v1/blobs/{change.master}", profile.token)
                 await devices[0].stop_client()
-                await job.operator.revoke(f"subject:{devices[0].client_id}")
+                await job.operator.add_revocation(f"subject:{devices[0].client_id}")
                 await wait_until(lambda: is_refused(path, profile.token, UnauthenticatedError))
 
     downloads = [event for device in devices for event in device.list_events(events.DownloadEnded)]

@@ -140,7 +140,7 @@ def test_mmap_closes_after_a_refusal():
 
 @FUZZ_SETTINGS
 @given(strategies.data(), dtypes, strategies.booleans())
-def test_fuzzed_patch_gets_the_verdict_of_the_documented_format(data, dtype, has_source):
+def test_fuzzed_patch_is_accepted_or_refused_as_the_format_documents(data, dtype, has_source):
     old, new = create_revisions(403, dtype)
     original = encode_patch(old if has_source else None, new, dtype)
     bodies = mutate_bytes(original[16:]) | strategies.binary(max_size=900)

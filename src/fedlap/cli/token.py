@@ -46,7 +46,7 @@ def revoke_token(
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
 ) -> None:
     """Refuse a token or a subject on all nodes, permanently."""
-    run_operator_call(profile, lambda client: client.revoke(entry))
+    run_operator_call(profile, lambda client: client.add_revocation(entry))
     typer.echo(f"Revoked {entry}.")
 
 

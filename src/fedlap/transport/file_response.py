@@ -50,5 +50,5 @@ async def send_file(request: web.Request, path: Path, etag: str) -> web.StreamRe
 
 async def _send_range(request: web.Request, descriptor: int, start: int, stop: int) -> None:
     connection = get_connection(request)
-    async with connection.lend_socket():
+    async with connection.acquire_socket():
         await FileTransmission(connection, descriptor, start, stop).run()

@@ -75,7 +75,7 @@ class OperatorClient:
         path = api.JOB_ACTION_PATH.format(job_id=quote(job_id, safe=""), action=action)
         return await self._call_leader("POST", path, None, api.JobStatus)
 
-    async def revoke(self, entry: str) -> None:
+    async def add_revocation(self, entry: str) -> None:
         """Add token:ID or subject:NAME to the revocation list."""
         await self._call_leader("POST", api.REVOCATIONS_PATH, api.Revocation(entry))
 

@@ -31,7 +31,7 @@ async def receive_body(request: web.Request, max_size_bytes: int, consume: Consu
         await _receive_from_parser(request, max_size_bytes, consume)
         return
     connection = get_connection(request)
-    async with connection.lend_socket():
+    async with connection.acquire_socket():
         parsed = b"".join(iter(request.content.read_nowait, b""))
         reception = transfers.Reception(connection, size_bytes - len(parsed), consume)
         unparsed_bytes = reception.remaining_bytes

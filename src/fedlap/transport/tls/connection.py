@@ -42,7 +42,7 @@ def cork_socket(connection_socket: socket.socket) -> Iterator[None]:
 
 
 class TlsConnection(asyncio.Transport):
-    """Unlike asyncio's TLS transport, it keeps no read buffer and can lend its socket to a thread.
+    """Unlike asyncio's TLS transport, it keeps no read buffer and can pass its socket to a thread.
 
     Writing is paused whenever the kernel has not accepted all written bytes.
     """
@@ -68,7 +68,7 @@ class TlsConnection(asyncio.Transport):
         self._epoll = owner.handshake_epoll
         self._event_mask: int | None = None
         self._is_reading_paused = False
-        self._is_lent = False
+        self._is_acquired = False
         self._is_closing = False
         self._is_aborted = False
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, self.abort)
@@ -102,7 +102,7 @@ class TlsConnection(asyncio.Transport):
         return self._is_closing
 
     def is_reading(self) -> bool:
-        return not (self._is_reading_paused or self._is_lent or self._is_closing)
+        return not (self._is_reading_paused or self._is_acquired or self._is_closing)
 
     def pause_reading(self) -> None:
         self._is_reading_paused = True
@@ -119,7 +119,7 @@ class TlsConnection(asyncio.Transport):
     def write(self, data: "bytes | bytearray | memoryview[Any]") -> None:
         if self._is_closing or not data:
             return
-        assert self._protocol is not None and not self._is_lent
+        assert self._protocol is not None and not self._is_acquired
         self._unsent.append(memoryview(data).cast("B"))
         if self._flushed is not None:
             return
@@ -158,9 +158,9 @@ class TlsConnection(asyncio.Transport):
         self._transfer.add_done_callback(lambda _: self._release_socket())
 
     @contextlib.asynccontextmanager
-    async def lend_socket(self) -> AsyncIterator[None]:
+    async def acquire_socket(self) -> AsyncIterator[None]:
         """Stop reading at once, wait for pending writes, and keep the event loop off the socket."""
-        self._is_lent = True
+        self._is_acquired = True
         try:
             self._update_event_mask()
             if self._flushed is not None:
@@ -168,7 +168,7 @@ class TlsConnection(asyncio.Transport):
                     await asyncio.shield(self._flushed)
             yield
         finally:
-            self._is_lent = False
+            self._is_acquired = False
             if self._transfer is not None and not self._transfer.done():
                 self.abort()
             elif not self._is_aborted:
@@ -176,7 +176,7 @@ class TlsConnection(asyncio.Transport):
                 self._update_event_mask()
 
     def start_transfer(self, workers: TransferWorkers, step: Step) -> asyncio.Future[BaseException | None]:
-        """Run `step` in `workers`, within `lend_socket`. Leaving it early aborts the connection."""
+        """Run `step` in `workers`, within `acquire_socket`. Leaving it early aborts the connection."""
         if self._is_closing:
             raise ConnectionResetError("the connection is closed")
         self._transfer = workers.start_transfer(self._descriptor, step)
@@ -243,7 +243,7 @@ class TlsConnection(asyncio.Transport):
         self.abort()
 
     def _update_event_mask(self) -> None:
-        if self._is_aborted or (self._is_lent and not self._unsent):
+        if self._is_aborted or (self._is_acquired and not self._unsent):
             self._set_event_mask(None)
             return
         is_reading = self.is_reading()
