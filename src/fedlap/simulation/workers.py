@@ -42,15 +42,19 @@ class Fleet:
 
     async def start_workers(self) -> None:
         """Start every worker on its shaped links, and wait until its phones run."""
+        # Shaping can take minutes. The workers that started last would supply most of the first cohort.
+        for index, phones in self._phones.items():
+            self.workers.append(await asyncio.to_thread(self._create_worker, index, phones))
         if self._plan.host_addresses:
             # The earliest phones fill the cohort, so every host starts its own at the same moment.
             self._start_time = time.time() + min(_START_DELAY_SECONDS, 5 * self._plan.train_seconds)
             self._arrival_seconds = max(self._arrival_seconds, self._plan.train_seconds / 2)
         async with asyncio.TaskGroup() as tasks:
-            for index, phones in self._phones.items():
-                worker = await asyncio.to_thread(self._create_worker, index, phones)
-                self.workers.append(worker)
+            for worker, phones in zip(self.workers, self._phones.values(), strict=True):
                 tasks.create_task(self._start_worker(worker, phones))
+        if not self._plan.host_addresses:
+            # The job starts on a fleet that is already online, not during its first check-ins.
+            await asyncio.sleep(self._arrival_seconds)
 
     async def stop_workers(self) -> None:
         await asyncio.gather(*(worker.stop_process(_STOP_TIMEOUT_SECONDS) for worker in self.workers))
