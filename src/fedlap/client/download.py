@@ -9,6 +9,7 @@ import aiohttp
 from fedlap.client.events import DownloadEnded, Observer
 from fedlap.client.interfaces import Download, DownloadSink, ModelStore
 from fedlap.client.pacing import RateEstimator
+from fedlap.client.read_batcher import ReadBatcher
 from fedlap.protocol.errors import IntegrityError
 from fedlap.transport.http_client import HttpClient
 
@@ -60,19 +61,24 @@ class Downloader:
             "GET", url, headers=headers, timeout=timeout, raise_for_status=restart_unless_resumed
         ) as response:
             await response.content.read(min(sink.size_bytes, 1))
-            await self._copy_body(response.content, download, sink)
+            await self._copy_body(response, download, sink, stall_timeout_seconds)
 
-    async def _copy_body(self, body: aiohttp.StreamReader, download: Download, sink: DownloadSink) -> None:
+    async def _copy_body(
+        self, response: aiohttp.ClientResponse, download: Download, sink: DownloadSink, stall_seconds: float
+    ) -> None:
+        batcher = ReadBatcher(response, stall_seconds)
         # The clock runs from the response headers to the last byte: it excludes a hold and a stall.
         started_at = received_at = time.monotonic()
         offset = sink.size_bytes
         try:
-            while data := await body.readany():
+            while data := await response.content.readany():
                 received_at = time.monotonic()
+                batcher.update_low_water_mark(received_at - started_at)
                 if sink.size_bytes + len(data) > download.max_size_bytes:
                     await sink.discard()
                     raise IntegrityError(f"{download.path} exceeds {download.max_size_bytes} bytes")
                 await sink.write(data)
         finally:
+            batcher.close()
             if self.rate is not None:
                 self.rate.add_sample(sink.size_bytes - offset, received_at - started_at, is_whole_body=False)
