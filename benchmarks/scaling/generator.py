@@ -1,0 +1,166 @@
+"""A load generator: clients that speak the device protocol, but neither train nor keep a model."""
+
+import asyncio
+import collections
+import functools
+import hashlib
+import random
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from benchmarks.scaling.plan import (
+    JOB_ID,
+    VARIANT_COUNT,
+    create_header,
+    create_payload,
+    load_plan,
+    write_result,
+)
+from fedlap.codec.update import HEADER_SIZE_BYTES, encode_header
+from fedlap.protocol import device_messages as api
+from fedlap.protocol.errors import UnavailableError
+from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.node import run_until_signalled
+from fedlap.transport.provisioning import load_authority, load_topology
+
+# The reported pace and link rate give the leader the deadlines and timeouts of a full-size job.
+_REPORTED_TRAIN_SECONDS = 160.0
+_REPORTED_BYTES_PER_SECOND = 1.19e6
+_ARRIVALS_PER_SECOND = 500
+_CHECK_IN_TIMEOUT_SECONDS = 45.0
+_WRITE_SIZE_BYTES = 2**18
+
+
+def run_generator(directory: Path, index: int, asset_digest: str) -> None:
+    generator = Generator(directory, index, asset_digest)
+    run_until_signalled(generator.run_clients())
+    write_result(directory, f"generator-{index}", generator.result)
+
+
+class Generator:
+    def __init__(self, directory: Path, index: int, asset_digest: str) -> None:
+        self._plan = plan = load_plan(directory)
+        self._index = index
+        self._asset_digest = asset_digest
+        self._authority = load_authority(directory)
+        self._issuer = self._authority.create_token_issuer()
+        topology = load_topology(directory)
+        self._coordinator_urls = [peer.url for peer in topology.coordinators]
+        self._body = memoryview(create_payload(plan, index % VARIANT_COUNT))[HEADER_SIZE_BYTES:]
+        self._get_header = functools.cache(self._encode_header)
+        # A transfer holds one entry, so a faster aggregator gets more updates and all stay saturated.
+        self._free_urls: asyncio.Queue[str] = asyncio.Queue()
+        for _ in range(max(plan.transfers_per_aggregator // len(plan.generator_hosts), 1)):
+            for peer in topology.aggregators:
+                self._free_urls.put_nowait(peer.url)
+        self.result = {"announced": {}, "uploads": [], "check_ins": collections.Counter(), "errors": []}
+
+    async def run_clients(self) -> None:
+        client_indices = range(self._index, self._plan.client_count, len(self._plan.generator_hosts))
+        async with asyncio.TaskGroup() as group:
+            for client_index in client_indices:
+                group.create_task(self._run_client(client_index))
+
+    async def _run_client(self, client_index: int) -> None:
+        await asyncio.sleep(client_index / _ARRIVALS_PER_SECOND)
+        token = self._issuer.issue_token("device", f"client-{client_index}", 86_400)
+        assignments: asyncio.Queue[api.Assignment] = asyncio.Queue()
+        async with HttpClient(create_client_context(self._authority.ca_certificate), token) as http:
+            await asyncio.gather(self._poll_leader(http, assignments), self._serve_rounds(http, assignments))
+
+    async def _poll_leader(self, http: HttpClient, assignments: asyncio.Queue[api.Assignment]) -> None:
+        url, state_tag, version, last_round = self._coordinator_urls[0], "", -1, 0
+        while True:
+            check_in = api.CheckIn(
+                job_id=JOB_ID,
+                manifest_version=version,
+                pending_bytes=0,
+                is_invited=bool(state_tag),
+                pace=api.PaceReport(version + 1, _REPORTED_TRAIN_SECONDS),
+                upload_bytes_per_second=_REPORTED_BYTES_PER_SECOND,
+                download_bytes_per_second=_REPORTED_BYTES_PER_SECOND,
+                state_tag=state_tag,
+                wait_seconds=api.MAX_WAIT_SECONDS,
+            )
+            try:
+                reply = await http.call(
+                    "POST",
+                    url + api.CHECK_IN_PATH,
+                    check_in,
+                    api.CheckInReply,
+                    timeout_seconds=_CHECK_IN_TIMEOUT_SECONDS,
+                )
+            except UnavailableError as error:
+                if error.leader_url is None:
+                    await self._record_error("check-in", error)
+                url = error.leader_url or random.choice(self._coordinator_urls)
+                continue
+            self.result["check_ins"][int(time.time())] += 1
+            state_tag = reply.state_tag
+            if not reply.is_invited:
+                await asyncio.sleep(reply.retry_after_seconds)
+                continue
+            if reply.job.latest_version > version:
+                version = reply.job.latest_version
+                self.result["announced"].setdefault(version, []).append(time.time())
+            for assignment in reply.assignments:
+                if assignment.round > last_round:
+                    last_round = assignment.round
+                    assignments.put_nowait(assignment)
+
+    async def _serve_rounds(self, http: HttpClient, assignments: asyncio.Queue[api.Assignment]) -> None:
+        while True:
+            assignment = await assignments.get()
+            await asyncio.sleep(self._plan.train_seconds)
+            while not await self._exchange_update(http, assignment):
+                pass
+
+    async def _exchange_update(self, http: HttpClient, assignment: api.Assignment) -> bool:
+        """Download the asset and upload the update. Return False if the attempt must be repeated."""
+        url = await self._free_urls.get()
+        try:
+            if self._plan.download_bytes:
+                await self._download_asset(http, url)
+            status = await self._upload_update(http, url, assignment)
+        except UnavailableError as error:
+            await self._record_error("transfer", error)
+            return False
+        finally:
+            self._free_urls.put_nowait(url)
+        self.result["uploads"].append((time.time(), url, status))
+        return True
+
+    async def _download_asset(self, http: HttpClient, url: str) -> None:
+        async with http.request("GET", url + api.BLOB_PATH.format(digest=self._asset_digest)) as response:
+            size_bytes = sum([len(chunk) async for chunk in response.content.iter_any()])
+        assert size_bytes == self._plan.download_bytes, f"the asset had {size_bytes} bytes"
+
+    async def _upload_update(self, http: HttpClient, url: str, assignment: api.Assignment) -> str:
+        header, digest = self._get_header(assignment.base_digest)
+
+        async def iterate_payload() -> AsyncIterator[bytes | memoryview]:
+            yield header
+            for start in range(0, len(self._body), _WRITE_SIZE_BYTES):
+                yield self._body[start : start + _WRITE_SIZE_BYTES]
+
+        size = str(len(header) + len(self._body))
+        headers = {
+            api.TICKET_HEADER: assignment.ticket,
+            api.UPLOAD_LENGTH_HEADER: size,
+            "Content-Length": size,
+        }
+        url += api.UPLOAD_PATH.format(digest=digest)
+        async with http.request("PUT", url, headers=headers, data=iterate_payload()) as response:
+            return (await response.json())["status"]
+
+    def _encode_header(self, base_digest: str) -> tuple[bytes, str]:
+        """Return the header for `base_digest`, and the digest of the whole payload."""
+        header = encode_header(create_header(self._plan, self._index % VARIANT_COUNT, base_digest))
+        payload_hash = hashlib.sha256(header)
+        payload_hash.update(self._body)
+        return header, payload_hash.hexdigest()
+
+    async def _record_error(self, operation: str, error: UnavailableError) -> None:
+        self.result["errors"].append((time.time(), f"{operation}: {str(error)[-60:]}"))
+        await asyncio.sleep(error.retry_after_seconds or 1.0)
