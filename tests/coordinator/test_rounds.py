@@ -30,6 +30,20 @@ def test_round_decision(delivered_count, active_upload_count, extension_count, n
     assert (decision.action, decision.reason_code) == expected
 
 
+@pytest.mark.parametrize(
+    ("clients_per_round", "delivered_count", "expected"),
+    [(180, 198, "seal"), (180, 197, "wait"), (199, 198, "wait")],
+)
+def test_a_large_cohort_waits_for_its_last_uploads_only_if_it_needs_them(
+    clients_per_round, delivered_count, expected
+):
+    client_ids = [f"client-{index}" for index in range(200)]
+    open_round = OpenRound(1, 0, set(client_ids), 0.0, deadline=10.0, train_seconds=4.0)
+    open_round.record_progress(set(client_ids[:delivered_count]), 2, 1.0)
+    descriptor = create_job(clients_per_round=clients_per_round)[0]
+    assert decide_round(open_round, descriptor, 5.0).action == expected
+
+
 def test_a_complete_cohort_below_min_updates_never_seals():
     open_round = OpenRound(1, 0, {"a", "b"}, 0.0, deadline=10.0, delivered_ids={"a", "b"})
     assert {decide_round(open_round, create_job()[0], now).action for now in (1.0, 100.0)} == {

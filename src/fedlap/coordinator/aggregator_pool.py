@@ -22,6 +22,7 @@ from fedlap.protocol.node_messages import (
 )
 from fedlap.protocol.operator_messages import AggregatorHealth
 from fedlap.transport.http_client import HttpClient
+from fedlap.transport.signal import ChangeSignal
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +45,7 @@ class AggregatorPool:
         self._registry = registry
         self._store = store
         self._http = http
+        self._polled = ChangeSignal()
         self.live: dict[str, LiveAggregator] = {}
         self.poll_seconds = _IDLE_POLL_SECONDS
         self.timeout_seconds = 10.0
@@ -66,6 +68,13 @@ class AggregatorPool:
         end_time = time.monotonic() + _FIRST_POLL_SECONDS
         while len(self.live) < len(self._registry.list_addresses()) and time.monotonic() < end_time:
             await asyncio.sleep(_FIRST_POLL_SECONDS / 50)
+
+    async def wait_for_current_views(self, timeout_seconds: float) -> None:
+        """Wait until every live aggregator has reported the latest view, or for `timeout_seconds`."""
+        await self._polled.wait_until(
+            lambda: all(item.status.view_sequence == self._store.sequence for item in self.live.values()),
+            timeout_seconds,
+        )
 
     def list_addresses(self) -> tuple[AggregatorAddress, ...]:
         draining_ids = self._store.state.draining_node_ids
@@ -157,6 +166,7 @@ class AggregatorPool:
                 entry.round: [*arrivals.get(entry.round, ()), *entry.new_client_ids]
                 for entry in status.rounds
             }
+            self._polled.notify()
             if view.sequence == self._store.sequence:
                 await self._store.changed.wait_for_change(self.poll_seconds)
 

@@ -1,5 +1,7 @@
 """A client's check-in: invitation, announcement, tickets and deadlines in one long poll."""
 
+import asyncio
+
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.population import add_jitter
@@ -24,6 +26,9 @@ _MIN_LOADING_HOLD_SECONDS = 0.5
 _RECONNECT_SHARE = 0.2
 # Check-ins per second while a version is overdue. Faster polling would starve the commit that clients await.
 _MAX_POLL_RATE = 500
+# Bounds the time for which an announcement blocks the event loop, and with it the heartbeats. With far
+# smaller slices, the next check-ins of the first clients delay the answers to the last ones.
+_RESUMPTIONS_PER_ITERATION = 1024
 
 
 class CheckInHandler:
@@ -31,6 +36,7 @@ class CheckInHandler:
         self._node = node
         self._runner = runner
         self._epoch = epoch
+        self._resumptions = asyncio.Semaphore(_RESUMPTIONS_PER_ITERATION)
 
     async def answer_check_in(self, client_id: str, check_in: CheckIn) -> CheckInReply:
         runner = self._runner
@@ -70,6 +76,8 @@ class CheckInHandler:
         try:
             if is_current and wait_seconds > 0:
                 await runner.announced.wait_for_change(wait_seconds)
+                async with self._resumptions:
+                    await asyncio.sleep(0)
             presence_share = 1.0
         finally:
             client.present_until = get_time() + presence_share * runner.scheduler.timing.stall_timeout_seconds

@@ -29,6 +29,9 @@ logger = logging.getLogger(__name__)
 # Aggregators are polled, and the oldest round is decided, this many times per stall timeout.
 _POLLS_PER_STALL_TIMEOUT = 30
 _UNMEASURED_POLL_SECONDS = 0.05
+# The time to answer one held check-in. Aggregators get the time of all answers to fetch a new version
+# first, because their requests would otherwise queue behind those answers and the next check-ins.
+_ANSWER_SECONDS = 5e-5
 
 
 class JobRunner:
@@ -151,6 +154,8 @@ class JobRunner:
     async def _commit_round(self) -> bool:
         """Seal and commit the oldest open round. Return False if this attempt failed."""
         open_round = self.scheduler.open_rounds[0]
+        # Uploads that complete during the seal must not shorten commit_seconds.
+        end_time = open_round.get_end_time(get_time())
         failpoints.current_round.set(open_round.number)
         self.reason = ("sealing", f"round {open_round.number} is being sealed and committed")
         label = SealLabel(self.job_id, open_round.number, self._store.epoch, next(self._attempt_numbers))
@@ -163,7 +168,7 @@ class JobRunner:
             await attempt.unfreeze_round()
             return False
 
-        summary = self._summarise_round(version)
+        summary = self._summarise_round(version, end_time)
         history = self.scheduler.losses.merge_into_history((*self.job.history, summary))
         population = self._population.size
         cohorts = self.scheduler.plan_next_cohort(history, version.contributions, population, get_time())
@@ -176,19 +181,20 @@ class JobRunner:
         await self._store.update_job(self.job_id, record_commit)
         self.chain.append_manifest(version.manifest_bytes)
         self.scheduler.apply_record(self.job, get_time())
+        await self._pool.wait_for_current_views(len(self.scheduler.roster.clients) * _ANSWER_SECONDS)
         self._announce_change()
         logger.info("committed version %d", summary.round, extra={"counted_count": summary.counted_count})
         await failpoints.reach_step("commit.announced")
         failpoints.current_round.set(None)
         return True
 
-    def _summarise_round(self, version: PreparedVersion) -> RoundSummary:
+    def _summarise_round(self, version: PreparedVersion, end_time: float) -> RoundSummary:
         open_round, now = self.scheduler.open_rounds[0], get_time()
         return RoundSummary(
             round=open_round.number,
             block=open_round.block,
             committed_unix_seconds=now,
-            commit_seconds=now - open_round.get_end_time(now),
+            commit_seconds=now - end_time,
             train_seconds=self.scheduler.pacer.measure_train_seconds(open_round) or open_round.train_seconds,
             assigned_count=len(open_round.client_ids),
             counted_count=len(version.contributions),

@@ -8,7 +8,7 @@ from fedlap.protocol.job import JobDescriptor
 # After the deadline, uploads in progress get this share of the training time if the round is short of
 # updates. The transfers of a round have about this much slack, so it rarely delays training.
 _GRACE_SHARE = 0.3
-# Some client of a large cohort is always missing. Waiting for it would use up the slack of every round.
+# Some client of a large cohort is always late. Waiting for it would use up the slack of every round.
 _COMPLETE_SHARE = 0.99
 
 
@@ -45,7 +45,7 @@ class OpenRound:
         return len(self.delivered_ids) >= _COMPLETE_SHARE * len(self.client_ids)
 
     def get_end_time(self, now: float) -> float:
-        """Return the time of the last delivery if all clients have delivered, else the deadline."""
+        """Return the time of the last delivery if the round is complete, else the deadline."""
         ends = (now, self.published_deadline, self.last_delivery_at if self.is_complete else None)
         return min(end for end in ends if end is not None)
 
@@ -70,9 +70,10 @@ def decide_round(open_round: OpenRound, descriptor: JobDescriptor, now: float) -
     deadline = open_round.published_deadline
     progress = f"round {open_round.number} has {delivered_count} of {len(open_round.client_ids)} updates"
     is_uploading = open_round.active_upload_count > 0
+    is_short = delivered_count < descriptor.spec.clients_per_round
 
-    is_straggler_uploading = is_uploading and delivered_count < len(open_round.client_ids)
-    if open_round.is_complete and not is_straggler_uploading and delivered_count >= descriptor.min_updates:
+    is_upload_needed = is_short and is_uploading and delivered_count < len(open_round.client_ids)
+    if open_round.is_complete and not is_upload_needed and delivered_count >= descriptor.min_updates:
         return RoundDecision("seal", "all_delivered", progress)
     if now < open_round.sealable_at:
         return RoundDecision("wait", "taking_over", f"{progress}; a new leader is collecting its state")
@@ -85,7 +86,6 @@ def decide_round(open_round: OpenRound, descriptor: JobDescriptor, now: float) -
     if deadline is None:
         return RoundDecision("wait", "measuring", f"{progress}; its deadline follows from the first ones")
 
-    is_short = delivered_count < descriptor.spec.clients_per_round
     if open_round.extension_count and not (is_short and is_uploading):
         return RoundDecision("seal", "reached_min_updates", progress)
     if now < deadline:

@@ -1,6 +1,7 @@
 """The coordinator process: a replica that also leads when it is elected."""
 
 import asyncio
+import gc
 import logging
 from pathlib import Path
 
@@ -28,10 +29,15 @@ logger = logging.getLogger(__name__)
 
 _MAX_CHECK_IN_SIZE_BYTES = 4096
 _RETRY_AFTER_SECONDS = 0.25
+_YOUNG_OBJECT_THRESHOLD = 10_000
 _REVOCATION_POLL_SECONDS = 0.25
 
 
 async def run_coordinator(directory: Path) -> None:
+    # A full collection stops the event loop. It skips the imported modules, and is rare even with
+    # thousands of held check-ins, whose objects all survive the young generations.
+    gc.freeze()
+    gc.set_threshold(_YOUNG_OBJECT_THRESHOLD)
     async with open_node(directory) as node:
         await Coordinator(node).run()
 
