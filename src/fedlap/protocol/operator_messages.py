@@ -44,7 +44,7 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     block: int
     committed_unix_seconds: float
     commit_seconds: float
-    """From the earlier of the deadline and the last delivery until the announcement."""
+    """From the earlier of the deadline and the last delivery until the blobs are durable on the leader."""
     train_seconds: float | None
     """The median client's time for local_steps steps."""
     assigned_count: int

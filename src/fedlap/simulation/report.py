@@ -90,7 +90,14 @@ def create_report(
 ) -> Report:
     job = plan.create_job_descriptor()
     summaries = list_round_summaries(results)
-    rounds_committed = max(find_announcements(history), default=0)
+    announcements = find_announcements(history)
+    rounds_committed = max(announcements, default=0)
+    # A summary is part of the replicated record, so its commit_seconds ends before the replication.
+    commit_seconds = [
+        summary.commit_seconds + max(announcements[summary.round].time - summary.committed_unix_seconds, 0.0)
+        for summary in summaries
+        if summary.round in announcements
+    ]
     work = measure_work(plan, history, summaries)
     start_time, end_time = _find_wall_interval(history, rounds_committed)
     wall_seconds = end_time - start_time or None
@@ -123,7 +130,7 @@ def create_report(
         train_seconds=statistics.fmean(train_seconds),
         rounds_committed=rounds_committed,
         round_seconds=_compute_percentiles([period.seconds for period in periods]),
-        commit_seconds=_compute_percentiles([summary.commit_seconds for summary in summaries]),
+        commit_seconds=_compute_percentiles(commit_seconds),
         mean_upload_bits=compute_ratio(sum(upload_bits), len(upload_bits)),
         mean_patch_bits=16.0
         if job.spec.download == "raw"
