@@ -1,5 +1,6 @@
 """The clients that the leader has invited, and what they last reported."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -13,15 +14,18 @@ _READY_PATCH_COUNT = 1.25
 @dataclass(slots=True)
 class InvitedClient:
     client_id: str
-    invitation_number: int
-    """Higher for a later invitation. Selection prefers high numbers, which rotates the cohort."""
     invited_at: float
     present_until: float
     """The client counts as present until this time, or while it has a check-in open."""
     open_check_in_count: int = 0
-    has_served: bool = False
+    tenure_number: int | None = None
+    """Set at the first assignment, and higher for a later one, so a long catch-up costs no tenure."""
     report: CheckIn | None = None
     reported_at: float = 0.0
+
+    @property
+    def has_served(self) -> bool:
+        return self.tenure_number is not None
 
     def is_present(self, now: float) -> bool:
         return self.open_check_in_count > 0 or now < self.present_until
@@ -30,14 +34,11 @@ class InvitedClient:
 class Roster:
     def __init__(self, timing: FleetTiming) -> None:
         self._timing = timing
-        self._invitation_count = 0
+        self._tenure_numbers = itertools.count()
         self.clients: dict[str, InvitedClient] = {}
 
     def add_client(self, client_id: str, now: float) -> InvitedClient:
-        self._invitation_count += 1
-        client = InvitedClient(
-            client_id, self._invitation_count, now, now + self._timing.stall_timeout_seconds
-        )
+        client = InvitedClient(client_id, now, now + self._timing.stall_timeout_seconds)
         self.clients[client_id] = client
         return client
 
@@ -45,8 +46,15 @@ class Roster:
         """Presume a former leader's cohort present for long enough to find this leader."""
         for client_id in reversed(client_ids):
             client = self.add_client(client_id, now)
-            client.has_served = True
+            client.tenure_number = next(self._tenure_numbers)
             client.present_until += 2 * self._timing.stall_timeout_seconds
+
+    def assign_clients(self, clients: Sequence[InvitedClient]) -> tuple[str, ...]:
+        """Start the tenure of the newcomers among `clients`, and return the ids of all."""
+        for client in reversed(clients):
+            if client.tenure_number is None:
+                client.tenure_number = next(self._tenure_numbers)
+        return tuple(client.client_id for client in clients)
 
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [client for client in self.clients.values() if client.is_present(now)]

@@ -90,7 +90,7 @@ class Scheduler:
         if client is None:
             if is_assigned:
                 # Released, but it still has a round to finish. Its entry is not in the roster.
-                return InvitedClient(client_id, 0, now, now)
+                return InvitedClient(client_id, now, now)
             is_inherited = check_in.is_invited and now < self._takeover_end
             if not is_inherited and not self.selector.consider_invitation(check_in.contributed_rounds):
                 return None

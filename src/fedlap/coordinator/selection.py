@@ -1,7 +1,7 @@
 """Sticky cohorts: whom to invite, assign and release. Nothing here does I/O or reads a clock.
 
-Clients are invited at a steady rate and catch up in the background. A cohort is the most recently
-invited clients that are ready, so each newcomer replaces the longest-serving member.
+Clients are invited at a steady rate and catch up in the background. Each one that is ready joins the
+cohort and replaces the longest-serving member.
 """
 
 import math
@@ -21,6 +21,8 @@ _YIELD_WINDOW_ROUNDS = 8
 _PREFETCH_SHARE = 0.6
 # Ready clients kept beyond the cohort to replace dropouts, as a share of the cohort's surplus.
 _STANDBY_SHARE = 0.5
+# Tenures per job and known client. Above 1, because clients leave early and others are yet to check in.
+_TENURES_PER_CLIENT = 1.5
 # A client's first round has no provisional block, so very short tenures cost quality.
 _MIN_DEFAULT_TENURE_ROUNDS = 7
 # An absent client keeps its position in the rotation for this long.
@@ -93,7 +95,7 @@ class Selector:
         has_settled = now >= self._last_ready_at + settle_seconds
         if len(ready_clients) < (self._descriptor.min_updates if has_settled else self.cohort_size):
             return None
-        return _assign_clients(ready_clients[: self.cohort_size])
+        return self._roster.assign_clients(ready_clients[: self.cohort_size])
 
     def select_cohort(
         self, history: tuple[RoundSummary, ...], missed_ids: Collection[str], population: int, now: float
@@ -125,7 +127,7 @@ class Selector:
         self._add_rotation_credit(
             history[-1].round, population, max(self.cohort_size - len(ready_clients), 0)
         )
-        return _assign_clients(sorted(cohort, key=self._rank_client))
+        return self._roster.assign_clients(sorted(cohort, key=self._rank_client))
 
     def select_additions(
         self, assigned_ids: Collection[str], count: int, latest_version: int, now: float
@@ -134,12 +136,14 @@ class Selector:
         ready_clients = self.list_ready_clients(latest_version, now)
         additions = [client for client in ready_clients if client.client_id not in assigned_ids][:count]
         self._rotation_credit = max(self._rotation_credit, count - len(additions) - self.prefetching_count)
-        return _assign_clients(additions)
+        return self._roster.assign_clients(additions)
 
     def _rank_client(self, client: InvitedClient) -> float:
-        """Return a key that sorts late invitations first, and shortens the tenure of a slow processor."""
+        """Return a key that sorts the newest members first, and shortens the tenure of a slow processor."""
+        if client.tenure_number is None:
+            return -math.inf
         missing_share = max(1 - 1 / self._timing.get_slowness(client.client_id), 0.0)
-        return _TENURE_PENALTY * missing_share * self.cohort_size - client.invitation_number
+        return _TENURE_PENALTY * missing_share * self.cohort_size - client.tenure_number
 
     def _adapt_cohort_size(self, summaries: tuple[RoundSummary, ...]) -> None:
         assigned_steps = (
@@ -155,7 +159,8 @@ class Selector:
     def _add_rotation_credit(self, round_number: int, population: int, vacancy_count: int) -> None:
         spec = self._descriptor.spec
         tenure_rounds = spec.tenure_rounds or max(
-            spec.rounds * self.cohort_size / max(population, 1), _MIN_DEFAULT_TENURE_ROUNDS
+            spec.rounds * self.cohort_size / (_TENURES_PER_CLIENT * max(population, 1)),
+            _MIN_DEFAULT_TENURE_ROUNDS,
         )
         credit = self.cohort_size / tenure_rounds + vacancy_count / 2
         is_ending = round_number + self._descriptor.open_round_count + 1 >= spec.rounds
@@ -179,9 +184,3 @@ class Selector:
             )
             if has_left or (is_too_slow and not self.is_short_of_clients):
                 del self._roster.clients[client.client_id]
-
-
-def _assign_clients(clients: list[InvitedClient]) -> tuple[str, ...]:
-    for client in clients:
-        client.has_served = True
-    return tuple(client.client_id for client in clients)

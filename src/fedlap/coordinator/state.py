@@ -23,7 +23,7 @@ _PHASE_TRANSITIONS: dict[str, tuple[JobPhase, tuple[JobPhase, ...]]] = {
 class Cohort(msgspec.Struct, frozen=True):
     round: int
     client_ids: tuple[str, ...]
-    """Most recently invited first, so that a new leader continues the rotation."""
+    """Newest member first, so that a new leader continues the rotation."""
 
 
 class TimingHints(msgspec.Struct, frozen=True):
