@@ -21,6 +21,8 @@ from fedlap.training.examples import create_examples, list_reply_indexes, render
 
 _MAX_REPLY_TOKENS = 48
 _DEFAULT_MAX_LENGTH = 512
+# One chat is too small for more threads, and on a busy machine they all wait for the slowest.
+_MAX_THREAD_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -62,6 +64,7 @@ def evaluate_model(
     model_directory: Path, chat_path: Path, max_length: int, sample_count: int = 0
 ) -> Evaluation:
     """Evaluate in float32, so that the result does not depend on the CPU's 16-bit support."""
+    torch.set_num_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT))
     chats = read_chats(chat_path)
     model, tokenizer = load_causal_model(model_directory, torch.float32), load_tokenizer(model_directory)
     examples = create_examples(tokenizer, chats, limit_max_length(model, max_length))
