@@ -44,6 +44,14 @@ def run_server(node_directory: Path, record_directory: Path) -> None:
     server.run_server(node_directory, record_directory)
 
 
+@app.command("damage")
+def record_damage(name: str, data_directory: Path, record_directory: Path) -> None:
+    """Record that the disk of the stopped node or device NAME is about to be wiped or replaced."""
+    from benchmarks.promise_check import server
+
+    server.record_damage(name, data_directory, record_directory)
+
+
 @app.command("device")
 def run_device(profile: Path, directory: Path, record_directory: Path) -> None:
     """Run the shipped client with one of the profiles device-0.toml to device-3.toml."""

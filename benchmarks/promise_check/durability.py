@@ -48,9 +48,14 @@ def _compute_absence_times(evidence: Evidence, replica_id: str) -> list[float]:
 
 
 def count_interrupted_commits(evidence: Evidence) -> int:
-    """Count the crashes of a coordinator that was writing, or that held an unannounced version."""
+    """Count the crashes of an up-to-date coordinator that was writing or held an unannounced version."""
     times = [*compute_announcement_times(evidence), math.inf]
-    return sum(
-        crash["was_writing"] or (crash["version"] > 0 and times[crash["version"]] > crash["crashed_at"])
-        for crash in evidence.by_kind["crash"]
+    return len(
+        {
+            (crash["source"], crash["crashed_at"])
+            for crash in evidence.by_kind["crash"]
+            if 0 < crash["version"] < len(evidence.digests)
+            and times[crash["version"] + 1] > crash["crashed_at"]
+            and (crash["was_writing"] or times[crash["version"]] > crash["crashed_at"])
+        }
     )

@@ -80,7 +80,9 @@ class JobCollector:
     def _wait_until_finished(self) -> dict:
         version, progressed_at = -1, time.monotonic()
         while True:
-            status = json.loads(self._read_path(f"/operator/v1/jobs/{JOB_ID}"))
+            if (body := self._read_path(f"/operator/v1/jobs/{JOB_ID}")) is None:
+                raise LookupError(f"the cluster has no job {JOB_ID}: it was lost, or never submitted")
+            status = json.loads(body)
             if status["latest_version"] > version:
                 version, progressed_at = status["latest_version"], time.monotonic()
             if status["phase"] == "finished" or time.monotonic() > progressed_at + STALL_LIMIT_SECONDS:

@@ -14,7 +14,7 @@ from pathlib import Path
 from benchmarks.promise_check import job
 from benchmarks.promise_check.http_requests import Requester
 from benchmarks.promise_check.records import Recorder
-from benchmarks.promise_check.server import ReplicaDisk
+from benchmarks.promise_check.server import ReplicaDisk, record_damage
 from tests.support.cluster import provision_cluster
 
 _ACTIONS = ("kill", "kill", "pause", "pause", "wipe", "roll_back")
@@ -160,8 +160,7 @@ class LocalRun:
             if action == "kill":
                 member.save_snapshot()
             else:
-                version = ReplicaDisk(member.data_directory).find_held_version(is_stopped=True)[0]
-                Recorder(self._recorder.directory, member.name).write_record("damage", version=version)
+                record_damage(member.name, member.data_directory, self._recorder.directory)
                 member.damage_disk(is_rolled_back=action == "roll_back")
             member.start_process()
         member.is_faulted = False

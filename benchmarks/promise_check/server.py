@@ -91,6 +91,11 @@ def run_server(node_directory: Path, record_directory: Path) -> None:
     recorder.write_record("failure", detail=f"the node exited with status {node.wait()}")
 
 
+def record_damage(name: str, data_directory: Path, record_directory: Path) -> None:
+    version, _ = ReplicaDisk(data_directory).find_held_version(is_stopped=True)
+    Recorder(record_directory, name).write_record("damage", version=version)
+
+
 def _get_heartbeat_path(recorder: Recorder) -> Path:
     return recorder.directory / f"{recorder.source}.heartbeat"
 
