@@ -113,6 +113,16 @@ def test_unusable_tensors_are_refused(tmp_path, tensors, message):
         import_checkpoint(save_tensors(tmp_path / "source", tensors), compute_chunks_digest)
 
 
+@pytest.mark.parametrize("family", ["mixtral", "olmoe", "granitemoe"])
+def test_mixture_of_experts_checkpoints_are_refused_except_for_a_custom_trainer(tmp_path, family):
+    source = create_checkpoint(tmp_path / "source", family)
+    with pytest.raises(InvalidInputError, match="mixture-of-experts"):
+        import_checkpoint(source, compute_chunks_digest)
+
+    (source / "config.json").unlink()
+    assert len(import_checkpoint(source, compute_chunks_digest).block_digests) == 3
+
+
 def test_incomplete_checkpoints_are_refused(tmp_path):
     with pytest.raises(NotFoundError, match="neither a directory nor a hub name"):
         import_checkpoint(tmp_path / "absent", compute_chunks_digest)

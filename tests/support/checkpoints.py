@@ -14,7 +14,6 @@ CHATML_TEMPLATE = (
     "{% endfor %}"
     "{% if add_generation_prompt %}<|im_start|>assistant{{ '\\n' }}{% endif %}"
 )
-_CONFIG_CLASSES = {"llama": "LlamaConfig", "qwen2": "Qwen2Config", "qwen3": "Qwen3Config"}
 
 
 def create_tokenizer(chat_template: str | None = CHATML_TEMPLATE):
@@ -37,7 +36,8 @@ def create_checkpoint(
     if family == "gpt2":
         config = transformers.GPT2Config(n_embd=32, n_head=2, n_layer=layer_count, n_positions=96, **common)
     else:
-        config = getattr(transformers, _CONFIG_CLASSES[family])(
+        config = transformers.AutoConfig.for_model(
+            family,
             hidden_size=32,
             intermediate_size=64,
             num_attention_heads=2,

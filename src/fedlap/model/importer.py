@@ -1,6 +1,7 @@
 """Streaming import of a checkpoint as version 0: one blob per block, and one per asset."""
 
 import math
+import re
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -15,7 +16,7 @@ from fedlap.model.checkpoint import (
     locate_checkpoint,
     read_asset_files,
 )
-from fedlap.model.partition import partition_tensors
+from fedlap.model.partition import Partition, partition_tensors
 from fedlap.model.tensor_file import Chunk, StoredTensor, serialise_tensors
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import Asset, BlockLayout, ModelLayout, TensorLayout
@@ -25,6 +26,7 @@ WriteBlob = Callable[[Iterable[Chunk]], str]
 """Consumes the chunks of one blob and returns its digest."""
 
 _NUMPY_DTYPES: dict[str, type] = {"BF16": ml_dtypes.bfloat16, "F16": np.float16, "F32": np.float32}
+_EXPERT_TENSOR_NAME = re.compile(r"\.(experts\.[0-9]+|block_sparse_moe)\.")
 
 
 class _BlockReader:
@@ -65,10 +67,22 @@ def _write_asset(file_name: str, chunks: Iterable[Chunk], write_blob: WriteBlob)
     return Asset(file_name, digest, size_bytes)
 
 
+def _refuse_expert_tensors(partition: Partition) -> None:
+    """Transformers merges or renames these tensors on loading, so a client could not find them."""
+    for tensors in partition.blocks.values():
+        for tensor in tensors:
+            if _EXPERT_TENSOR_NAME.search(tensor.name):
+                raise InvalidInputError(
+                    f"mixture-of-experts checkpoints are not supported; this one has tensor {tensor.name}"
+                )
+
+
 def import_checkpoint(name_or_directory: str | Path, write_blob: WriteBlob) -> ImportedModel:
     """Pass every blob of the checkpoint to `write_blob`. Equal checkpoints give equal digests."""
     directory = locate_checkpoint(name_or_directory)
     partition = partition_tensors(list_checkpoint_tensors(directory))
+    if (directory / "config.json").is_file():  # Without it, the model is for a custom Trainer.
+        _refuse_expert_tensors(partition)
     reader = _BlockReader()
     block_digests = tuple(write_blob(reader.read_block(tensors)) for tensors in partition.blocks.values())
     assets = [_write_asset(name, [data], write_blob) for name, data in read_asset_files(directory).items()]
