@@ -85,6 +85,17 @@ class NanLossTrainer(TinyTrainer):
         return dataclasses.replace(super().finish_round(), train_loss=float("nan"))
 
 
+@pytest.mark.parametrize("other_trainer_type", [NanLossTrainer, TinyTrainer])
+async def test_a_job_of_two_clients_pauses_when_its_first_round_diverges(tmp_path, other_trainer_type):
+    trainers = [NanLossTrainer(step_seconds=0.01), other_trainer_type(step_seconds=0.01)]
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        spec = JobSpec(rounds=5, clients_per_round=2, local_steps=4)
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        status = await wait_for_phase(operator, "tiny", "paused")
+    assert (status.reason_code, status.latest_version) == ("diverged", 0)
+    assert "of 2 clients reported a diverging loss in round" in status.reason
+
+
 async def test_failure_case_14_a_nan_loss_leaves_the_status_valid_json(tmp_path):
     trainers = [*create_trainers()[:2], NanLossTrainer(step_seconds=0.01)]
     async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):

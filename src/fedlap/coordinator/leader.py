@@ -112,7 +112,8 @@ class Leader:
 
 def _describe_phase(job: JobRecord) -> tuple[str, str]:
     if job.phase == "paused" and job.divergence_reason:
-        return "diverged", f"{job.divergence_reason}; cancel it and submit an earlier version with --from"
+        advice = "cancel the job, lower learning_rate, and submit again --from the last good version"
+        return "diverged", f"{job.divergence_reason}; {advice}"
     reasons = {
         "queued": "another job runs or is paused",
         "running": "the leader is loading the job",

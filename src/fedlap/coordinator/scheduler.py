@@ -166,8 +166,17 @@ class Scheduler:
         """Return the reason for which the job must pause itself, if any."""
         for open_round in self.open_rounds:
             diverged_count = self.losses.count_diverged(open_round.number)
-            if open_round.number > job.resumed_version and 2 * diverged_count > len(open_round.client_ids):
-                return f"{diverged_count} clients reported a diverging loss in round {open_round.number}"
+            cohort_size = len(open_round.client_ids)
+            other_count = cohort_size - diverged_count
+            # Exactly half suffices if the other half cannot reach min_updates, as in a cohort of two.
+            is_diverged = diverged_count > other_count or (
+                0 < diverged_count == other_count < self.descriptor.min_updates
+            )
+            if is_diverged and open_round.number > job.resumed_version:
+                return (
+                    f"{diverged_count} of {cohort_size} clients reported a diverging loss "
+                    f"in round {open_round.number}"
+                )
         return find_divergence(job.history[job.resumed_version :], self.descriptor.spec.divergence_factor)
 
     def record_measurements(self, client_id: str, check_in: CheckIn) -> None:
