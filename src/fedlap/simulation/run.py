@@ -61,6 +61,7 @@ def run_host(
         raise InvalidInputError("a fleet host needs root to connect its shaped links to other hosts")
     for directory in (run.results_directory, run.log_directory, run.scratch_directory):
         directory.mkdir(exist_ok=True)
+    on_progress(Progress("compiling the kernels"))
     # Fill the kernels' cache once, and not in every process.
     compile_kernels()
     options = host.HostOptions(
