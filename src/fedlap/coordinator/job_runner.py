@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 # Aggregators are polled, and the oldest round is decided, this many times per stall timeout.
 _POLLS_PER_STALL_TIMEOUT = 30
 _UNMEASURED_POLL_SECONDS = 0.05
+# A poll scans the roster. With a fixed interval, a large roster would leave no time for check-ins.
+_POLL_SECONDS_PER_CLIENT = 20e-6
 # The time to answer one held check-in. Aggregators get the time of all answers to fetch a new version
 # first, because their requests would otherwise queue behind those answers and the next check-ins.
 _ANSWER_SECONDS = 5e-5
@@ -99,10 +101,11 @@ class JobRunner:
         while True:
             timing = self.scheduler.timing
             self._pool.timeout_seconds = timing.stall_timeout_seconds
-            self._pool.poll_seconds = (
+            self._pool.poll_seconds = max(
                 timing.stall_timeout_seconds / _POLLS_PER_STALL_TIMEOUT
                 if timing.block_seconds
-                else _UNMEASURED_POLL_SECONDS
+                else _UNMEASURED_POLL_SECONDS,
+                _POLL_SECONDS_PER_CLIENT * len(self.scheduler.roster.clients),
             )
             self._collect_deliveries()
             addresses = self._pool.list_addresses()
