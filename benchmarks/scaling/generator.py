@@ -24,8 +24,8 @@ from fedlap.transport.http_client import HttpClient, create_client_context
 from fedlap.transport.node import run_until_signalled
 from fedlap.transport.provisioning import load_authority, load_topology
 
-# The reported pace and link rate give the leader the deadlines and timeouts of a full-size job.
-_REPORTED_TRAIN_SECONDS = 160.0
+# With this pace the leader uses its longest timeouts, as at full size, and no deadline ends a round.
+_REPORTED_TRAIN_SECONDS = 600.0
 _REPORTED_BYTES_PER_SECOND = 1.19e6
 _ARRIVALS_PER_SECOND = 500
 _CHECK_IN_TIMEOUT_SECONDS = 45.0
