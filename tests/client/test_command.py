@@ -50,6 +50,16 @@ async def test_seeded_and_unseeded_commands_finish_a_job(job: TinyJob) -> None:
         assert all(map(DiskStore(device.directory).blobs.verify_blob, final_digests))
 
 
+async def test_a_client_id_without_chats_is_an_error(job: TinyJob) -> None:
+    write_access_profile(profile_path := job.directory / "device.toml", job.create_devices()[0].profile)
+    chat_path = write_chats(job.directory / "chats.jsonl")
+    options = ["--profile", str(profile_path), "--data", str(chat_path), "--data-client-id", "absent"]
+
+    result = CliRunner().invoke(app, ["client", *options])
+
+    assert str(result.exception) == f"{chat_path} has no chat with client_id 'absent'"
+
+
 def test_missing_options_are_named() -> None:
     result = CliRunner().invoke(app, ["client"])
     assert result.exit_code == 2

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from fedlap.cli.options import require_extra
+from fedlap.protocol.errors import InvalidInputError
 
 app = typer.Typer(rich_markup_mode=None)
 
@@ -36,6 +37,9 @@ def run_client(
     from fedlap.training.trainer import TransformersTrainer
 
     trainer = TransformersTrainer(data, data_client_id)
+    if not trainer.chat_count:
+        selection = "" if data_client_id is None else f" with client_id {data_client_id!r}"
+        raise InvalidInputError(f"{data} has no chat{selection}")
     run_until_signalled(serve_client(access_profile, directory, trainer, stop_after_job=stop_after_job))
 
 

@@ -54,6 +54,10 @@ class TransformersTrainer:
         self._chats = read_chats(Path(chat_path), client_id)
         self._round: _Round | None = None
 
+    @property
+    def chat_count(self) -> int:
+        return len(self._chats)
+
     def load_model(
         self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits]
     ) -> int:
