@@ -31,6 +31,8 @@ def summarise_usage(hosts: list[list[dict]], role: str, start: float, stop: floa
                     "file_limit": series[-1]["file_limit"],
                 }
             )
+    if not rows:
+        raise SystemExit(f"found no host results for role {role}")
     return {key: summarise_values([row[key] for row in rows]) for key in rows[0]}
 
 
@@ -46,6 +48,10 @@ def create_report(directory: Path) -> dict[str, object]:
     # The file exists only if every version was verified.
     (job,) = load_results("job.json")
     hosts, generators = load_results("host-*.json"), load_results("generator-*.json")
+    if len(generators) != len(plan.generator_hosts):
+        raise SystemExit(
+            f"found results of {len(generators)} generators, expected {len(plan.generator_hosts)}"
+        )
     history = job["history"][: plan.round_count]
     commit_times = [summary["committed_unix_seconds"] for summary in history]
     start, stop = commit_times[0], commit_times[-1]
