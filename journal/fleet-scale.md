@@ -38,7 +38,9 @@ The last three changes were measured only together, with 8,000 phones and 2,000 
 1 and 2 came at 21.5 s and 39.7 s. After them, versions 1 to 4 came at 20.7, 32.9, 45.8 and 57.9 s, and a download
 took 4-5 s.
 
-## What limits it now
+## What limited it next
+
+[wide-critical-path.md](wide-critical-path.md) continues from this state.
 
 During a download burst the machine has 2-3% idle time and spends half of all CPU time in softirqs. A 1.3 Mbit/s
 link may burst only two packets, so every packet crosses the router, an ifb device and an HTB timer alone. Not

@@ -89,3 +89,27 @@ their phones at the same moment, spread over T/2.
 
 A saturated host moved 154 MB/s and spent 57% of its cores in softirqs, on timers and locks for each 1500-byte
 packet. Allowing GSO packets up to the burst size should cut that cost, but was not tried.
+
+## The cost per packet
+
+A profile of `wide.toml` put 27% of all samples in softirqs, and 10% in sending and taking interrupts between
+CPUs: steering by flow moved every packet that crossed the router. Now only a worker's own device steers, to
+one CPU. Its shapers' timers, the acknowledgements and the server's next segments then stay there. Concurrent
+runs start at different CPUs: with four runs on the same one, two reached a median of only 0.73-0.83 of the uplink.
+
+A fast link now passes up to half of its 20 ms burst as one GSO packet, and its bucket is smaller by that much.
+The slowest link sets the size: 8 segments at 10 Mbps, and 1 in `wide.toml`. The router would split a larger
+packet into single segments, so the servers' namespaces size theirs with `tcp_min_tso_segs`, which leaves the
+traffic between servers at 64 kB. A device counts one set of headers per GSO packet, so the phones' traffic is
+read from the shapers.
+
+| 1.25 MB/s, two runs | Up | Down | Up, both ways | Down, both ways | Reply |
+|---|---|---|---|---|---|
+| 1 segment | 0.96 / 0.97 | 0.96 / 0.97 | 0.91 / 0.95 | 0.91 / 0.94 | 84 ms |
+| 8 segments | 0.95 / 0.97 | 0.94 / 0.96 | 0.95 / 0.96 | 0.94 / 0.95 | 122 ms |
+
+Three rounds of `large_blocks.toml` took 0.42 server CPU seconds per update after both changes and 0.60 before,
+in single runs on a busy machine. That gain is the emulation's, not the product's.
+
+Not tried: two segments on links whose burst is two packets, which leaves no bucket for late timers. Shaping 20,000
+links still takes about a minute.
