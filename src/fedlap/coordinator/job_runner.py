@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 # Aggregators are polled, and the oldest round is decided, this many times per stall timeout.
 _POLLS_PER_STALL_TIMEOUT = 30
 _UNMEASURED_POLL_SECONDS = 0.05
+# Followers wait this share of the stall timeout for a silent leader: 5 s in a job with long rounds.
+_LEADER_TIMEOUT_SHARE = 0.25
 # A poll scans the roster. With a fixed interval, a large roster would leave no time for check-ins.
 _POLL_SECONDS_PER_CLIENT = 20e-6
 # The time to answer one held check-in. Aggregators get the time of all answers to fetch a new version
@@ -101,6 +103,8 @@ class JobRunner:
         while True:
             timing = self.scheduler.timing
             self._pool.timeout_seconds = timing.stall_timeout_seconds
+            if timing.block_seconds:
+                self._store.set_leader_timeout(_LEADER_TIMEOUT_SHARE * timing.stall_timeout_seconds)
             self._pool.poll_seconds = max(
                 timing.stall_timeout_seconds / _POLLS_PER_STALL_TIMEOUT
                 if timing.block_seconds

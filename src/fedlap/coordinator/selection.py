@@ -22,7 +22,7 @@ _PREFETCH_SHARE = 0.6
 # Ready clients kept beyond the cohort to replace dropouts, as a share of the cohort's surplus.
 _STANDBY_SHARE = 0.5
 # Tenures per job and known client. Above 1, because clients leave early and others are yet to check in.
-_TENURES_PER_CLIENT = 1.5
+_TENURES_PER_CLIENT = 1.9
 # A client's first round has no provisional block, so very short tenures cost quality.
 _MIN_DEFAULT_TENURE_ROUNDS = 7
 # An absent client keeps its position in the rotation for this long.

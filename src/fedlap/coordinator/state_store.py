@@ -32,6 +32,9 @@ class StateStore:
         self.sequence = 1
         self.changed = ChangeSignal()
 
+    def set_leader_timeout(self, timeout_seconds: float) -> None:
+        self._leadership.timeout_seconds = timeout_seconds
+
     async def prefetch_blobs(self, digests: tuple[str, ...]) -> None:
         """Replicate large blobs ahead of their transition, which would delay every other one."""
         await self._leadership.prefetch_blobs(digests)

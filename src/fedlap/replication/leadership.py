@@ -32,6 +32,8 @@ class Leadership:
         """The latest committed state."""
         self.is_active = False
         """The takeover is committed and the epoch has not ended."""
+        self.timeout_seconds = 0.0
+        """Silence that followers should tolerate. A needless failover repeats a seal, which can be long."""
         self._replica = replica
         self._broadcaster = broadcaster
         self._observe_commit = observe_commit
@@ -141,7 +143,9 @@ class Leadership:
 
     async def _send_heartbeats(self, peer_id: str) -> None:
         while True:
-            reply = await try_request(self._replica.network, peer_id, Heartbeat(self.epoch))
+            reply = await try_request(
+                self._replica.network, peer_id, Heartbeat(self.epoch, self.timeout_seconds)
+            )
             if reply is not None and reply.is_recovered:
                 self._silent_counts[peer_id] = 0
                 self._observe_promise(reply.promised_epoch)

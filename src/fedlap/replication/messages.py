@@ -1,6 +1,6 @@
 """The replicated record, and the messages between replicas."""
 
-from fedlap.protocol.encoding import Count, Digest, Message
+from fedlap.protocol.encoding import Count, Digest, Message, Seconds
 
 REPLICA_PATH = "/node/v1/replica"  # POST Envelope -> ReplicaState
 ETCD_GENERATION_PATH = "/node/v1/etcd-generation"  # POST EtcdGeneration -> EtcdGeneration
@@ -49,6 +49,8 @@ class Prefetch(Message, frozen=True, tag="prefetch"):
 
 class Heartbeat(Message, frozen=True, tag="heartbeat"):
     epoch: Count
+    timeout_seconds: Seconds = 0.0
+    """Silence that followers tolerate from this leader, if longer than their own minimum."""
 
 
 class Resign(Message, frozen=True, tag="resign"):

@@ -102,9 +102,12 @@ class Participant:
             leader_id = self._get_remote_leader_id()
             await asyncio.sleep(TICK_SECONDS)
             silent_count += 1
+            timeout_tick_count = max(
+                LEADER_TIMEOUT_TICK_COUNT, self.replica.leader_timeout_seconds / TICK_SECONDS
+            )
             if epoch is None or leader_id is None or heartbeat_count != self.replica.heartbeat_count:
                 silent_count = 0
-            elif silent_count >= LEADER_TIMEOUT_TICK_COUNT or (
+            elif silent_count >= timeout_tick_count or (
                 silent_count == PROBE_TICK_COUNT and await self._has_leader_stopped(leader_id, epoch)
             ):
                 logger.info("%s, the leader of epoch %d, does not answer", leader_id, epoch)

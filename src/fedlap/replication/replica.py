@@ -42,6 +42,7 @@ class Replica:
         self.observe_record: Callable[[Record, Record], None] = lambda previous, record: None
         self.leader_epoch: int | None = None
         self.heartbeat_count = 0
+        self.leader_timeout_seconds = 0.0
         self._incoming_blobs: Collection[str] = ()
         self._prefetched_blobs: set[str] = set()
         self._disk = disk
@@ -73,8 +74,9 @@ class Replica:
                     await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
                 case Prefetch(epoch, blobs):
                     await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
-                case Heartbeat(epoch):
+                case Heartbeat(epoch, timeout_seconds):
                     self._observe_leader(epoch)
+                    self.leader_timeout_seconds = timeout_seconds
                 case Resign(epoch):
                     self.forget_leader(epoch)
                 case VerifyBlob(digest):
