@@ -20,17 +20,17 @@ function computeTicks(minimum, maximum, smallestStep) {
   return Array.from({ length }, (_, index) => Number(((first + index) * step).toPrecision(10)));
 }
 
-// `series` maps a label to [round, value] pairs. A null value is omitted.
-export function drawChart(container, series, { startsAtZero = true } = {}) {
+// `series` maps a label to [round, value] pairs. A null value is omitted. The x axis ends at `lastRound`.
+// The series `scatterLabel` is drawn as unconnected points.
+export function drawChart(container, series, lastRound, { startsAtZero = true, scatterLabel = null } = {}) {
   const lines = Object.entries(series)
     .map(([label, pairs]) => [label, pairs.filter(([, value]) => value !== null)])
     .filter(([, pairs]) => pairs.length);
   if (!lines.length) return container.replaceChildren("No data yet.");
-  const points = lines.flatMap(([, pairs]) => pairs);
-  const values = points.map(([, value]) => value);
-  const xTicks = computeTicks(0, Math.max(...points.map(([round]) => round)), 1);
+  const values = lines.flatMap(([, pairs]) => pairs.map(([, value]) => value));
+  const xTicks = computeTicks(0, lastRound, 1).filter((tick) => tick <= lastRound);
   const yTicks = computeTicks(startsAtZero ? 0 : Math.min(...values), Math.max(...values), 0);
-  const getX = (round) => LEFT + (round / xTicks.at(-1)) * (WIDTH - LEFT - RIGHT);
+  const getX = (round) => LEFT + (round / lastRound) * (WIDTH - LEFT - RIGHT);
   const getY = (value) => TOP + ((yTicks.at(-1) - value) / (yTicks.at(-1) - yTicks[0])) * (HEIGHT - TOP - BOTTOM);
 
   const svg = createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img" });
@@ -46,10 +46,12 @@ export function drawChart(container, series, { startsAtZero = true } = {}) {
   const legend = Object.assign(document.createElement("div"), { className: "legend" });
   lines.forEach(([label, pairs], index) => {
     const colour = COLOURS[index % COLOURS.length];
-    // The first point is repeated, so that a series of one point is visible.
-    const path = [pairs[0], ...pairs].map(([round, value]) => `${getX(round)},${getY(value)}`).join(" ");
-    const style = { fill: "none", stroke: colour, "stroke-width": 2, "stroke-linecap": "round" };
-    svg.append(createSvgElement("polyline", { points: path, ...style }));
+    const points = pairs.map(([round, value]) => `${getX(round)},${getY(value)}`);
+    const isScatter = label === scatterLabel || points.length === 1;
+    // A segment of length zero with round caps is a dot.
+    const path = isScatter ? points.map((point) => `M${point}h0`).join("") : `M${points.join("L")}`;
+    const style = { fill: "none", stroke: colour, "stroke-width": isScatter ? 5 : 2, "stroke-linecap": "round" };
+    svg.append(createSvgElement("path", { d: path, ...style }));
     const entry = Object.assign(document.createElement("span"), { textContent: `● ${label}` });
     entry.style.color = colour;
     legend.append(entry);

@@ -65,8 +65,10 @@ function renderJob(job) {
     training: listValues((summary) => summary.train_loss),
     "held out": listValues((summary) => summary.held_out_loss),
   };
-  drawChart(getElement("loss"), losses, { startsAtZero: false });
-  drawChart(getElement("period"), {
+  const drawRounds = (id, series, options) => drawChart(getElement(id), series, job.latest_version, options);
+  // Different clients report a held-out loss in each round, so a line between the values would mislead.
+  drawRounds("loss", losses, { startsAtZero: false, scatterLabel: "held out" });
+  drawRounds("period", {
     period: periods,
     training: listValues((summary) => summary.train_seconds),
     commit: listValues((summary) => summary.commit_seconds),
@@ -75,8 +77,8 @@ function renderJob(job) {
   for (const reason of new Set(history.flatMap((summary) => Object.keys(summary.refusal_counts)))) {
     updates[`refused: ${reason}`] = listValues((summary) => summary.refusal_counts[reason] ?? 0);
   }
-  drawChart(getElement("updates"), updates);
-  drawChart(getElement("cohort"), {
+  drawRounds("updates", updates);
+  drawRounds("cohort", {
     assigned: listValues((summary) => summary.assigned_count),
     "catching up": listValues((summary) => summary.prefetching_count),
   });
@@ -103,7 +105,7 @@ function renderNodes({ replica, aggregators, peer_ids: peerIds }) {
         node.node_id,
         node.is_live,
         node.is_live ? (node.is_draining ? "draining" : "live") : "unreachable",
-        `${node.held_update_count} updates held, ${(node.spool_bytes / 1e6).toFixed(1)} MB spooled`,
+        node.is_live ? `updates held: ${node.held_update_count}, ${(node.spool_bytes / 1e6).toFixed(1)} MB` : "",
       ),
     ),
   );
