@@ -203,3 +203,22 @@ async def test_failure_case_09_a_recovering_coordinator_says_retry_later(tmp_pat
         await wait_until(is_refused_as_recovering)
         await asyncio.to_thread(lambda: [cluster.start_node(f"coordinator-{number}") for number in (2, 3)])
         assert (await cluster.operator.get_job("tiny")).phase == "running"
+
+
+async def test_the_leader_reports_a_dead_follower_between_commits(tmp_path):
+    async with run_cluster(tmp_path, 3, 1) as cluster:
+        leader_id = await cluster.find_leader_id()
+        follower_id = next(
+            f"coordinator-{number}" for number in (1, 2) if f"coordinator-{number}" != leader_id
+        )
+        cluster.kill_node(follower_id)
+
+        async def is_reported():
+            statuses = (await cluster.operator.get_node_statuses()).values()
+            return any(
+                status.replica.silent_peer_ids == (follower_id,)
+                for status in statuses
+                if not isinstance(status, UnavailableError)
+            )
+
+        await wait_until(is_reported)

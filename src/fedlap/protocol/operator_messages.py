@@ -116,6 +116,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     leader_id: str | None
     awaited_peer_ids: tuple[str, ...] = ()
     """Peers without which recovery or a commit cannot proceed."""
+    silent_peer_ids: tuple[str, ...] = ()
+    """Reported by the leader only: peers that do not answer its heartbeats, or are recovering."""
 
 
 class CoordinatorStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -69,6 +69,7 @@ class Participant:
             missing_blob_count=len(replica.missing_blobs),
             leader_id=leader_id,
             awaited_peer_ids=self._list_awaited_peers(),
+            silent_peer_ids=self._leadership.list_silent_peers() if is_leader and self._leadership else (),
         )
 
     def _list_awaited_peers(self) -> tuple[str, ...]:

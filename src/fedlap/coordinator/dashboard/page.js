@@ -97,7 +97,7 @@ function renderNodes({ replica, aggregators, peer_ids: peerIds }) {
   getElement("nodes").replaceChildren(
     createRow(replica.node_id, replica.role !== "recovering", replica.role, position),
     ...peerIds.map((peerId) => {
-      const isSilent = replica.awaited_peer_ids.includes(peerId);
+      const isSilent = replica.silent_peer_ids.includes(peerId);
       return createRow(peerId, !isSilent, isSilent ? "unreachable" : "follower", "");
     }),
     ...aggregators.map((node) =>
