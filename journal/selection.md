@@ -14,7 +14,7 @@ A phone needs all blocks to train one, so cohorts must be sticky. They must also
 | Invite at a steady rate; the cohort is the latest invited that are ready | Chosen |
 
 The order of invitations never changes, so it is sticky by construction, and it fits in the cohort's list in
-the record, so it survives a failover. The default rate gives each known phone one tenure per job.
+the record, so it survives a failover. The first default gave each known phone one tenure per job.
 
 The limit on phones that catch up at once is 0.6 x `clients_per_round`, not the 0.3 of the starting design.
 At round k of a first pass, catching up takes about 0.23 k + 1.5 rounds. By that estimate 0.3 to 0.4 reaches
@@ -42,3 +42,27 @@ missing number: otherwise a job whose cohort is gone for good would never contin
 
 An added client may already hold version r-1, one above the round's base. It lays the older revision of that
 one block over its model for the round, so its installed version never decreases.
+
+## Slow processors, slow links and coverage
+
+On realistic.toml the median cohort member sets the period, so shorter tenures for slow phones shorten it.
+
+| Change | Runs | `effective_ratio` | `slow_link_share` | `coverage` | Download per update |
+|---|---|---|---|---|---|
+| Equal tenures | 3 x 42 rounds | 1.108-1.123 | 0.183-0.229 | | |
+| Shorter for few counted steps (with the deadline feedback) | 3 x 42 rounds | 1.087-1.097 | 0.163-0.205 | | |
+| Shorter for a slow processor only | 3 seeds, whole job | 1.047-1.078 | 0.158-0.206 | 0.688-0.698 | 455 kB |
+| Tenure starts at the first assignment; 1.5 tenures per phone | the same | 1.056-1.084 | 0.165-0.218 | 0.738-0.750 | 514 kB |
+| 1.9 tenures per phone (chosen) | the same | 1.062-1.081 | 0.177-0.217 | 0.780-0.785 | 549 kB |
+
+The first two rows ran alternately on an idle machine. Two guesses were wrong. Counting steps punished slow
+links, which lose steps through no fault of their processor. And one tenure per *known* phone does not cover a
+fleet, because phones leave early and most have yet to check in. A tenure also used to start at the invitation,
+so a slow link spent part of it catching up. The value 1.9 was chosen on the three seeds that are reported.
+
+## A ratio below 1
+
+Equal fleets measure 0.94 to 1.00, which looked like a fault of the emulation. It is not: of the full rounds in
+a run with T = 3 s, the shortest took 3.0001 s. A newcomer is idle, so it starts round r+2 as soon as version r
+exists, about half a round before the member that it replaces could have. Each complete turnover of the cohort
+thus gains about 0.5 T. More phones work at once for that moment; no phone trains faster.

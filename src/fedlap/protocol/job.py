@@ -17,7 +17,7 @@ MAX_CLIENTS_PER_ROUND = 50_000
 MAX_UPDATE_WEIGHT = 65_536
 MAX_SELECTION_FACTOR = 1.3
 
-# Default Adam step size per unit of weight RMS. See journal/learning_rate.md.
+# Default Adam step size per unit of weight RMS. See journal/learning-rate.md.
 _RELATIVE_LEARNING_RATE = 0.005
 # Adam moves a weight by about learning_rate per step at most; the factors leave room for quantiser noise.
 _RMS_LIMIT_FACTOR = 2.0

@@ -1,0 +1,39 @@
+# Journal
+
+One file per design decision, with the options, the numbers and the wrong guesses. Designs that lost are
+runnable in [experiments/](experiments/). Current figures are in [docs/performance.md](../docs/performance.md).
+
+The commit tagged `baseline`, 453799e, is the reference for later measurements. It has the whole main job, the
+demo and the simulation; the README and the performance page were written after it.
+
+| Area | Entry |
+|---|---|
+| Rounds | [One long poll at the leader carries announcements, tickets and deadlines](check-in.md) |
+|  | [Deadlines from measured times](pacing.md) |
+|  | [Rotation by a steady stream of invitations](selection.md) |
+|  | [A job that diverges in its first round](divergence.md) |
+| Learning | [Default learning rate, update limits and weighting](learning-rate.md) |
+|  | [Few chats and a long tenure](overfitting.md) |
+|  | [Cost of a training step](training-step.md) |
+| Codec | [Patch coder](patch-coder.md) |
+|  | [Upload quantiser](upload-quantiser.md) |
+|  | [Codec kernels](codec-kernels.md) |
+| Client | [Checking the trainer's tensors every round](client-model-check.md) |
+|  | [Measuring a client's upload rate](client-upload-rate.md) |
+|  | [Are the documents enough to write a client?](javascript-client.md) |
+| Aggregator | [Moving update bytes through an aggregator](aggregator-ingest.md) |
+|  | [When to fold, and how to reduce](aggregator-fold.md) |
+| Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
+|  | [Election and the managed etcd members](replication-election.md) |
+|  | [Moving large blobs between replicas](replication-transfer.md) |
+| Transport and operations | [The cost of a connection and of a request](connection-cost.md) |
+|  | [Restore and key rotation must not break a promise](backup-and-rotation.md) |
+| Scale | [The first full-size run](full-size.md) |
+|  | [What delays a round of 2,200 phones](wide-critical-path.md) |
+|  | [Scaling out the aggregators, and what breaks at ten times the phones](scaling.md) |
+|  | [20,000 phones on one machine](fleet-scale.md) |
+|  | [Shaping thousands of links](link-shaping.md) |
+|  | [Comparing with Flower](flower-baseline.md) |
+| Checks | [An audit that fits on disk](audit.md) |
+|  | [The promise check](promise-check.md) |
+|  | [Review of dependencies and design](review.md) |
