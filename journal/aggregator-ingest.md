@@ -64,7 +64,7 @@ keep that transport's buffers per connection.
 ## Result and wrong guesses
 
 At full size (`python -m benchmarks.data_path`) two rounds took **0.39 and 0.46** CPU seconds per update:
-above the goal, and 2.3 to 2.7 times the roofline. No run on an idle machine exists.
+above the goal, and 2.3 to 2.7 times the roofline. At a load average of 3 to 36, three rounds took 0.31 to 0.34. No run on an idle machine exists.
 
 | Part | CPU seconds per update |
 |---|---|

@@ -59,3 +59,16 @@ not the old code's usual speed.
 The first run of all 30 rounds had a `coverage` of 0.27. In rounds 6 to 12, 218-291 of the 314 new members
 of a cohort were former members. Released members ask again in one burst, just when the rotation has new credit.
 They fill the window of 32 candidates, so its lower quartile of contributed rounds is their own.
+
+Refusing a client that was invited until now, unless the job is short of clients, gave this in single full runs:
+
+| | Before | After |
+|---|---|---|
+| `coverage` (goal 0.40) | 0.267 | 0.399 |
+| `effective_ratio` (goal 1.05) | 1.033 | 1.037 |
+| Commit p99 (goal 1.0 s) | 2.36 s, without replication | 1.03 s |
+| Former members that rejoin in a round | up to 291 | up to 36 |
+
+The second run also has the change that starts a tenure at the first assignment. From round 12 on it gained about
+190 new members a round instead of 314. The limit on clients that catch up at once is the likely cause, since a
+catch-up grows with the version; that was not tested. The run alone raises the load average to about 40.
