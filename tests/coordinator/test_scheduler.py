@@ -137,3 +137,10 @@ def test_a_new_leader_continues_the_deadlines_within_bounds(takeover_time, expec
     third, fourth = Scheduler(descriptor, job, takeover_time).open_rounds
     assert expected_range[0] <= third.deadline < expected_range[1]
     assert fourth.deadline == pytest.approx(third.deadline + 4.04)
+
+
+def test_a_released_member_does_not_take_the_invitation_of_its_replacement():
+    fleet = Fleet(11, tenure_rounds=1)
+    fleet.commit_round()
+    assert fleet.scheduler.admit_client("released", CheckIn("job", is_invited=True), fleet.now) is None
+    assert fleet.scheduler.admit_client("idle", CheckIn("job"), fleet.now) is not None

@@ -92,6 +92,10 @@ class Scheduler:
                 # Released, but it still has a round to finish. Its entry is not in the roster.
                 return InvitedClient(client_id, now, now)
             is_inherited = check_in.is_invited and now < self._takeover_end
+            # Released members ask again in one burst. They would outnumber the other candidates and
+            # take the invitations that are meant to replace them.
+            if check_in.is_invited and not is_inherited and not self.selector.is_short_of_clients:
+                return None
             if not is_inherited and not self.selector.consider_invitation(check_in.contributed_rounds):
                 return None
             client = self.roster.add_client(client_id, now)
