@@ -271,6 +271,7 @@ components:
         url: {type: string}
         incarnation: {type: string}
         is_draining: {type: boolean, default: false}
+        weight: {type: number, exclusiveMinimum: 0, default: 1.0}
       required: [node_id, url, incarnation]
     UploadReply:
       description: Answer (status 200) to PUT and GET on UPLOAD_PATH.

@@ -16,7 +16,8 @@ export class Upload {
 
   /** Make one attempt, and return the answer with the aggregator's `nodeId`. Each aggregator gets two. */
   async sendUpdate(transport, clientId, aggregators, timeoutSeconds) {
-    const computeRank = (aggregator) => computeDigest(`${clientId}/${aggregator.node_id}`);
+    const computeRank = ({ node_id: nodeId, weight = 1 }) =>
+      -Math.log1p(-parseInt(computeDigest(`${clientId}/${nodeId}`).slice(0, 8), 16) / 2 ** 32) / weight;
     const candidates = aggregators
       .filter((aggregator) => !aggregator.is_draining)
       .sort((first, second) => (computeRank(first) < computeRank(second) ? -1 : 1));

@@ -5,62 +5,15 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.population import Population, add_jitter
 from fedlap.coordinator.scheduler import Scheduler
-from fedlap.coordinator.state import Cohort, TimingHints, record_cohorts, record_version
+from fedlap.coordinator.state import Cohort, TimingHints
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.manifest import Contribution
-from tests.coordinator.jobs import create_change, create_job, create_summary
-
-
-class Fleet:
-    """Drives a Scheduler with clients that check in once per round and are always caught up."""
-
-    def __init__(self, population, **settings):
-        self.descriptor, self.job = create_job(**settings)
-        self.scheduler = Scheduler(self.descriptor, self.job, 0.0)
-        self.contributions = {f"client-{index}": 0 for index in range(population)}
-        self.now = 0.0
-        self.cohorts = []
-        self.check_in_clients()
-        self.open_rounds(self.scheduler.plan_first_cohorts(1.0, self.now))
-
-    def check_in_clients(self, absent_ids=()):
-        for client_id, count in sorted(self.contributions.items(), key=lambda item: item[1]):
-            if client_id not in absent_ids:
-                check_in = CheckIn("job", self.job.latest_version, 0, contributed_rounds=count)
-                if client := self.scheduler.admit_client(client_id, check_in, self.now):
-                    client.present_until = self.now + 1
-
-    def open_rounds(self, cohorts):
-        self.cohorts += [set(cohort.client_ids) for cohort in cohorts]
-        self.job = record_cohorts(self.job, cohorts)
-        self.scheduler.apply_record(self.job, self.now)
-
-    def commit_round(self, absent_ids=()):
-        self.now += 100
-        self.check_in_clients(absent_ids)
-        open_round = self.scheduler.open_rounds[0]
-        counted = [
-            Contribution(client_id=client_id, digest="", weight=1, step_count=20, bits=4)
-            for client_id in open_round.client_ids - set(absent_ids)
-        ]
-        for contribution in counted:
-            self.contributions[contribution.client_id] += 1
-        summary = create_summary(
-            open_round.number,
-            committed_unix_seconds=self.now,
-            assigned_count=len(open_round.client_ids),
-            counted_steps=20 * len(counted),
-        )
-        history = (*self.job.history, summary)
-        cohorts = self.scheduler.plan_next_cohort(history, counted, len(self.contributions), self.now)
-        self.cohorts += [set(cohort.client_ids) for cohort in cohorts]
-        self.job = record_cohorts(self.job, cohorts)
-        self.job = record_version(self.job, "manifest", create_change(open_round.number, 0), history)
-        self.scheduler.apply_record(self.job, self.now)
+from tests.coordinator.jobs import create_job, create_summary
+from tests.coordinator.scheduled_fleet import ScheduledFleet
 
 
 def test_rotation_covers_the_fleet_in_consecutive_tenures():
-    fleet = Fleet(40)
+    fleet = ScheduledFleet(40)
     for _ in range(40):
         fleet.commit_round()
     assert fleet.job.phase == "finished"
@@ -71,14 +24,14 @@ def test_rotation_covers_the_fleet_in_consecutive_tenures():
 
 
 def test_over_selection_grows_with_losses_and_stops_at_its_limit():
-    fleet = Fleet(100)
+    fleet = ScheduledFleet(100)
     for _ in range(12):
         fleet.commit_round(absent_ids=sorted(fleet.scheduler.open_rounds[0].client_ids)[:4])
     assert max(len(cohort) for cohort in fleet.cohorts) == 13
 
 
 def test_a_new_leader_keeps_the_cohort_before_any_check_in():
-    fleet = Fleet(40)
+    fleet = ScheduledFleet(40)
     fleet.commit_round()
     successor = Scheduler(fleet.descriptor, fleet.job, fleet.now)
     counted = [
@@ -93,7 +46,7 @@ def test_a_new_leader_keeps_the_cohort_before_any_check_in():
 def test_a_deserted_round_exceeds_the_cohort_limit_only_as_a_last_resort(
     deserted_seconds, expected_addition_count
 ):
-    fleet = Fleet(40)
+    fleet = ScheduledFleet(40)
     absent_ids = fleet.cohorts[0]
     fleet.now += deserted_seconds
     fleet.scheduler.refresh_estimates(fleet.now)
@@ -110,7 +63,7 @@ def test_a_fleet_that_returns_at_once_is_spread_out():
 
 
 def test_back_to_back_commits_keep_the_cohort():
-    fleet = Fleet(11)
+    fleet = ScheduledFleet(11)
     fleet.commit_round()
     patch_size_bytes = fleet.job.history[-1].patch_size_bytes
     check_in = CheckIn("job", 1, patch_size_bytes, download_bytes_per_second=1000.0)
@@ -140,7 +93,24 @@ def test_a_new_leader_continues_the_deadlines_within_bounds(takeover_time, expec
 
 
 def test_a_released_member_does_not_take_the_invitation_of_its_replacement():
-    fleet = Fleet(11, tenure_rounds=1)
+    fleet = ScheduledFleet(11, tenure_rounds=1)
     fleet.commit_round()
     assert fleet.scheduler.admit_client("released", CheckIn("job", is_invited=True), fleet.now) is None
     assert fleet.scheduler.admit_client("idle", CheckIn("job"), fleet.now) is not None
+
+
+def test_clients_that_still_catch_up_are_released_with_the_last_cohort():
+    fleet = ScheduledFleet(11, rounds=4, tenure_rounds=1)
+    loading = CheckIn("job")
+    for expected_invitation in (True, False):
+        assert fleet.scheduler.admit_client("loading", loading, fleet.now) is not None
+        fleet.commit_round()
+        assert ("loading" in fleet.scheduler.roster.clients) == expected_invitation
+
+
+@pytest.mark.parametrize(("elapsed_seconds", "has_additions"), [(3000, False), (4000, True)])
+def test_a_first_cohort_that_never_delivers_is_supplemented(elapsed_seconds, has_additions):
+    fleet = ScheduledFleet(40)
+    fleet.now += elapsed_seconds
+    fleet.check_in_clients()
+    assert bool(fleet.scheduler.plan_additions(fleet.job, fleet.now)) == has_additions

@@ -5,6 +5,8 @@ import functools
 import secrets
 from concurrent.futures import Executor
 
+import psutil
+
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.rounds import OpenRound
@@ -52,8 +54,9 @@ class AggregatorState:
             open_round.get_progress(request.cursors.get(number, 0))
             for number, open_round in sorted(self.rounds.items())
         )
+        busy_share = psutil.cpu_percent() / 100
         return AggregatorStatus(
-            self.incarnation, view.epoch, view.sequence, rounds, self.spool.reserved_bytes
+            self.incarnation, view.epoch, view.sequence, rounds, self.spool.reserved_bytes, busy_share
         )
 
     def is_newer(self, view: ClusterView) -> bool:

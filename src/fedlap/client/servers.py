@@ -1,6 +1,7 @@
 """The aggregators and caches that the leader last named, and the choice among them. No I/O."""
 
 import hashlib
+import math
 from collections.abc import Sequence
 
 from fedlap.protocol.device_messages import AggregatorAddress, CheckInReply
@@ -28,7 +29,9 @@ class ServerDirectory:
         self._download_urls = reply.download_urls
         if reply.aggregators != self._announced:
             self._announced = reply.aggregators
-            ranked = sorted(reply.aggregators, key=lambda item: self._compute_rank(item.node_id))
+            ranked = sorted(
+                reply.aggregators, key=lambda item: self._compute_rank(item.node_id) / item.weight
+            )
             self._aggregators = {aggregator.url: aggregator for aggregator in ranked}
 
     def choose_aggregator(self, now: float) -> AggregatorAddress | None:
@@ -49,9 +52,13 @@ class ServerDirectory:
     def has_incarnation(self, incarnation: str) -> bool:
         return any(aggregator.incarnation == incarnation for aggregator in self._announced)
 
-    def _compute_rank(self, server_name: str) -> bytes:
-        """Rendezvous hash: the loss of a server moves only that server's clients."""
-        return hashlib.sha256(f"{self._client_id}/{server_name}".encode()).digest()
+    def _compute_rank(self, server_name: str) -> float:
+        """Rendezvous hash: the loss of a server moves only that server's clients.
+
+        Ranks are exponentially distributed, so the lowest rank / weight picks in proportion to the weights.
+        """
+        digest = hashlib.sha256(f"{self._client_id}/{server_name}".encode()).digest()
+        return -math.log1p(-int.from_bytes(digest[:4]) / 2**32)
 
     def _choose_url(self, urls: Sequence[str], now: float) -> str | None:
         """Return the first of `urls` without a recent failure, else the one that failed longest ago."""

@@ -4,10 +4,12 @@ import asyncio
 import logging
 import time
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.aggregator_load import AggregatorLoad, LoadSample
 from fedlap.coordinator.aggregator_registry import AggregatorRegistry
 from fedlap.coordinator.state_store import StateStore
 from fedlap.protocol.device_messages import AggregatorAddress
@@ -76,10 +78,10 @@ class AggregatorPool:
             timeout_seconds,
         )
 
-    def list_addresses(self) -> tuple[AggregatorAddress, ...]:
+    def list_addresses(self, weights: Mapping[str, float]) -> tuple[AggregatorAddress, ...]:
         draining_ids = self._store.state.draining_node_ids
         return tuple(
-            replace(aggregator.address, is_draining=node_id in draining_ids)
+            replace(aggregator.address, is_draining=node_id in draining_ids, weight=weights.get(node_id, 1.0))
             for node_id, aggregator in sorted(self.live.items())
         )
 
@@ -109,6 +111,14 @@ class AggregatorPool:
                     if entry.round == round_number
                 )
         return delivered_ids, active_upload_count
+
+    def sample_load(self, job_id: str, load: AggregatorLoad, now: float) -> None:
+        load.retain_aggregators(self.live.keys())
+        for node_id, aggregator in self.live.items():
+            for entry in aggregator.status.rounds if aggregator.job_id == job_id else ():
+                delivered_count = len(aggregator.arrivals.get(entry.round, ()))
+                sample = LoadSample(delivered_count, entry.active_upload_count, aggregator.status.busy_share)
+                load.record_sample(entry.round, node_id, sample, now)
 
     def count_refusals(self, round_number: int) -> dict[str, int]:
         counts: Counter[str] = Counter()
@@ -159,7 +169,7 @@ class AggregatorPool:
                 logger.info("aggregator %s is live", address.node_id)
             elif aggregator.address.incarnation != status.incarnation:
                 raise FedlapError("it restarted")
-            if status != aggregator.status or not arrivals:
+            if status.rounds != aggregator.status.rounds or not arrivals:
                 self.progress_count += 1
             aggregator.status, aggregator.job_id = status, job_id
             aggregator.arrivals = {

@@ -116,6 +116,12 @@ class FleetTiming:
         rate = self.download_bytes_per_second or self.upload_bytes_per_second
         return self.predict_download_size(block) / rate if rate else 0.0
 
+    def predict_transfer_share(self, block: int) -> float:
+        """Return the median client's upload and download time / its training time, or 0 until it is known."""
+        train_seconds = self.predict_train_seconds(block) or self.typical_train_seconds
+        transfer_seconds = self.predict_upload_seconds(block) + self.predict_download_seconds(block)
+        return transfer_seconds / train_seconds if train_seconds else 0.0
+
     def predict_upload_seconds(self, block: int, *, is_smallest: bool = False) -> float:
         """Return the upload time at the preferred width, or at the smallest that the job permits."""
         bits = self._descriptor.spec.bit_choices[-1 if is_smallest else 0]

@@ -61,7 +61,9 @@ class JobRunner:
         self.run_id = next(attempt_numbers)
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time())
         self.reason = ("starting", "the leader is loading the job")
-        self.aggregator_addresses = pool.list_addresses()
+        # New weights are announced with a version, so that they cause no check-ins of their own.
+        self._weights = self.job.timing.aggregator_weights
+        self.aggregator_addresses = pool.list_addresses(self._weights)
         self.announcement_count = 0
         self.announced = ChangeSignal()
 
@@ -112,12 +114,16 @@ class JobRunner:
                 _POLL_SECONDS_PER_CLIENT * len(self.scheduler.roster.clients),
             )
             self._collect_deliveries()
-            addresses = self._pool.list_addresses()
-            has_new_addresses = addresses != self.aggregator_addresses
-            self.aggregator_addresses = addresses
+            self._pool.sample_load(self.job_id, self.scheduler.load, get_time())
+            has_new_addresses = self._update_addresses()
             if self.scheduler.refresh_estimates(get_time()) or has_new_addresses:
                 self._announce_change()
             await asyncio.sleep(self._pool.poll_seconds)
+
+    def _update_addresses(self) -> bool:
+        previous_addresses = self.aggregator_addresses
+        self.aggregator_addresses = self._pool.list_addresses(self._weights)
+        return self.aggregator_addresses != previous_addresses
 
     def _collect_deliveries(self) -> None:
         if self._progress_count != self._pool.progress_count:
@@ -135,7 +141,8 @@ class JobRunner:
             self.reason = ("no_aggregator", "no aggregator is reachable; start one")
         elif not scheduler.open_rounds:
             self.reason = ("waiting_for_clients", scheduler.selector.describe_readiness())
-            await self._record_cohorts(scheduler.plan_first_cohorts(self.idle_retry_seconds, now))
+            cohorts = scheduler.plan_first_cohorts(self.idle_retry_seconds, self._population.size, now)
+            await self._record_cohorts(cohorts)
         elif reason := scheduler.find_divergence(self.job):
             logger.warning("job %s pauses: %s", self.job_id, reason)
             await self._store.update_job(self.job_id, lambda job: control_job(job, "pause", reason))
@@ -189,8 +196,16 @@ class JobRunner:
         self.chain.append_manifest(version.manifest_bytes)
         self.scheduler.apply_record(self.job, get_time())
         await self._pool.wait_for_current_views(len(self.scheduler.roster.clients) * _ANSWER_SECONDS)
+        self._weights = timing.aggregator_weights
+        self._update_addresses()
         self._announce_change()
-        logger.info("committed version %d", summary.round, extra={"counted_count": summary.counted_count})
+        fields = {
+            "counted_count": summary.counted_count,
+            "saturation": round(self.scheduler.selector.saturation, 2),
+            "aggregator_busy_share": round(timing.aggregator_busy_share, 2),
+            "aggregator_weights": timing.aggregator_weights,
+        }
+        logger.info("committed version %d", summary.round, extra=fields)
         await failpoints.reach_step("commit.announced")
         failpoints.current_round.set(None)
         return True

@@ -10,6 +10,8 @@ from fedlap.protocol.job import JobDescriptor
 _GRACE_SHARE = 0.3
 # Some client of a large cohort is always late. Waiting for it would use up the slack of every round.
 _COMPLETE_SHARE = 0.99
+# Saturated aggregators have used up that slack already, so uploads that started again are not awaited.
+_SATURATED_COMPLETE_SHARE = 0.95
 
 
 @dataclass
@@ -35,6 +37,8 @@ class OpenRound:
     active_upload_count: int = 0
     sealable_at: float = 0.0
     """When the previous round committed, or this leader took over."""
+    is_saturated: bool = False
+    """The aggregators delayed the previous round's transfers."""
 
     @property
     def published_deadline(self) -> float | None:
@@ -42,7 +46,8 @@ class OpenRound:
 
     @property
     def is_complete(self) -> bool:
-        return len(self.delivered_ids) >= _COMPLETE_SHARE * len(self.client_ids)
+        share = _SATURATED_COMPLETE_SHARE if self.is_saturated else _COMPLETE_SHARE
+        return len(self.delivered_ids) >= share * len(self.client_ids)
 
     def get_end_time(self, now: float) -> float:
         """Return the time of the last delivery if the round is complete, else the deadline."""

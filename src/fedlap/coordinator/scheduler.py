@@ -5,6 +5,7 @@ Nothing here does I/O or reads a clock. Losing this state in a failover costs ti
 
 from collections.abc import Sequence
 
+from fedlap.coordinator.aggregator_load import AggregatorLoad
 from fedlap.coordinator.fleet_timing import FleetTiming
 from fedlap.coordinator.losses import LossLedger, find_divergence
 from fedlap.coordinator.pacing import Pacer
@@ -22,6 +23,8 @@ _REFRESHES_PER_STALL_TIMEOUT = 10
 _MAX_REFRESH_SECONDS = 0.1
 # After this many extensions, a client that is present but has not delivered is not expected to.
 _MAX_TRUSTED_EXTENSIONS = 3
+# The same for a round that no delivery has given a deadline yet. Nothing measured can scale this time.
+_MAX_UNMEASURED_SECONDS = 3600.0
 # A cohort grows beyond max_cohort_size only after this many rounds' time in which its own clients could
 # not reach min_updates. Without that exception, a job would wait for ever for clients that are gone.
 _SHORTAGE_LIMIT_ROUNDS = 10
@@ -38,6 +41,7 @@ class Scheduler:
         self.roster = Roster(self.timing)
         self.selector = Selector(descriptor, self.timing, self.roster)
         self.pacer = Pacer(descriptor, self.timing, _get_previous_end(job, now))
+        self.load = AggregatorLoad(job.timing, descriptor.spec.clients_per_round)
         self.losses = LossLedger()
         self.open_rounds: list[OpenRound] = []
         self.latest_version = job.latest_version
@@ -76,6 +80,7 @@ class Scheduler:
                 )
                 self._last_viable_at = now
                 self.open_rounds.append(OpenRound(cohort.round, block, set(cohort.client_ids), opened_at))
+        self._update_saturation()
         self.pacer.update_deadlines(self.open_rounds, now)
 
     def admit_client(self, client_id: str, check_in: CheckIn, now: float) -> InvitedClient | None:
@@ -111,14 +116,15 @@ class Scheduler:
             interval_seconds if self.timing.block_seconds else _MAX_REFRESH_SECONDS
         )
         self.roster.update_fleet_rates()
+        self._update_saturation()
         self.selector.list_ready_clients(self.latest_version, now)
         return self.pacer.update_deadlines(self.open_rounds, now)
 
     def decide_oldest_round(self, now: float) -> RoundDecision:
         return decide_round(self.open_rounds[0], self.descriptor, now)
 
-    def plan_first_cohorts(self, retry_seconds: float, now: float) -> list[Cohort]:
-        client_ids = self.selector.select_first_cohort(retry_seconds, now)
+    def plan_first_cohorts(self, retry_seconds: float, population: int, now: float) -> list[Cohort]:
+        client_ids = self.selector.select_first_cohort(retry_seconds, population, now)
         round_count = min(self.descriptor.open_round_count, self.descriptor.spec.rounds)
         return [Cohort(number + 1, client_ids) for number in range(round_count)] if client_ids else []
 
@@ -126,7 +132,8 @@ class Scheduler:
         """Return a larger cohort for the oldest round if its own clients cannot reach min_updates."""
         open_round = self.open_rounds[0]
         viable_ids = set(open_round.delivered_ids)
-        if open_round.extension_count < _MAX_TRUSTED_EXTENSIONS:
+        is_overdue = open_round.deadline is None and now > open_round.opened_at + _MAX_UNMEASURED_SECONDS
+        if open_round.extension_count < _MAX_TRUSTED_EXTENSIONS and not is_overdue:
             present_ids = {client.client_id for client in self.roster.list_present_clients(now)}
             viable_ids |= open_round.client_ids & present_ids
         if len(viable_ids) >= self.descriptor.min_updates:
@@ -151,10 +158,13 @@ class Scheduler:
         self, history: tuple[RoundSummary, ...], counted: Sequence[Contribution], population: int, now: float
     ) -> list[Cohort]:
         """Return the cohort of the round that the commit of `history[-1]` opens, if there is one."""
+        self.load.close_round(history[-1].round)
+        self._update_saturation()
         number = history[-1].round + self.descriptor.open_round_count
         if number > self.descriptor.spec.rounds:
             return []
         self.pacer.record_work([item.step_count / self.descriptor.spec.local_steps for item in counted])
+        self.selector.record_steps(history[-1].round, [item.step_count for item in counted])
         missed_ids = self.open_rounds[0].client_ids - {item.client_id for item in counted}
         return [Cohort(number, self.selector.select_cohort(history, missed_ids, population, now))]
 
@@ -164,6 +174,8 @@ class Scheduler:
             upload_bytes_per_second=self.timing.upload_bytes_per_second,
             download_bytes_per_second=self.timing.download_bytes_per_second,
             population=population,
+            aggregator_weights=dict(self.load.weights),
+            aggregator_busy_share=self.load.busy_share,
         )
 
     def find_divergence(self, job: JobRecord) -> str | None:
@@ -191,6 +203,12 @@ class Scheduler:
         for report in check_in.losses:
             if 0 < report.round <= self.latest_version + len(self.open_rounds):
                 self.losses.add_report(client_id, report)
+
+    def _update_saturation(self) -> None:
+        if self.open_rounds:
+            transfer_share = self.timing.predict_transfer_share(self.open_rounds[0].block)
+            self.selector.saturation = self.load.compute_saturation(transfer_share)
+            self.open_rounds[0].is_saturated = self.selector.saturation > 0
 
     def _find_round(self, number: int) -> OpenRound | None:
         return next((open_round for open_round in self.open_rounds if open_round.number == number), None)

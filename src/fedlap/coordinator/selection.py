@@ -16,9 +16,13 @@ from fedlap.protocol.operator_messages import RoundSummary
 _MIN_SELECTION_FACTOR = 1.1
 # Expected counted steps / the steps that a round needs. It absorbs the variation between rounds.
 _WORK_SURPLUS = 1.08
+# The same with saturated aggregators, where every further client slows the others.
+_SATURATED_WORK_SURPLUS = 1.03
 _YIELD_WINDOW_ROUNDS = 8
 # Clients that catch up at once, as a share of clients_per_round. It bounds the catch-up traffic.
 _PREFETCH_SHARE = 0.6
+# The same when saturated aggregators leave no slack: each such client then slows every member's transfers.
+_SATURATED_PREFETCH_SHARE = 0.1
 # Ready clients kept beyond the cohort to replace dropouts, as a share of the cohort's surplus.
 _STANDBY_SHARE = 0.5
 # Tenures per job and known client. Above 1, because clients leave early and others are yet to check in.
@@ -46,6 +50,8 @@ class Selector:
         self._ready_count = 0
         self._peak_ready_count = 0
         self._last_ready_at = 0.0
+        self._attainable_steps: dict[int, int] = {}
+        self.saturation = 0.0
         self.prefetching_count = 0
         self.cohort_size = self._limit_cohort_size(_MIN_SELECTION_FACTOR)
 
@@ -79,14 +85,17 @@ class Selector:
         self._recent_contributions.append(contributed_rounds)
         if not self.is_short_of_clients:
             threshold = sorted(self._recent_contributions)[len(self._recent_contributions) // 4]
-            has_capacity = self.prefetching_count < _PREFETCH_SHARE * self._required_count
+            share = _PREFETCH_SHARE + self.saturation * (_SATURATED_PREFETCH_SHARE - _PREFETCH_SHARE)
+            has_capacity = self.prefetching_count < share * self._required_count
             if self._rotation_credit < 1 or contributed_rounds > threshold or not has_capacity:
                 return False
         self._rotation_credit = max(self._rotation_credit - 1, 0.0)
         self.prefetching_count += 1
         return True
 
-    def select_first_cohort(self, retry_seconds: float, now: float) -> tuple[str, ...] | None:
+    def select_first_cohort(
+        self, retry_seconds: float, population: int, now: float
+    ) -> tuple[str, ...] | None:
         """Return the cohort of the first rounds, or None while more clients are likely to become ready."""
         ready_clients = self.list_ready_clients(0, now)
         settle_seconds = _START_SETTLE_SECONDS + 2 * retry_seconds
@@ -95,7 +104,14 @@ class Selector:
         has_settled = now >= self._last_ready_at + settle_seconds
         if len(ready_clients) < (self._descriptor.min_updates if has_settled else self.cohort_size):
             return None
+        self._add_rotation_credit(0, population, 0)
         return self._roster.assign_clients(ready_clients[: self.cohort_size])
+
+    def record_steps(self, round_number: int, step_counts: list[int]) -> None:
+        """Note a loss of steps that saturation caused to nearly all clients. More clients would add to it."""
+        self._attainable_steps.pop(round_number - _YIELD_WINDOW_ROUNDS, None)
+        if self.saturation:
+            self._attainable_steps[round_number] = sorted(step_counts)[3 * len(step_counts) // 4]
 
     def select_cohort(
         self, history: tuple[RoundSummary, ...], missed_ids: Collection[str], population: int, now: float
@@ -124,6 +140,8 @@ class Selector:
         for client in delivering_clients[self.cohort_size + standby_count :]:
             del self._roster.clients[client.client_id]
         self._release_absent_clients(now)
+        if history[-1].round + self._descriptor.open_round_count >= self._descriptor.spec.rounds:
+            self._release_prefetching_clients({client.client_id for client in cohort} | ready_ids)
         self._add_rotation_credit(
             history[-1].round, population, max(self.cohort_size - len(ready_clients), 0)
         )
@@ -146,11 +164,14 @@ class Selector:
         return _TENURE_PENALTY * missing_share * self.cohort_size - client.tenure_number
 
     def _adapt_cohort_size(self, summaries: tuple[RoundSummary, ...]) -> None:
-        assigned_steps = (
-            sum(summary.assigned_count for summary in summaries) * self._descriptor.spec.local_steps
+        local_steps = self._descriptor.spec.local_steps
+        assigned_steps = sum(
+            summary.assigned_count * self._attainable_steps.get(summary.round, local_steps)
+            for summary in summaries
         )
         counted_steps = sum(summary.counted_steps for summary in summaries)
-        factor = _WORK_SURPLUS * assigned_steps / max(counted_steps, 1)
+        surplus = _SATURATED_WORK_SURPLUS if self.saturation else _WORK_SURPLUS
+        factor = surplus * assigned_steps / max(counted_steps, 1)
         self.cohort_size = self._limit_cohort_size(max(factor, _MIN_SELECTION_FACTOR))
 
     def _limit_cohort_size(self, factor: float) -> int:
@@ -163,8 +184,23 @@ class Selector:
             _MIN_DEFAULT_TENURE_ROUNDS,
         )
         credit = self.cohort_size / tenure_rounds + vacancy_count / 2
-        is_ending = round_number + self._descriptor.open_round_count + 1 >= spec.rounds
+        first_round = round_number + 1 + self._predict_catch_up_rounds(round_number)
+        is_ending = first_round + self._descriptor.open_round_count > spec.rounds
         self._rotation_credit = 0.0 if is_ending else min(self._rotation_credit + credit, 3 * credit + 1)
+
+    def _predict_catch_up_rounds(self, version: int) -> int:
+        """Return the whole rounds in which the median link catches up with `version` and its successors."""
+        round_seconds = self._timing.typical_train_seconds
+        patch_seconds = self._timing.predict_download_seconds(self._descriptor.get_block(version or 1))
+        if round_seconds is None or patch_seconds >= round_seconds:
+            return 0
+        patch_count = min(version, len(self._descriptor.layout.blocks))
+        return int(patch_count * patch_seconds / (round_seconds - patch_seconds))
+
+    def _release_prefetching_clients(self, retained_ids: Collection[str]) -> None:
+        """Stop catch-up that no cohort is left to use."""
+        for client_id in [key for key in self._roster.clients if key not in retained_ids]:
+            del self._roster.clients[client_id]
 
     def _release_absent_clients(self, now: float) -> None:
         """Release clients that have left, and those whose link is too slow ever to catch up."""

@@ -33,6 +33,8 @@ class TimingHints(msgspec.Struct, frozen=True):
     upload_bytes_per_second: float | None = None
     download_bytes_per_second: float | None = None
     population: int = 0
+    aggregator_weights: dict[str, float] = msgspec.field(default_factory=dict)
+    aggregator_busy_share: float = 0.0
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -84,6 +84,8 @@ class AggregatorAddress(Message, frozen=True):
     """Changes at every start. An update that an absent incarnation received must be sent again."""
     is_draining: bool = False
     """Keeps the updates that it has, but takes no new ones."""
+    weight: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    """Its share of the clients, relative to the other aggregators' weights."""
 
 
 class JobAnnouncement(Message, frozen=True):

@@ -62,6 +62,8 @@ class AggregatorStatus(Message, frozen=True):
     view_sequence: int = 0
     rounds: tuple[RoundProgress, ...] = ()
     spool_bytes: int = 0
+    busy_share: float = 0.0
+    """Share of the host's CPU time that was not idle since the previous status."""
 
 
 class SealLabel(Message, frozen=True):

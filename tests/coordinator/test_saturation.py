@@ -1,0 +1,132 @@
+import collections
+import random
+
+import pytest
+
+from fedlap.client.servers import ServerDirectory
+from fedlap.coordinator.aggregator_load import AggregatorLoad, LoadSample
+from fedlap.coordinator.rounds import OpenRound, decide_round
+from fedlap.coordinator.state import TimingHints
+from fedlap.protocol.device_messages import AggregatorAddress, CheckIn, CheckInReply
+from tests.coordinator.jobs import BLOCK_SIZE_BYTES, create_job
+from tests.coordinator.scheduled_fleet import ScheduledFleet
+
+CLIENT_COUNT = 1000
+LINK_SECONDS = 40.0
+
+
+def count_clients(weights):
+    aggregators = tuple(AggregatorAddress(name, name, "1", weight=weight) for name, weight in weights.items())
+    counts = collections.Counter()
+    for index in range(CLIENT_COUNT):
+        servers = ServerDirectory(f"client-{index}")
+        servers.apply_reply(CheckInReply(True, aggregators=aggregators))
+        counts[servers.choose_aggregator(0.0).node_id] += 1
+    return counts
+
+
+def record_uploads(load, round_number, node_id, count, seconds, busy_share=0.9):
+    load.record_sample(round_number, node_id, LoadSample(0, 0, 0.0), 0.0)
+    load.record_sample(round_number, node_id, LoadSample(count, count, busy_share), seconds)
+
+
+def run_round(load, round_number, uploads_per_second):
+    """Return the time of the slowest aggregator's uploads."""
+    counts = count_clients({name: load.weights.get(name, 1.0) for name in uploads_per_second})
+    seconds = {name: max(counts[name] / rate, LINK_SECONDS) for name, rate in uploads_per_second.items()}
+    for name in uploads_per_second:
+        record_uploads(load, round_number, name, counts[name], seconds[name])
+    load.close_round(round_number)
+    return max(seconds.values())
+
+
+def test_clients_move_from_a_slow_aggregator_until_all_finish_together():
+    load = AggregatorLoad(TimingHints(), CLIENT_COUNT)
+    rates = {"a": 2.8, "b": 4.0, "c": 4.0, "d": 5.2}
+    ideal_seconds = CLIENT_COUNT / sum(rates.values())
+    seconds = [run_round(load, number, rates) for number in range(1, 9)]
+    assert seconds[0] > 1.3 * ideal_seconds
+    assert max(seconds[3:]) < 1.07 * ideal_seconds
+
+
+def test_weights_return_to_one_without_saturation():
+    load = AggregatorLoad(TimingHints(aggregator_weights={"a": 0.5, "b": 1.5}), CLIENT_COUNT)
+    for number in range(1, 41):
+        run_round(load, number, {"a": 100.0, "b": 100.0})
+    assert load.weights == pytest.approx({"a": 1.0, "b": 1.0}, abs=0.15)
+
+
+def test_extreme_upload_times_keep_every_aggregator_in_use():
+    load, generator = AggregatorLoad(TimingHints(), 20), random.Random(1)
+    for number in range(1, 200):
+        for name in "abc":
+            record_uploads(load, number, name, 10, 10 ** generator.uniform(-6, 6))
+        load.close_round(number)
+        assert all(0.5 <= weight <= 1.5 for weight in load.weights.values())
+
+
+def test_a_new_leader_that_missed_the_uploads_keeps_the_measurements():
+    hints = TimingHints(aggregator_weights={"a": 0.8, "b": 1.2}, aggregator_busy_share=0.9)
+    load = AggregatorLoad(hints, CLIENT_COUNT)
+    for name, seconds in (("a", 1.0), ("b", 9.0)):
+        load.record_sample(1, name, LoadSample(495, 5, 0.1), 0.0)
+        load.record_sample(1, name, LoadSample(500, 5, 0.1), seconds)
+    load.close_round(1)
+    assert (load.weights, load.busy_share) == (hints.aggregator_weights, 0.9)
+
+
+def test_the_lost_uploads_of_a_restarted_aggregator_do_not_lower_its_weight():
+    load = AggregatorLoad(TimingHints(), CLIENT_COUNT)
+    load.record_sample(1, "a", LoadSample(0, 500, 0.9), -100.0)
+    load.record_sample(1, "a", LoadSample(0, 500, 0.9), -10.0)
+    load.retain_aggregators({"b"})
+    for name in "ab":
+        record_uploads(load, 1, name, 500, LINK_SECONDS)
+    load.close_round(1)
+    assert load.weights == {"a": 1.0, "b": 1.0}
+
+
+@pytest.mark.parametrize(
+    ("busy_share", "transfer_share", "expected"),
+    [(0.9, 0.5, 0), (0.3, 2.0, 0), (0.9, 0.75, 0.5), (0.9, 2.0, 1)],
+)
+def test_saturation_needs_busy_aggregators_and_slow_transfers(busy_share, transfer_share, expected):
+    load = AggregatorLoad(TimingHints(aggregator_busy_share=busy_share), CLIENT_COUNT)
+    assert load.compute_saturation(transfer_share) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("is_saturated", "delivered_count", "expected"),
+    [(False, 105, "wait"), (True, 105, "seal"), (True, 104, "wait")],
+)
+def test_saturated_aggregators_do_not_wait_for_the_last_uploads(is_saturated, delivered_count, expected):
+    client_ids = [f"client-{index}" for index in range(110)]
+    open_round = OpenRound(1, 0, set(client_ids), 0.0, deadline=10.0, is_saturated=is_saturated)
+    open_round.record_progress(set(client_ids[:delivered_count]), 5, 4.0)
+    assert decide_round(open_round, create_job(clients_per_round=100)[0], 5.0).action == expected
+
+
+def create_slow_fleet(busy_share, **settings):
+    """Return a fleet whose transfers take as long as its training."""
+    timing = TimingHints(
+        dict.fromkeys(range(4), 1.0),
+        BLOCK_SIZE_BYTES / 2,
+        BLOCK_SIZE_BYTES / 2,
+        aggregator_busy_share=busy_share,
+    )
+    return ScheduledFleet(400, timing, clients_per_round=100, **settings)
+
+
+@pytest.mark.parametrize(("busy_share", "expected_size"), [(0.3, 130), (0.9, 110)])
+def test_steps_that_saturation_costs_all_clients_do_not_enlarge_the_cohort(busy_share, expected_size):
+    fleet = create_slow_fleet(busy_share)
+    for _ in range(4):
+        fleet.commit_round(step_count=15)
+    assert len(fleet.cohorts[-1]) == expected_size
+
+
+@pytest.mark.parametrize(("busy_share", "expected_count"), [(0.3, 60), (0.9, 10)])
+def test_saturation_limits_the_clients_that_catch_up(busy_share, expected_count):
+    fleet = create_slow_fleet(busy_share, tenure_rounds=1)
+    clients = [fleet.scheduler.admit_client(f"new-{index}", CheckIn("job"), 0.0) for index in range(100)]
+    assert sum(client is not None for client in clients) == expected_count
