@@ -71,6 +71,16 @@ class FileDisk:
 
         return await self._run_blocking(find_missing)
 
+    async def measure_blobs(self, digests: Collection[str]) -> int:
+        def sum_sizes() -> int:
+            size_bytes = 0
+            for digest in digests:
+                with suppress(FileNotFoundError):
+                    size_bytes += self._blobs.get_path(digest).stat().st_size
+            return size_bytes
+
+        return await self._run_blocking(sum_sizes)
+
     async def verify_inherited_blobs(self, digests: Collection[str]) -> None:
         def verify_blobs() -> None:
             for digest in digests:

@@ -49,6 +49,9 @@ class Disk(Protocol):
     async def find_missing_blobs(self, digests: Collection[str]) -> set[str]:
         """Return the absent `digests`. The others are durable."""
 
+    async def measure_blobs(self, digests: Collection[str]) -> int:
+        """Return the total size in bytes of those `digests` that are present."""
+
     async def verify_inherited_blobs(self, digests: Collection[str]) -> None:
         """Delete the corrupt ones among the `digests` that an earlier process stored."""
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.messages import Accept, Heartbeat, Prefetch, Prepare, Record, ReplicaState, Request
-from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
+from fedlap.replication.quorum import Broadcaster, DeferralRule, Replies, open_broadcaster, try_request
 from fedlap.replication.recovery import find_highest_record
 from fedlap.replication.replica import Replica
 from fedlap.transport.tasks import run_until_first_exit
@@ -15,6 +15,13 @@ from fedlap.transport.tasks import run_until_first_exit
 HEARTBEAT_SECONDS = 0.2
 MAX_SILENT_HEARTBEATS = 15
 """Intervals, not seconds, so that a stall of the leader's own process does not count against its peers."""
+
+MIN_STAGGERED_BYTES = 32 * 2**20
+"""Followers share the leader's link, so new blobs of this size go first to only as many as a commit needs."""
+STAGGERED_BYTES_PER_SECOND = 80e6
+"""The other followers start when a transfer at this rate would have ended, or after MAX_STAGGER_SECONDS."""
+MAX_STAGGER_SECONDS = 8.0
+_MAX_STAGGERED_SILENT_HEARTBEATS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +46,8 @@ class Leadership:
         self._observe_commit = observe_commit
         self._required_peer_count = replica.membership.majority_count - 1
         self._silent_counts = dict.fromkeys(replica.membership.peer_ids, 0)
+        self._preferred_ids: list[str] = []
+        """The followers that completed the latest majority first."""
         self._loss_reason: str | None = None
         self._lost = asyncio.Event()
         self._write_lock = asyncio.Lock()
@@ -53,9 +62,10 @@ class Leadership:
             start_time = asyncio.get_running_loop().time()
             record = Record(self.epoch, self._replica.record.index + 1, tuple(sorted(set(blobs))), payload)
             try:
+                added_bytes = await self._replica.measure_added_blobs(record)
                 await self._store_locally(record, self._replica.membership.own_id)
                 await reach_step("commit.locally_durable")
-                await self._store_on_majority(record)
+                await self._store_on_majority(record, self._create_deferral_rule(added_bytes))
                 await reach_step("commit.majority_durable")
             except BaseException as error:
                 self._end_epoch(f"the write of record {record.position} failed: {error!r}")
@@ -73,7 +83,8 @@ class Leadership:
 
         async with open_broadcaster(self._replica.network, self._replica.membership.peer_ids) as broadcaster:
             request = Prefetch(self.epoch, tuple(blobs))
-            await broadcaster.collect_replies(request, is_sufficient, needs_confirmation=False)
+            replies = await broadcaster.collect_replies(request, is_sufficient, needs_confirmation=False)
+        self._preferred_ids = list(replies)
 
     async def wait_until_lost(self) -> None:
         await self._lost.wait()
@@ -119,12 +130,37 @@ class Leadership:
             self._end_epoch(f"the local replica promised epoch {self._replica.promised_epoch}")
         self._check_not_lost()
 
-    async def _store_on_majority(self, record: Record) -> None:
-        await self._collect_majority(Accept(record), lambda reply: reply.position == record.position)
+    def _create_deferral_rule(self, added_bytes: int) -> DeferralRule | None:
+        """Defer the followers beyond a majority, unless a preferred one is silent or slow."""
+        if added_bytes < MIN_STAGGERED_BYTES:
+            return None
+        preferred_ids = self._preferred_ids[: self._required_peer_count]
+        loop = asyncio.get_running_loop()
+        end_time = loop.time() + min(added_bytes / STAGGERED_BYTES_PER_SECOND, MAX_STAGGER_SECONDS)
+
+        def is_deferred(peer_id: str) -> bool:
+            silent_count = max((self._silent_counts[each] for each in preferred_ids), default=0)
+            return (
+                peer_id not in preferred_ids
+                and loop.time() < end_time
+                and silent_count <= _MAX_STAGGERED_SILENT_HEARTBEATS
+            )
+
+        return is_deferred
+
+    async def _store_on_majority(self, record: Record, is_deferred: DeferralRule | None = None) -> None:
+        def is_applied(reply: ReplicaState) -> bool:
+            return reply.position == record.position
+
+        replies = await self._collect_majority(Accept(record), is_applied, is_deferred)
+        self._preferred_ids = [peer_id for peer_id, reply in replies.items() if is_applied(reply)]
         self.payload = record.payload
 
     async def _collect_majority(
-        self, request: Request, is_applied: Callable[[ReplicaState], bool]
+        self,
+        request: Request,
+        is_applied: Callable[[ReplicaState], bool],
+        is_deferred: DeferralRule | None = None,
     ) -> Replies:
         def is_sufficient(replies: Replies) -> bool:
             for reply in replies.values():
@@ -138,7 +174,7 @@ class Leadership:
 
         # The local replica is alive throughout, so a single acknowledgement is simultaneous with it.
         return await self._broadcaster.collect_replies(
-            request, is_sufficient, needs_confirmation=self._required_peer_count > 1
+            request, is_sufficient, needs_confirmation=self._required_peer_count > 1, is_deferred=is_deferred
         )
 
     async def _send_heartbeats(self, peer_id: str) -> None:

@@ -15,6 +15,8 @@ REPEAT_SECONDS = 0.1
 BACKGROUND_REPEAT_SECONDS = 0.5
 
 Replies = dict[str, ReplicaState]
+DeferralRule = Callable[[str], bool]
+"""Tells whether a peer's request is withheld for now. It applies only until the replies are sufficient."""
 
 
 class Poll:
@@ -25,8 +27,11 @@ class Poll:
     first heard before that instant and answered a request sent after it. See journal/replication-protocol.md.
     """
 
-    def __init__(self, request: Request, needs_confirmation: bool) -> None:
+    def __init__(
+        self, request: Request, needs_confirmation: bool, is_deferred: DeferralRule | None = None
+    ) -> None:
         self.request = request
+        self.is_deferred = is_deferred
         self.replies: Replies = {}
         self.time = 0
         self.is_open = True
@@ -71,10 +76,15 @@ class Broadcaster:
         self.poll: Poll | None = None
 
     async def collect_replies(
-        self, request: Request, is_sufficient: Callable[[Replies], bool], *, needs_confirmation: bool
+        self,
+        request: Request,
+        is_sufficient: Callable[[Replies], bool],
+        *,
+        needs_confirmation: bool,
+        is_deferred: DeferralRule | None = None,
     ) -> Replies:
         """Repeat `request` until `is_sufficient` accepts a set of replies, and return that set."""
-        self.poll = poll = Poll(request, needs_confirmation)
+        self.poll = poll = Poll(request, needs_confirmation, is_deferred)
         self._changes.notify()
         try:
             while True:
@@ -90,6 +100,8 @@ class Broadcaster:
             poll = self.poll
             if poll is None or (not poll.is_open and peer_id in poll.replies):
                 await self._changes.wait_for_change()
+            elif poll.is_open and poll.is_deferred is not None and poll.is_deferred(peer_id):
+                await self._changes.wait_for_change(REPEAT_SECONDS)
             else:
                 await self._send_poll(peer_id, poll)
 

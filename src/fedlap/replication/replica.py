@@ -150,6 +150,11 @@ class Replica:
 
         await self.run_exclusively(write_record)
 
+    async def measure_added_blobs(self, record: Record) -> int:
+        """Return the size in bytes of the local blobs that `record` adds to the current record."""
+        added_blobs = set(record.blobs).difference(self.record.blobs)
+        return await self._disk.measure_blobs(added_blobs) if added_blobs else 0
+
     async def _find_missing_blobs(self, record: Record) -> set[str]:
         """Check the disk only for blobs that are new in `record` or were missing."""
         blobs = set(record.blobs)

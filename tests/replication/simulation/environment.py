@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
+import zlib
 from dataclasses import dataclass, field
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
+from fedlap.replication.leadership import MIN_STAGGERED_BYTES
 from fedlap.replication.messages import EMPTY_RECORD, Record
 
 
@@ -44,6 +46,10 @@ class SimulatedDisk:
 
     async def write_blob(self, digest):
         await self._write(lambda image: image.blobs.update({digest: True}))
+
+    async def measure_blobs(self, digests):
+        """Every fourth blob is large enough for a staggered commit."""
+        return sum(MIN_STAGGERED_BYTES for digest in digests if zlib.crc32(digest.encode()) % 4 == 0)
 
     async def find_missing_blobs(self, digests):
         await asyncio.sleep(0.001)
