@@ -6,8 +6,10 @@ import pytest
 
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
+from fedlap.storage import blobs
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import write_file_durably
+from fedlap.storage.writeback import start_writeback
 
 
 @pytest.fixture
@@ -97,3 +99,22 @@ def test_failed_write_keeps_the_previous_content(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="disk full"):
         write_file_durably(tmp_path / "file", b"new")
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"old"]
+
+
+@pytest.mark.parametrize("is_durable", [True, False])
+def test_only_a_durable_blob_starts_writeback_before_its_fsync(
+    tmp_path, monkeypatch, system_calls, is_durable
+):
+    def record_writeback(descriptor, start, stop):
+        assert os.fstat(descriptor).st_size >= stop
+        system_calls.append((start, stop))
+        start_writeback(descriptor, start, stop)
+
+    monkeypatch.setattr(blobs, "_WRITEBACK_BYTES", 4096)
+    monkeypatch.setattr(blobs, "start_writeback", record_writeback)
+    store = BlobStore(tmp_path, is_durable=is_durable)
+    chunks = [os.urandom(size) for size in (3000, 3000, 100, 10_000)]
+
+    assert store.read_blob(store.write_chunks(chunks)) == b"".join(chunks)
+    durable_calls = [(0, 4096), (4096, 12_288), "sync_file", "rename", "sync_directory"]
+    assert system_calls == (durable_calls if is_durable else ["rename"])

@@ -13,9 +13,11 @@ from typing import Self
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
 from fedlap.storage.durable import create_directory_durably, sync_directory
+from fedlap.storage.writeback import start_writeback
 
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 _PARTIAL_PREFIX = ".partial-"
+_WRITEBACK_BYTES = 8 * 2**20
 
 
 class BlobWriter:
@@ -23,6 +25,7 @@ class BlobWriter:
 
     def __init__(self, directory: Path, is_durable: bool) -> None:
         self.size_bytes = 0
+        self._writeback_offset = 0
         self._is_durable = is_durable
         self._hash = hashlib.sha256()
         self._path = directory / f"{_PARTIAL_PREFIX}{secrets.token_hex(8)}"
@@ -42,6 +45,12 @@ class BlobWriter:
     def write(self, data: bytes | bytearray | memoryview) -> None:
         self.size_bytes += self._file.write(data)
         self._hash.update(data)
+        # A page that is under writeback can block the next write to it, so ranges end at a page boundary.
+        stop = self.size_bytes - self.size_bytes % _WRITEBACK_BYTES
+        if self._is_durable and stop > self._writeback_offset:
+            self._file.flush()
+            start_writeback(self._file.fileno(), self._writeback_offset, stop)
+            self._writeback_offset = stop
 
     def finish(self, expected_digest: str | None = None) -> str:
         """Publish the blob and return its digest. An existing copy, possibly corrupt, is replaced."""
