@@ -12,28 +12,39 @@ from fedlap.aggregator.partial_sums import add_tile, encode_tile
 from fedlap.aggregator.spool import SpooledUpload
 from fedlap.codec.fold import fold_updates, get_fraction_bits
 from fedlap.codec.update import UpdateValidator
+from fedlap.protocol.errors import InvalidInputError
+
+
+def create_stream(data):
+    stream = aiohttp.StreamReader(mock.Mock(), 2**16, loop=asyncio.get_running_loop())
+    stream.feed_data(data)
+    return stream
 
 
 @pytest.mark.parametrize(
-    ("values", "expected_width"),
+    "values",
     [
-        ([0, 0], 4),
-        ([-(2**31), 2**31 - 1], 4),
-        ([2**31, 1], 8),
-        ([-(2**31) - 1, 1], 8),
-        ([3 << 40, -5 << 35], 4),
-        ([-(2**63), 0], 4),
-        ([-(2**63), 2**63 - 1], 8),
+        [0, 0],
+        [-(2**31), 2**31 - 1],
+        [2**31, 1],
+        [-(2**31) - 1, 1],
+        [3 << 40, -5 << 35],
+        [-(2**63), 0],
+        [-(2**63), 2**63 - 1],
     ],
 )
-async def test_tile_round_trips_at_the_narrowest_width(values, expected_width):
-    tile = encode_tile(np.array(values, np.int64))
-    assert tile[1] == expected_width
-    stream = aiohttp.StreamReader(mock.Mock(), 2**16, loop=asyncio.get_running_loop())
-    stream.feed_data(bytes(tile))
-    sums = np.zeros(2, np.int64)
-    await add_tile(sums, stream)
-    assert sums.tolist() == values
+async def test_consecutive_tiles_round_trip(values):
+    stream = create_stream(2 * bytes(encode_tile(np.array(values, np.int64))))
+    for _ in range(2):
+        sums = np.zeros(2, np.int64)
+        await add_tile(sums, stream)
+        assert sums.tolist() == values
+
+
+@pytest.mark.parametrize("header", [b"\x01\x04\x00\x00\x00", b"\x02\xff\xff\xff\xff"])
+async def test_tile_with_another_version_or_an_excessive_size_is_refused(header):
+    with pytest.raises(InvalidInputError):
+        await add_tile(np.zeros(2, np.int64), create_stream(header))
 
 
 async def test_sum_depends_only_on_the_selection(leader, tmp_path):

@@ -7,6 +7,7 @@ from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.kernels import view_bytes
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.simd import GROUP_PARAMETERS
+from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
 
 
@@ -18,6 +19,7 @@ def compile_kernels() -> None:
     measure_chunks(chunk, chunk.size, header.bits, GROUP_PARAMETERS)
     sums = np.zeros(GROUP_PARAMETERS, np.int64)
     fold_updates(sums, 0, [payload], fraction_bits=0)
+    add_packed_sums(sums, pack_sums(sums))
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
     add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
     apply_patch(block, encode_patch(block, block, "bfloat16"), block.size, "bfloat16")
