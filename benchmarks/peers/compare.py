@@ -141,7 +141,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--flower-python", type=Path, required=True, help="Python of Flower's environment")
     parser.add_argument("--only", choices=comparisons, help="run one of the two comparisons")
-    parser.add_argument("--flower-cohorts", type=int, nargs=2, default=(2, 4), metavar="SIZE")
+    parser.add_argument("--flower-cohorts", type=int, nargs=2, default=(2, 16), metavar="SIZE")
     parser.add_argument("--fedlap-cohorts", type=int, nargs=2, default=(8, 40), metavar="SIZE")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="for both")
     parser.add_argument("--output-dir", type=Path, help="for logs and reports; default: a new temporary one")
