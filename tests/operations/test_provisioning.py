@@ -102,6 +102,12 @@ def test_replacement_address_reaches_all_nodes_and_keeps_their_settings(tmp_path
     assert load_config(tmp_path, "aggregator-1").coordinators[1].url == config.url
 
 
+def test_aggregators_get_a_new_coordinator_address_before_the_replacement_starts(tmp_path, run_command):
+    provision_cluster(tmp_path, coordinator_count=3)
+    output = run_command("cluster", "replace", "coordinator-2", "--address", "new.test").stdout
+    assert output.index("aggregators'") < output.index("to new.test") < output.index("other coordinators'")
+
+
 async def test_issued_and_external_tokens_are_accepted_until_distrusted(tmp_path, run_command):
     provision_cluster(tmp_path)
     key = create_token_key()

@@ -68,16 +68,20 @@ def replace_node(directory: Path, node_id: str, address: str | None) -> list[str
                 node_directory, listen_host=listen_host, port=new_peer.port, url=new_peer.url
             )
     write_cluster(directory, topology, authority.increment_generation(node_id))
-    steps = [
-        f"Make sure that the old {node_id} is stopped and cannot start again.",
-        f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`.",
-    ]
+    steps = [f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`."]
     if role == "coordinator" and new_peer != old_peer:
-        steps.append(
-            "Copy the other nodes' directories, which name the new address, and restart those nodes one "
-            "at a time. Give devices and operators the new coordinator URL."
-        )
-    return [*steps, f"Revoke the old token: `fedlap token revoke token:{authority.get_token_id(node_id)}`."]
+        # The replacement can become the leader at once, and aggregators register only at known addresses.
+        steps = [
+            "Copy the aggregators' directories, which name the new address, and restart them one at a time.",
+            *steps,
+            "Copy the other coordinators' directories and restart them one at a time. "
+            "Give devices and operators the new coordinator URL.",
+        ]
+    return [
+        f"Make sure that the old {node_id} is stopped and cannot start again.",
+        *steps,
+        f"Revoke the old token: `fedlap token revoke token:{authority.get_token_id(node_id)}`.",
+    ]
 
 
 def renew_credentials(directory: Path) -> None:

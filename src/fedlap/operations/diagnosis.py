@@ -131,7 +131,8 @@ def _find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterat
             "no_aggregator",
             None,
             "No aggregator takes uploads, so no round can close.",
-            "Start one, or run `fedlap cluster undrain NODE_ID`.",
+            "Start one, or run `fedlap cluster undrain NODE_ID`. If the leader's address has changed, "
+            "restart the aggregators with their new directories.",
         )
     for health in aggregators:
         if not health.is_live and not health.is_draining:
