@@ -140,3 +140,9 @@ def test_the_example_job_file_loads():
     spec, model = load_job_file(EXAMPLES_DIRECTORY / "job.toml")
 
     assert (spec.rounds, model) == (60, "HuggingFaceTB/SmolLM2-135M-Instruct")
+
+
+def test_a_model_with_an_unknown_home_directory_is_left_unexpanded(tmp_path):
+    (tmp_path / "job.toml").write_text('rounds = 1\nclients_per_round = 2\nmodel = "~models/a"')
+
+    assert load_job_file(tmp_path / "job.toml")[1] == "~models/a"

@@ -1,5 +1,6 @@
 """Job files, and the JOB@VERSION notation."""
 
+import os
 from pathlib import Path
 
 from fedlap.model.importer import import_checkpoint
@@ -17,7 +18,7 @@ def load_job_file(path: Path) -> tuple[JobSpec, str | None]:
     """Return the specification and the model: a hub name, or a directory relative to the file."""
     job_file = load_toml_file(path, _JobFile)
     model = job_file.model
-    if model and (directory := path.parent / Path(model).expanduser()).exists():
+    if model and (directory := path.parent / os.path.expanduser(model)).exists():
         model = str(directory)
     return job_file.get_spec(), model
 
