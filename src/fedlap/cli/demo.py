@@ -15,9 +15,9 @@ def run_demo(
     model: Annotated[
         str, typer.Option(help="A hub name or a directory.")
     ] = "HuggingFaceTB/SmolLM2-135M-Instruct",
-    rounds: Annotated[int, typer.Option(min=1, max=1000)] = 12,
+    rounds: Annotated[int, typer.Option(min=1, max=1000)] = 10,
 ) -> None:
-    """Fine-tune a small chat model on a local cluster and a few emulated phones, in about two minutes."""
+    """Fine-tune a small chat model on a local cluster and emulated phones, in two to three minutes."""
     require_extra("demo", "chitchat_dataset")
     require_extra("demo", "transformers")
     from fedlap.cli.display import open_progress_display

@@ -1,4 +1,4 @@
-"""A real fine-tuning job that fits two to four cores and about two minutes."""
+"""A real fine-tuning job that fits two to four cores and two to three minutes."""
 
 import os
 import shutil
@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.demo_data import write_demo_chats
+from fedlap.simulation.history import History, RoundTrained
 from fedlap.simulation.network import is_isolation_permitted
 from fedlap.simulation.progress import ProgressCallback
 from fedlap.simulation.report import Report
@@ -13,7 +14,8 @@ from fedlap.simulation.run import run_simulation
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import ClusterTable, DataTable, FleetTable, ModelTable, Scenario
 
-_JOB_SETTINGS = {"name": "demo", "local_steps": 6, "max_length": 64}
+# With fewer steps, the fixed CPU cost of a round on the shared cores dominates the time ratio.
+_JOB_SETTINGS = {"name": "demo", "local_steps": 12, "max_length": 64}
 _MAX_CLIENT_COUNT = 4
 
 
@@ -58,11 +60,17 @@ def run_demo(scenario: Scenario, output_directory: Path, on_progress: ProgressCa
 
 
 def describe_outcome(scenario: Scenario, report: Report, output_directory: Path) -> str:
+    assert report.wall_seconds is not None
     run = RunDirectory(output_directory)
-    comparison = "; raw blocks without overlap take 3" if report.shaping == "tc" else ", on unshaped links"
+    spans = History(run.results_directory).get_records(RoundTrained)
+    observed_seconds = sum(span.time - span.start_time for span in spans) / scenario.fleet.population
+    comparison = "raw blocks without overlap take 3" if report.shaping == "tc" else "the links are unshaped"
     return (
         f"Held-out loss: {report.eval_loss_initial:.3f} before, {report.eval_loss_final:.3f} after\n"
-        f"Time ratio:    {report.time_ratio:.2f} (wall-clock time / training time{comparison})\n"
+        f"Time ratio:    {report.time_ratio:.2f} (wall-clock time / training time of one phone alone; "
+        f"{comparison})\n"
+        f"               {report.wall_seconds / observed_seconds:.2f} (wall-clock time / training time in "
+        "this run, where phones and servers share the CPU)\n"
         f"Counted work:  {report.counted_work:.0%}, with {len(report.violations)} audit violations\n"
         f"Report:        {run.report_path.with_suffix('.html')}\n"
         f"Model:         {run.model_directory}\n\n"

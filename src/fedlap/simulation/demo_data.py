@@ -12,7 +12,7 @@ import msgspec
 _TURNS_PER_CHAT = 4
 _MAX_TURN_CHARACTERS = 200
 _CHATS_PER_CLIENT = 80
-_HELD_OUT_CHAT_COUNT = 24
+_HELD_OUT_CHAT_COUNT = 16
 _UNSUITABLE_TEXT = re.compile(
     r"fuck|shit|bitch|damn|crap|\bass(hole)?\b|\bdick|\bsex|porn|@|https?:|www\.|\d{3}\D{0,2}\d{4}",
     re.IGNORECASE,
