@@ -25,14 +25,14 @@ x-coordinator: &coordinator
   healthcheck:
     test: curl --fail --silent --cacert /node/ca.pem https://localhost:7400/readyz
     interval: 5s
-    start_period: 60s
+    start_period: 180s
 
 x-aggregator: &aggregator
   <<: *node
   healthcheck:
     test: curl --fail --silent --cacert /node/ca.pem https://localhost:7430/readyz
     interval: 5s
-    start_period: 60s
+    start_period: 180s
 
 services:
   cli:

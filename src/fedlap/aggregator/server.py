@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import logging
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,6 +23,8 @@ from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.node_messages import STATUS_PATH, VIEW_PATH, ClusterView, StatusRequest
 from fedlap.transport.node import open_node
 from fedlap.transport.server import create_response, get_identity, read_message, serve_routes
+
+logger = logging.getLogger(__name__)
 
 _MAX_VIEW_SIZE_BYTES = 64 * 2**20
 
@@ -45,6 +48,7 @@ async def run_aggregator(directory: Path) -> None:
             *downloads.routes,
         ]
         # A compilation during a seal would stall it, so the node registers only afterwards.
+        logger.info("loading the kernels; their first compilation can take a minute")
         await asyncio.to_thread(compile_kernels)
         # Full garbage collections would otherwise traverse Numba's objects on the event loop.
         gc.freeze()
