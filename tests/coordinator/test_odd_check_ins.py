@@ -11,7 +11,7 @@ from fedlap.protocol.device_messages import CheckIn, LossReport, PaceReport
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from tests.coordinator.jobs import create_job
-from tests.coordinator.test_scheduler import Fleet
+from tests.coordinator.scheduled_fleet import ScheduledFleet
 
 
 def create_extreme_check_in(generator, fleet, round_number):
@@ -45,7 +45,10 @@ def test_manifest_version_beyond_any_job_is_refused():
 
 @pytest.mark.parametrize("seed", range(10))
 def test_extreme_reports_of_all_clients_leave_the_state_finite_and_decodable(seed):
-    generator, fleet = random.Random(seed), Fleet(3, clients_per_round=3, rounds=200, block_count=100)
+    generator, fleet = (
+        random.Random(seed),
+        ScheduledFleet(3, clients_per_round=3, rounds=200, block_count=100),
+    )
     for round_number in range(1, 200):
         for client_id in fleet.contributions:
             report_measurements(fleet, client_id, create_extreme_check_in(generator, fleet, round_number))
@@ -57,7 +60,7 @@ def test_extreme_reports_of_all_clients_leave_the_state_finite_and_decodable(see
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("client_count", [5, 11])
 def test_one_client_that_reports_first_does_not_set_the_deadline(seed, client_count):
-    generator, fleet = random.Random(seed), Fleet(client_count, clients_per_round=client_count - 1)
+    generator, fleet = random.Random(seed), ScheduledFleet(client_count, clients_per_round=client_count - 1)
     for round_number in range(1, 12):
         first_id, *other_ids = fleet.contributions
         report_measurements(fleet, first_id, create_extreme_check_in(generator, fleet, round_number))
@@ -76,7 +79,7 @@ def test_one_client_does_not_rescale_the_estimates_when_the_cohort_changes():
 
 
 def test_one_client_does_not_set_the_rates_while_the_others_are_away():
-    fleet = Fleet(11)
+    fleet = ScheduledFleet(11)
     first_id, *other_ids = fleet.contributions
     for client_id in other_ids:
         report_measurements(fleet, client_id, CheckIn("job", is_available=False))
@@ -85,7 +88,7 @@ def test_one_client_does_not_set_the_rates_while_the_others_are_away():
 
 
 def test_extensions_grow_until_a_slow_client_fits():
-    fleet = Fleet(11)
+    fleet = ScheduledFleet(11)
     open_round = fleet.scheduler.open_rounds[0]
     for _ in range(12):
         fleet.scheduler.pacer.extend_deadline(open_round, fleet.now)
@@ -93,7 +96,7 @@ def test_extensions_grow_until_a_slow_client_fits():
 
 
 def test_a_cohort_above_its_limit_gets_no_addition_before_the_next_last_resort():
-    fleet = Fleet(40)
+    fleet = ScheduledFleet(40)
     fleet.open_rounds([Cohort(1, tuple(f"absent-{index}" for index in range(14)))])
     fleet.now += 50
     fleet.check_in_clients()

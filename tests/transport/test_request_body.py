@@ -3,7 +3,9 @@ import contextlib
 import hashlib
 import os
 import random
+import socket
 import ssl
+import threading
 from http.client import HTTPSConnection
 
 import pytest
@@ -96,6 +98,44 @@ async def test_another_http_client_can_upload_after_100_continue_and_download(se
             return digest, client.getresponse().read()
 
     assert await asyncio.to_thread(transfer_body) == (hashlib.sha256(body).hexdigest(), body)
+
+
+@pytest.mark.parametrize(("size_bytes", "is_inline"), [(2**20, True), (2**22, False)])
+async def test_only_a_large_body_is_consumed_in_threads(servers, size_bytes, is_inline):
+    threads = set()
+
+    async def record_threads(request):
+        await receive_body(request, size_bytes, lambda _: threads.add(threading.current_thread()))
+        return web.Response(text="done")
+
+    node = await servers.start_node([web.put("/v1/hash", record_threads)])
+    reader, writer = await servers.send_header(node, "PUT /v1/hash", f"Content-Length: {size_bytes}", "")
+    await asyncio.sleep(0.02)
+    writer.write(bytes(size_bytes))
+    assert await read_reply(reader) == b"done"
+    assert (threading.current_thread() in threads) == is_inline
+
+
+async def test_a_small_download_enlarges_the_send_buffer_without_fixing_its_size(servers, tmp_path):
+    body = os.urandom(100_000)
+    (tmp_path / "file").write_bytes(body)
+    buffer_options = asyncio.Future()
+    buffer_lock_option = 72
+
+    async def send_download(request):
+        connection = request.transport.get_extra_info("socket")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192)
+        connection.setsockopt(socket.SOL_SOCKET, buffer_lock_option, 0)
+        response = await send_file(request, tmp_path / "file", "etag")
+        options = (socket.SO_SNDBUF, buffer_lock_option)
+        buffer_options.set_result([connection.getsockopt(socket.SOL_SOCKET, option) for option in options])
+        return response
+
+    node = await servers.start_node([web.get("/v1/file", send_download)])
+    reader, _ = await servers.send_header(node, "GET /v1/file", "")
+    assert await read_reply(reader) == body
+    buffer_bytes, lock_flags = await buffer_options
+    assert buffer_bytes >= len(body) and lock_flags == 0
 
 
 async def test_connection_is_reusable_after_the_consumer_refuses_a_body(servers):

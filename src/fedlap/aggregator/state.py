@@ -5,10 +5,9 @@ import functools
 import secrets
 from concurrent.futures import Executor
 
-import psutil
-
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.aggregator.cpu_meter import CpuMeter
 from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.seal import SealFence
 from fedlap.aggregator.spool import Spool
@@ -37,6 +36,7 @@ class AggregatorState:
         self._node = node
         self._coordinators = coordinators
         self._executor = executor
+        self._cpu_meter = CpuMeter()
         self._fold_tasks: dict[int, asyncio.Task[None]] = {}
         self._loading_catalog: JobCatalog | None = None
         self._view_lock = asyncio.Lock()
@@ -54,7 +54,7 @@ class AggregatorState:
             open_round.get_progress(request.cursors.get(number, 0))
             for number, open_round in sorted(self.rounds.items())
         )
-        busy_share = psutil.cpu_percent() / 100
+        busy_share = self._cpu_meter.measure_busy_share()
         return AggregatorStatus(
             self.incarnation, view.epoch, view.sequence, rounds, self.spool.reserved_bytes, busy_share
         )

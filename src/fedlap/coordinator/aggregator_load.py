@@ -48,7 +48,7 @@ class AggregatorLoad:
         self._totals: defaultdict[int, dict[str, _UploadTotals]] = defaultdict(dict)
         self.weights = dict(hints.aggregator_weights)
         self.busy_share = hints.aggregator_busy_share
-        """Share of the aggregator hosts' CPU time that was in use during the last round's uploads."""
+        """The aggregators' mean busy share during the last round's uploads."""
 
     def record_sample(self, round_number: int, node_id: str, sample: LoadSample, now: float) -> None:
         totals = self._totals[round_number].setdefault(node_id, _UploadTotals(sample.delivered_count, now))

@@ -63,7 +63,7 @@ class AggregatorStatus(Message, frozen=True):
     rounds: tuple[RoundProgress, ...] = ()
     spool_bytes: int = 0
     busy_share: float = 0.0
-    """Share of the host's CPU time that was not idle since the previous status."""
+    """Busy share of the host's CPUs or of the event loop since the previous status, whichever is higher."""
 
 
 class SealLabel(Message, frozen=True):

@@ -22,9 +22,10 @@ def get_connection(request: web.Request) -> TlsConnection:
 
 
 async def receive_body(request: web.Request, max_size_bytes: int, consume: Consumer) -> None:
-    """Pass the body to `consume` in order, in worker threads. The view is valid during the call only.
+    """Pass the body to `consume` in order, in worker threads unless the body is small.
 
-    An exception of `consume` propagates, and the connection can still carry the reply.
+    The view is valid during the call only. An exception of `consume` propagates, and the connection
+    can still carry the reply.
     """
     size_bytes = request.content_length
     if size_bytes is None or size_bytes > max_size_bytes or request.content.is_eof():
@@ -35,7 +36,9 @@ async def receive_body(request: web.Request, max_size_bytes: int, consume: Consu
         parsed = b"".join(iter(request.content.read_nowait, b""))
         reception = transfers.Reception(connection, size_bytes - len(parsed), consume)
         unparsed_bytes = reception.remaining_bytes
-        if parsed:
+        if parsed and reception.is_inline:
+            consume(memoryview(parsed))
+        elif parsed:
             await asyncio.to_thread(consume, memoryview(parsed))
         del parsed
         # aiohttp defers the end of a body whose last bytes filled its buffer until that buffer is read.

@@ -28,6 +28,8 @@ class ConnectionOwner(Protocol):
     connections: dict[int, "TlsConnection"]
     receivers: TransferWorkers
     senders: TransferWorkers
+    inline_receivers: TransferWorkers
+    inline_senders: TransferWorkers
     create_protocol: Callable[[], asyncio.Protocol]
 
 

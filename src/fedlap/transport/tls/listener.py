@@ -39,6 +39,8 @@ class TlsListener:
         # Separate threads, so that a slow disk under uploads does not stall downloads.
         self.receivers = TransferWorkers(min(thread_count, _MAX_WORKER_COUNT), select.EPOLLIN)
         self.senders = TransferWorkers(min(thread_count, _MAX_WORKER_COUNT), select.EPOLLOUT)
+        self.inline_receivers = TransferWorkers(0, select.EPOLLIN)
+        self.inline_senders = TransferWorkers(0, select.EPOLLOUT)
         self._context = context
         self._sockets: list[socket.socket] = []
         self._loop = asyncio.get_running_loop()
@@ -74,8 +76,8 @@ class TlsListener:
         for epoll in (self.epoll, self.handshake_epoll):
             self._loop.remove_reader(epoll.fileno())
             epoll.close()
-        self.receivers.close()
-        self.senders.close()
+        for workers in (self.receivers, self.senders, self.inline_receivers, self.inline_senders):
+            workers.close()
 
     def _dispatch_events(self, epoll: select.epoll, max_event_count: int) -> None:
         for descriptor, events in epoll.poll(0, max_event_count):

@@ -1,6 +1,7 @@
-"""Bulk transfers that run in worker threads, directly on a connection's socket."""
+"""Bulk transfers directly on a connection's socket. Large ones run in worker threads."""
 
 import asyncio
+import contextlib
 import os
 import socket
 import threading
@@ -14,11 +15,15 @@ from fedlap.transport.tls.workers import TransferWorkers
 STALL_TIMEOUT_SECONDS = 60.0
 """A peer that moves no byte for this long is disconnected."""
 
+MAX_INLINE_BYTES = 2**20
+"""The event loop moves up to this size itself: threads would spend more on the interpreter lock."""
+
 _CHECK_INTERVAL_SECONDS = 2.0
 _BUFFERS_PER_STEP = 4
 _MAX_LOW_WATER_BYTES = 2**19
 _TAIL_BYTES = 2**17
 _FILE_READ_BYTES = 2**18
+_SO_BUF_LOCK = 72
 
 # Every TLS record releases and takes the interpreter lock, which costs a context switch if another
 # thread does the same. Under this lock a thread moves a whole buffer of records without that contention.
@@ -28,6 +33,7 @@ _record_lock = threading.Lock()
 class _Transfer:
     def __init__(self, connection: TlsConnection, size_bytes: int) -> None:
         self.remaining_bytes = size_bytes
+        self.is_inline = size_bytes <= MAX_INLINE_BYTES
         self._connection = connection
         self._socket = connection.socket
 
@@ -73,7 +79,8 @@ class Reception(_Transfer):
     async def run(self) -> None:
         try:
             self._update_low_water_mark()
-            await self._run_in_workers(self._connection.owner.receivers)
+            owner = self._connection.owner
+            await self._run_in_workers(owner.inline_receivers if self.is_inline else owner.receivers)
         finally:
             if not self._connection.is_closing():
                 self._set_low_water_mark(1)
@@ -132,7 +139,19 @@ class FileTransmission(_Transfer):
         self._stop = stop
 
     async def run(self) -> None:
-        await self._run_in_workers(self._connection.owner.senders)
+        if self.is_inline:
+            self._enlarge_send_buffer()
+        owner = self._connection.owner
+        await self._run_in_workers(owner.inline_senders if self.is_inline else owner.senders)
+
+    def _enlarge_send_buffer(self) -> None:
+        """Let the kernel take a small body in one step, where a slow link would need a dozen."""
+        # Linux before 5.14 cannot resume its own tuning of the size, which larger bodies need.
+        with contextlib.suppress(OSError):
+            if self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < self.remaining_bytes:
+                lock_flags = self._socket.getsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK)
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self.remaining_bytes)
+                self._socket.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, lock_flags)
 
     def _run_step(self, buffer: memoryview) -> bool:
         write = self._socket.write

@@ -1,4 +1,4 @@
-"""Threads that run a step of a transfer whenever its socket is ready, without waking the event loop."""
+"""Runs a step of a transfer whenever its socket is ready: in threads, or on the event loop."""
 
 import asyncio
 import contextlib
@@ -12,6 +12,7 @@ Step = Callable[[memoryview], bool]
 """Moves the bytes that are ready, using the thread's buffer. Returns True when the transfer is complete."""
 
 BUFFER_SIZE_BYTES = 2**19
+_STEPS_PER_CALLBACK = 16
 
 
 @dataclasses.dataclass(frozen=True)
@@ -21,7 +22,10 @@ class _RegisteredStep:
 
 
 class TransferWorkers:
-    """Memory is one buffer per thread. The kernel's socket buffers hold everything per connection."""
+    """Memory is one buffer per thread. The kernel's socket buffers hold everything per connection.
+
+    With a `thread_count` of 0, the event loop runs the steps.
+    """
 
     def __init__(self, thread_count: int, event_mask: int) -> None:
         self._loop = asyncio.get_running_loop()
@@ -34,6 +38,9 @@ class TransferWorkers:
         self._threads = [threading.Thread(target=self._run_steps, daemon=True) for _ in range(thread_count)]
         for thread in self._threads:
             thread.start()
+        if not self._threads:
+            buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
+            self._loop.add_reader(self._epoll.fileno(), self._run_ready_steps, buffer)
 
     def start_transfer(self, descriptor: int, step: Step) -> asyncio.Future[BaseException | None]:
         """Return a future of the exception that ended `step`, if any. `descriptor` stays open until then."""
@@ -43,6 +50,7 @@ class TransferWorkers:
 
     def close(self) -> None:
         """Stop the threads. Every transfer must have ended."""
+        self._loop.remove_reader(self._epoll.fileno())
         os.eventfd_write(self._stop_descriptor, 1)
         for thread in self._threads:
             thread.join()
@@ -52,6 +60,10 @@ class TransferWorkers:
     def _run_steps(self) -> None:
         buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
         while (descriptor := self._epoll.poll(maxevents=1)[0][0]) != self._stop_descriptor:
+            self._run_step(descriptor, buffer)
+
+    def _run_ready_steps(self, buffer: memoryview) -> None:
+        for descriptor, _ in self._epoll.poll(0, _STEPS_PER_CALLBACK):
             self._run_step(descriptor, buffer)
 
     def _run_step(self, descriptor: int, buffer: memoryview) -> None:
