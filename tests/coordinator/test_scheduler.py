@@ -114,3 +114,9 @@ def test_a_first_cohort_that_never_delivers_is_supplemented(elapsed_seconds, has
     fleet.now += elapsed_seconds
     fleet.check_in_clients()
     assert bool(fleet.scheduler.plan_additions(fleet.job, fleet.now)) == has_additions
+
+
+@pytest.mark.parametrize(("is_short_of_clients", "expected_rate"), [(False, 75), (True, 200)])
+def test_idle_clients_ask_less_often_while_the_cohort_is_full(is_short_of_clients, expected_rate):
+    retry_seconds = Population(20_000).compute_retry_seconds(5.0, 2200, is_short_of_clients)
+    assert 20_000 / retry_seconds == pytest.approx(expected_rate)

@@ -31,6 +31,8 @@ _POLLS_PER_STALL_TIMEOUT = 30
 _UNMEASURED_POLL_SECONDS = 0.05
 # Followers wait this share of the stall timeout for a silent leader: 5 s in a job with long rounds.
 _LEADER_TIMEOUT_SHARE = 0.25
+# An announcement occupies the leader for about this long per client, and a successor would need longer.
+_LEADER_TIMEOUT_SECONDS_PER_CLIENT = 1e-3
 # A poll scans the roster. With a fixed interval, a large roster would leave no time for check-ins.
 _POLL_SECONDS_PER_CLIENT = 20e-6
 # The time to answer one held check-in. Aggregators get the time of all answers to fetch a new version
@@ -105,13 +107,18 @@ class JobRunner:
         while True:
             timing = self.scheduler.timing
             self._pool.timeout_seconds = timing.stall_timeout_seconds
-            if timing.block_seconds:
-                self._store.set_leader_timeout(_LEADER_TIMEOUT_SHARE * timing.stall_timeout_seconds)
+            client_count = len(self.scheduler.roster.clients)
+            self._store.set_leader_timeout(
+                max(
+                    _LEADER_TIMEOUT_SHARE * timing.stall_timeout_seconds if timing.block_seconds else 0.0,
+                    _LEADER_TIMEOUT_SECONDS_PER_CLIENT * client_count,
+                )
+            )
             self._pool.poll_seconds = max(
                 timing.stall_timeout_seconds / _POLLS_PER_STALL_TIMEOUT
                 if timing.block_seconds
                 else _UNMEASURED_POLL_SECONDS,
-                _POLL_SECONDS_PER_CLIENT * len(self.scheduler.roster.clients),
+                _POLL_SECONDS_PER_CLIENT * client_count,
             )
             self._collect_deliveries()
             self._pool.sample_load(self.job_id, self.scheduler.load, get_time())

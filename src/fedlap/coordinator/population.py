@@ -4,6 +4,8 @@ import random
 
 # Check-ins per second from uninvited clients. Each costs the leader a TLS handshake.
 _MAX_CHECK_IN_RATE = 200.0
+# The same while a full cohort is training, whose announcements need the leader's event loop.
+_MAX_TRAINING_CHECK_IN_RATE = 75.0
 _RETRY_RANGE_SECONDS = (1.0, 1800.0)
 # Uninvited check-ins per round as a multiple of the cohort: enough to choose the least used clients.
 _SUPPLY_FACTOR = 0.7
@@ -29,7 +31,9 @@ class Population:
         supply_factor = _SHORTAGE_SUPPLY_FACTOR if is_short_of_clients else _SUPPLY_FACTOR
         supply_seconds = (round_seconds or 0.0) * self.size / (supply_factor * cohort_size)
         shortest, longest = _RETRY_RANGE_SECONDS
-        return max(min(supply_seconds, longest), self.size / _MAX_CHECK_IN_RATE, shortest)
+        is_training = round_seconds is not None and not is_short_of_clients
+        max_rate = _MAX_TRAINING_CHECK_IN_RATE if is_training else _MAX_CHECK_IN_RATE
+        return max(min(supply_seconds, longest), self.size / max_rate, shortest)
 
 
 def add_jitter(mean_seconds: float) -> float:

@@ -108,20 +108,25 @@ class Participant:
             )
             if epoch is None or leader_id is None or heartbeat_count != self.replica.heartbeat_count:
                 silent_count = 0
-            elif silent_count >= timeout_tick_count or (
-                silent_count == PROBE_TICK_COUNT and await self._has_leader_stopped(leader_id, epoch)
-            ):
-                logger.info("%s, the leader of epoch %d, does not answer", leader_id, epoch)
-                self.replica.forget_leader(epoch)
+            elif silent_count >= timeout_tick_count:
+                self._forget_leader(leader_id, epoch, f"no heartbeat for {silent_count * TICK_SECONDS:.1f} s")
+            elif silent_count == PROBE_TICK_COUNT and (reason := await self._probe_leader(leader_id, epoch)):
+                self._forget_leader(leader_id, epoch, reason)
 
-    async def _has_leader_stopped(self, leader_id: str, epoch: int) -> bool:
+    def _forget_leader(self, leader_id: str, epoch: int, reason: str) -> None:
+        logger.info("%s, the leader of epoch %d, does not answer: %s", leader_id, epoch, reason)
+        self.replica.forget_leader(epoch)
+
+    async def _probe_leader(self, leader_id: str, epoch: int) -> str | None:
+        """Return the evidence that the leader has stopped, or None if it leads or is only slow."""
         try:
             async with asyncio.timeout(SHORT_TIMEOUT_SECONDS):
-                return (await self.replica.network.send_request(leader_id, Query())).leader_epoch != epoch
+                reply = await self.replica.network.send_request(leader_id, Query())
         except TimeoutError:
-            return False
-        except UnavailableError:
-            return True
+            return None
+        except UnavailableError as error:
+            return f"the probe failed: {error}"
+        return None if reply.leader_epoch == epoch else f"its leader_epoch is {reply.leader_epoch}"
 
     async def _repeat_campaigns(self) -> None:
         while True:
