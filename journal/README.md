@@ -15,6 +15,7 @@ demo and the simulation; the README and the performance page were written after 
 | Learning | [Default learning rate, update limits and weighting](learning-rate.md) |
 |  | [Few chats and a long tenure](overfitting.md) |
 |  | [Cost of a training step](training-step.md) |
+|  | [Where the time of real training goes](real-training-time.md) |
 | Codec | [Patch coder](patch-coder.md) |
 |  | [Upload quantiser](upload-quantiser.md) |
 |  | [Codec kernels](codec-kernels.md) |
@@ -28,7 +29,10 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Moving large blobs between replicas](replication-transfer.md) |
 | Transport and operations | [The cost of a connection and of a request](connection-cost.md) |
 |  | [Restore and key rotation must not break a promise](backup-and-rotation.md) |
-| Scale | [The first full-size run](full-size.md) |
+| Scale | [The full-size runs](full-size.md) |
+|  | [What the leader does when aggregators are saturated](saturation.md) |
+|  | [The cost of committing a 200 MB block](commit-cost.md) |
+|  | [Small transfers belong on the event loop](small-transfers.md) |
 |  | [What delays a round of 2,200 phones](wide-critical-path.md) |
 |  | [Scaling out the aggregators, and what breaks at ten times the phones](scaling.md) |
 |  | [20,000 phones on one machine](fleet-scale.md) |
