@@ -59,7 +59,7 @@ seconds; the links need 43 for an upload and about 35 for a patch.
 | Round | Period | Upload | Slowest aggregator's | Download | Steps | Observation |
 |---|---|---|---|---|---|---|
 | 1 | | 77 | 97 | 38 | 20 | Equal weights. Saturation 0.83 |
-| 2-5 | 153-158 | 61-71 | 80-92 | 35-37 | 20 | A 3-core aggregator grows from 170 to 282 clients |
+| 2-5 | 153-158 | 61-71 | 74-92 | 35-37 | 20 | A 3-core aggregator grows from 170 to 282 clients |
 | 6 | 167 | 69 | 75 | 36 | 20 | An aggregator is killed; 2,184 of 2,205 updates count |
 | 7 | 205 | 58 | 126 | 64 | 20 | One machine, 90% busy without a pause, delivers at half speed. The round waits for 2,000 updates |
 | 8 | 140 | 90 | 103 | 37 | 20 | Its uploads met round 7's downloads. One spool disk was full for a moment |

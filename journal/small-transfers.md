@@ -3,7 +3,7 @@
 ## Problem
 
 `wide.toml` on 24 cores, beside other work, collapsed from round 9 on: `effective_ratio` 1.386, coverage 0.29. A patch that
-needs 2.3 s took up to 17 s. Each aggregator used 1.01 cores throughout, although it had 16 transfer and fold threads and
+needs 2.3 s took up to 17 s. Each aggregator used 1.01 cores throughout, although it had idle transfer threads and
 cores to spare. In its profile, 23% of the samples were wake-ups and context switches.
 
 The transfer threads were designed for 50 MB bodies ([aggregator-ingest.md](aggregator-ingest.md)). With 0.5 MB on a 1.3 Mbps
