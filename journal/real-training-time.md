@@ -3,7 +3,19 @@
 **Problem.** `real_training` should reach an `effective_ratio` of 1.10 with a `counted_work` of 0.95. On a busy machine
 its trainers took 1.31 times the calibrated T, and nobody knew how much of that was the product's.
 
-**Limit of this entry.** The full scenario, with 11 to 13 trainers, is still unmeasured on a quiet machine. These runs had
+**The full scenario**, on a 32-core virtual machine with nothing else running:
+
+| Seed | `effective_ratio` | `counted_work` | T | Training in the job | Ratio against training in the job |
+|---|---|---|---|---|---|
+| 14 | **1.419** | 0.986 | 3.14 s | 4.33 s | 1.03 |
+| 1 | **1.143** | 0.984 | 4.03 s | 4.47 s | 1.03 |
+| 2 | **1.216** | 0.989 | 3.82 s | 4.51 s | 1.03 |
+
+The goal is missed. The job takes the same time in each run, and T varies by 28%. A bfloat16 product that fits in the cache ran 7,900 to 11,600 times in 1.5 s
+on one core of the idle machine, 7,400 to 10,600 times on each of 12 and 5,400 to 8,600 on each of 32 (first 13 cores shown). That fits
+hyperthreads that the host shares out. Calibrating beside other trainers would meet the goal by changing the definition of T, so it was not done.
+
+**The search for a cause** came first. Those runs had
 8 cores of a shared 32-core AMD EPYC virtual machine, so they use `--set fleet.population=8 --set fleet.clients_per_round=4`:
 five trainers. The last four evaluate on four chats, after the job. `experiments/training/round_timeline.py` gives the breakdown.
 
