@@ -60,9 +60,18 @@ def test_extreme_upload_times_keep_every_aggregator_in_use():
     load, generator = AggregatorLoad(TimingHints(), 20), random.Random(1)
     for number in range(1, 200):
         for name in "abc":
-            record_uploads(load, number, name, 10, 10 ** generator.uniform(-6, 6))
+            record_uploads(load, number, name, 100, 10 ** generator.uniform(-6, 6))
         load.close_round(number)
         assert all(0.5 <= weight <= 1.5 for weight in load.weights.values())
+
+
+def test_few_uploads_per_aggregator_mean_equal_weights_and_no_saturation():
+    hints = TimingHints(aggregator_weights={"a": 0.8, "b": 1.2}, aggregator_busy_share=0.9)
+    load = AggregatorLoad(hints, 60)
+    for name, seconds in (("a", 1.0), ("b", 2.0)):
+        record_uploads(load, 1, name, 35, seconds)
+    load.close_round(1)
+    assert (load.weights, load.compute_saturation(1.0)) == ({}, 0)
 
 
 def test_a_new_leader_that_missed_the_uploads_keeps_the_measurements():

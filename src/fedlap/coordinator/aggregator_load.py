@@ -14,12 +14,14 @@ from fedlap.coordinator.state import TimingHints
 # one round. A lower gain, and a lower one still for few uploads, keep noise from moving clients.
 _WEIGHT_GAIN = 0.8
 _HALF_GAIN_UPLOAD_COUNT = 40
+# With fewer uploads per aggregator, the mix of links decides their time, and a busy host has other causes.
+_MIN_UPLOAD_COUNT = 64
 # Without saturation nothing else returns a weight to 1.
 _WEIGHT_DECAY = 0.95
 # Bounds an aggregator's spool, the loss when it fails, and the effect of deliberately slow uploads.
 _WEIGHT_RANGE = (0.5, 1.5)
 # From the first value on, a host's CPU may delay transfers. A saturated virtual machine measured 0.87.
-_BUSY_SHARE_RANGE = (0.6, 0.8)
+_BUSY_SHARE_RANGE = (0.75, 0.9)
 # Transfer time / training time: from the first value on, slack is short, and at the second there is none.
 _TRANSFER_SHARE_RANGE = (0.65, 0.85)
 
@@ -75,6 +77,9 @@ class AggregatorLoad:
             del self._totals[number]
         delivered_count = sum(totals.delivered_count for totals in measured.values())
         if 2 * delivered_count < self._clients_per_round:
+            return
+        if delivered_count < _MIN_UPLOAD_COUNT * len(measured):
+            self.weights, self.busy_share = {}, 0.0
             return
         upload_seconds = sum(totals.upload_seconds for totals in measured.values())
         self.busy_share = sum(totals.busy_seconds for totals in measured.values()) / upload_seconds
