@@ -114,7 +114,7 @@ async def test_version_altered_on_the_disk(tmp_path):
 async def test_announcement_before_the_majority(tmp_path, monkeypatch):
     store_on_majority = Leadership._store_on_majority
 
-    async def skip_followers(leadership, record):
+    async def skip_followers(leadership, record, is_deferred=None):
         if leadership.is_active:
             leadership.payload = record.payload
         else:
