@@ -58,3 +58,19 @@ link's rate in every round but the failover's. A wrong guess: that a machine has
 ten minutes, so the weights follow a moving target and level only part of the difference.
 
 The changes were measured together, and the old code did not run at this size. [full-size.md](full-size.md) has the full-size result.
+
+## A false positive
+
+The first version counted hosts as busy from 60%, at any cohort size. `realistic.toml` has slow uplinks and about 25 uploads per
+aggregator. With six simulations on one machine, the leader saw saturation in 731 of 900 rounds, so it stopped waiting for slow
+phones, and the links' noise drove the weights to 0.7-1.5. Seeds 12, 1 and 2:
+
+| Version | Machine | `effective_ratio` | `slow_link_share` |
+|---|---|---|---|
+| First version | Shared by six simulations | 1.092, 1.127, 1.091 | 0.211, 0.167, 0.173 |
+| First version | 8 idle cores | 1.062, 1.069, 1.062 | 0.218, 0.174, 0.169 |
+| Before this design | 8 idle cores | 1.057, 1.082, 1.072 | 0.213, 0.169, 0.168 |
+| Busy from 75%, and at least 64 uploads per aggregator | 8 idle cores | 1.044, 1.074, 1.063 | 0.226, 0.177, 0.174 |
+
+On idle machines the versions differ only by noise, and the fixed one did not run on the shared machine. The full-size run had the first
+version; its hosts were 85-92% busy, so the transfer time decided its saturation under either threshold.
