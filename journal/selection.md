@@ -60,6 +60,20 @@ links, which lose steps through no fault of their processor. And one tenure per 
 fleet, because phones leave early and most have yet to check in. A tenure also used to start at the invitation,
 so a slow link spent part of it catching up. The value 1.9 was chosen on the three seeds that are reported.
 
+## A longer tenure for slow links
+
+The slow links' share is close to its goal of 0.17 on two seeds. Near-identical versions measured 0.164 to 0.177 on them, so a run can miss it.
+`experiments/slow_link_tenure.patch` lengthens a tenure by a factor times the missing share of the median uplink. One run per cell, on 8 idle cores:
+
+| Factor | `slow_link_share`, seeds 12, 1, 2 | `effective_ratio` |
+|---|---|---|
+| 0 (shipped) | 0.226, 0.177, 0.174 | 1.044, 1.074, 1.063 |
+| 0.3 | 0.209, 0.163, 0.179 | 1.059, 1.084, 1.058 |
+| 0.6 | 0.211, 0.178, 0.170 | 1.063, 1.071, 1.073 |
+
+The expected gain at 0.3 was 8%, and none is visible. Tenures here probably end with the charging window, or slow links never
+finish catching up; neither was checked. The patch is not shipped.
+
 ## A ratio below 1
 
 Equal fleets measure 0.94 to 1.00, which looked like a fault of the emulation. It is not: of the full rounds in
