@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Set
 from dataclasses import dataclass
 
+from fedlap.coordinator.fleet_timing import clamp_value
 from fedlap.coordinator.state import TimingHints
 
 # Uploads of a saturated aggregator slow down in proportion to its clients, so a gain of 1 would level it in
@@ -88,9 +89,8 @@ class AggregatorLoad:
             for node_id, totals in measured.items()
         }
         scale = len(weights) / sum(weights.values())
-        lowest, highest = _WEIGHT_RANGE
         for node_id, weight in weights.items():
-            self.weights[node_id] = round(min(max(scale * weight, lowest), highest), 2)
+            self.weights[node_id] = round(clamp_value(scale * weight, _WEIGHT_RANGE), 2)
 
     def compute_saturation(self, transfer_share: float) -> float:
         """Return how much of a round's slack busy aggregators have used up, from 0 to 1.
@@ -111,4 +111,4 @@ class AggregatorLoad:
 
 def _scale_to_range(value: float, bounds: tuple[float, float]) -> float:
     """Return 0 up to the lower bound, 1 from the upper one, and a linear value between them."""
-    return min(max((value - bounds[0]) / (bounds[1] - bounds[0]), 0.0), 1.0)
+    return clamp_value((value - bounds[0]) / (bounds[1] - bounds[0]), (0.0, 1.0))

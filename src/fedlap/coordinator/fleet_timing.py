@@ -44,7 +44,7 @@ class FleetTiming:
         """Silence after which a peer counts as failed: a quarter of a round, within fixed bounds."""
         if (train_seconds := self.typical_train_seconds) is None:
             return _UNMEASURED_STALL_TIMEOUT_SECONDS
-        return _clamp_value(train_seconds / 4, _STALL_TIMEOUT_RANGE_SECONDS)
+        return clamp_value(train_seconds / 4, _STALL_TIMEOUT_RANGE_SECONDS)
 
     def get_slowness(self, client_id: str) -> float:
         """Return the client's training time / the median client's, or 1 until it is known."""
@@ -74,7 +74,7 @@ class FleetTiming:
             if 2 * len(reports) < cohort_size or len(reports) < self._min_report_count:
                 return None
             samples = list(reports.values())
-        self.block_seconds[block] = _clamp_value(median(samples), _TRAIN_RANGE_SECONDS)
+        self.block_seconds[block] = clamp_value(median(samples), _TRAIN_RANGE_SECONDS)
         return self.block_seconds[block]
 
     def update_slowness(self, block: int, reports: dict[str, float], cohort_ids: set[str]) -> None:
@@ -83,18 +83,17 @@ class FleetTiming:
             return
         slowness_by_client = self._slowness_by_client
         for client_id, seconds in reports.items():
-            slowness = _clamp_value(seconds / self.block_seconds[block], _SLOWNESS_RANGE)
+            slowness = clamp_value(seconds / self.block_seconds[block], _SLOWNESS_RANGE)
             previous = slowness_by_client.get(client_id, slowness)
             slowness_by_client[client_id] = previous + _SLOWNESS_GAIN * (slowness - previous)
         known = {key: value for key, value in slowness_by_client.items() if key in cohort_ids}
         is_representative = len(known) >= max(len(cohort_ids) / 2, self._min_report_count)
         scale = median(known.values()) if is_representative else 1.0
         self._slowness_by_client = {
-            key: _clamp_value(value / scale, _SLOWNESS_RANGE) for key, value in known.items()
+            key: clamp_value(value / scale, _SLOWNESS_RANGE) for key, value in known.items()
         }
         self.block_seconds = {
-            key: _clamp_value(value * scale, _TRAIN_RANGE_SECONDS)
-            for key, value in self.block_seconds.items()
+            key: clamp_value(value * scale, _TRAIN_RANGE_SECONDS) for key, value in self.block_seconds.items()
         }
 
     def predict_train_seconds(self, block: int) -> float | None:
@@ -129,5 +128,5 @@ class FleetTiming:
         return size_bytes / self.upload_bytes_per_second if self.upload_bytes_per_second else 0.0
 
 
-def _clamp_value(value: float, bounds: tuple[float, float]) -> float:
+def clamp_value(value: float, bounds: tuple[float, float]) -> float:
     return min(max(value, bounds[0]), bounds[1])
