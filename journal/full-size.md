@@ -73,7 +73,7 @@ The two late versions cost 1.8% of the work, which is the miss. The planned kill
 that turned slow without warning cost the most, and weights act only in the next round.
 
 The lost host took the records of 384 phones with it, so the audit reported their 319 counted updates as never created. A
-synthetic update depends only on the seed, the phone, the round and its steps. A second audit was given those 319 from the contributor
+synthetic update depends only on the seed, the phone, the round and its steps. A second audit (`experiments/audit_lost_host.py`) was given those 319 from the contributor
 lists, recomputed every version's sampled ranges, and found no violation.
 
 Six times one follower gave up the leader while it was alive. The other follower's pre-vote prevented an election each time.
