@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 
 from fedlap.operations import changes
+from fedlap.operations.device_profiles import read_client_ids
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime.config import load_node_config, update_node_settings
@@ -208,11 +209,23 @@ def test_list_of_devices_gets_one_private_profile_each(tmp_path, run_command):
 
 
 @pytest.mark.parametrize(
+    "text",
+    ["client_id\na\nb", '"Device ID"\n"a"\n"b"', "owner;device\nAnn;a\n;\nBo;b", "id\na\nid\nb", "a,,\nb,,"],
+)
+def test_the_header_of_a_list_of_devices_is_no_device(tmp_path, text):
+    (tmp_path / "devices.csv").write_text(text)
+    assert read_client_ids(tmp_path / "devices.csv") == ["a", "b"]
+
+
+@pytest.mark.parametrize(
     ("text", "expected_message"),
     [
         ("a\n../b", "line 2: '../b' is not a client id"),
         ("a\nb\na", "line 3: a repeats line 1"),
         ("\n", "no client"),
+        ("client_id\n", "no client"),
+        ("Serial\na-1\na-2", "line 1: 'Serial' could be a header"),
+        ("id,owner\na,Ann\n,Bo", "line 3: '' is not a client id"),
     ],
 )
 def test_invalid_list_of_devices_writes_no_profile(tmp_path, run_command, text, expected_message):

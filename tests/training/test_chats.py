@@ -1,9 +1,12 @@
 import json
+import math
 import os
 import traceback
 from pathlib import Path
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chat_formats import parse_chat
@@ -11,6 +14,7 @@ from fedlap.training.chats import ChatFile, list_client_ids, read_chats
 from tests.support.checkpoints import create_messages
 
 CONVERSATIONS = [create_messages("a\u2028b\x85c", "d\u2029 é"), create_messages("line\r\nbreak", "ok")]
+EXCHANGE = create_messages("a\n\nb", "c")
 LINES = [json.dumps({"messages": messages}, ensure_ascii=False) for messages in CONVERSATIONS]
 
 
@@ -23,8 +27,12 @@ LINES = [json.dumps({"messages": messages}, ensure_ascii=False) for messages in 
         "\r".join(LINES).encode(),
         "\r\n".join(LINES).encode("utf-16"),
         b"".join((line + "\n").encode("utf-8-sig") for line in LINES),
+        "".join(LINES).encode(),
+        "".join(line + r"\n" for line in LINES).encode(),
+        ",\n".join(LINES).encode(),
+        "\n".join(json.dumps(json.loads(line), indent=2) for line in LINES).encode(),
     ],
-    ids=["clean", "crlf-and-bom", "blank-lines", "cr", "utf-16", "concatenated-files"],
+    ids=["clean", "crlf", "blank", "cr", "utf-16", "boms", "unseparated", "escaped", "commas", "indented"],
 )
 def test_failure_case_17_separators_and_encodings_give_the_same_chats(tmp_path, content):
     (tmp_path / "chats.jsonl").write_bytes(content)
@@ -42,8 +50,9 @@ def test_failure_case_17_separators_and_encodings_give_the_same_chats(tmp_path, 
         b'{"messages": "SECRET"}',
         b'["SECRET"]',
         b'{"SECRET": ' + b"[" * 100_000,
+        b'{"prompt": "SECRET \\ud83d", "completion": "SECRET"}',
     ],
-    ids=["truncated", "encoding", "role", "no-content", "type", "array", "nesting"],
+    ids=["truncated", "encoding", "role", "no-content", "type", "array", "nesting", "surrogate"],
 )
 def test_failure_case_18_a_broken_line_is_named_without_its_text(tmp_path, line):
     (tmp_path / "chats.jsonl").write_bytes(LINES[0].encode() + b"\n\n" + line + b"\n")
@@ -102,8 +111,18 @@ def test_an_invalid_field_is_refused_by_name(fields):
         {"prompt": "a\n\nb", "completion": "c"},
         {"prompt": create_messages("a\n\nb"), "completion": [{"role": "assistant", "content": "c"}]},
         {"prompt": "a\n\nb", "chosen": "c", "rejected": "d"},
+        {"prompt": "a\n\nb", "chosen": "a\n\nbc", "rejected": "a\n\nbd"},
+        {"prompt": "a\n\nb", "chosen": EXCHANGE, "rejected": create_messages("a\n\nb", "d")},
+        {"prompt": "a\n\nb", "chosen": EXCHANGE, "messages": EXCHANGE},
+        {"prompt": EXCHANGE[:1], "chosen": EXCHANGE},
+        {"chosen": EXCHANGE},
+        {"prompt": "a", "input": "b", "completion": "c"},
+        {"messages": EXCHANGE[:1], "response": "c"},
+        {"messages": EXCHANGE, "instruction": "a", "input": "b", "output": "c"},
+        {"instruction": "a\n\nb", "input": math.nan, "system": math.nan, "output": "c"},
+        {"instruction": "a", "input": "b", "output": "c", "text": "Follow the instruction. a b ### c"},
+        {"messages": EXCHANGE, "metadata": {"reason": "It was imported."}, "title": "My trip to Oslo"},
     ],
-    ids=["sharegpt", "alpaca", "completion", "completion-messages", "preference"],
 )
 @pytest.mark.parametrize("is_array", [False, True])
 def test_common_formats_give_the_same_chat(tmp_path, record, is_array):
@@ -138,3 +157,131 @@ def test_an_interrupted_append_costs_only_its_own_line(tmp_path):
     path.write_text("text,label\n")
     with pytest.raises(InvalidInputError, match="line 1"):
         ChatFile(path)
+
+
+@pytest.mark.parametrize("last_line", [LINES[1] * 2, LINES[1] + ",", LINES[1][:-1], "text"])
+def test_a_last_line_that_is_skipped_is_named(tmp_path, caplog, last_line):
+    (tmp_path / "chats").write_text(f"{LINES[1]}\n{last_line}")
+
+    assert ChatFile(tmp_path / "chats").index.size == 1
+    assert "line 2: invalid JSON" in caplog.text
+
+
+def test_a_field_that_occurs_twice_is_refused_by_name():
+    with pytest.raises(ValueError, match="`prompt` occurs twice"):
+        parse_chat(b'{"prompt": "a", "completion": "b", "prompt": "c", "completion": "d"}', 1)
+
+
+@pytest.mark.parametrize("name", ["arguments", "args", "parameters", "input"])
+def test_the_arguments_of_a_call_are_kept_under_any_of_their_names(name):
+    reply = {"role": "assistant", "tool_calls": [{"name": "find", name: {"city": "Oslo"}, "index": 0}]}
+
+    chat = parse_record(messages=[*create_messages("a"), reply])
+
+    assert chat.messages[1]["tool_calls"][0]["function"] == {"name": "find", "arguments": {"city": "Oslo"}}
+    assert chat.reply_indexes == [1]
+
+
+@pytest.mark.parametrize(
+    "result",
+    [
+        [{"text": "Ferry", "seats": 3}],
+        [{"type": "ferry", "text": "Full"}],
+        {"text": "x", "n": 1},
+        [],
+        [1, 2],
+        0,
+    ],
+)
+def test_a_structured_tool_result_is_kept_whole(result):
+    chat = parse_record(messages=[{"role": "tool", "content": result}, EXCHANGE[1]])
+
+    assert (json.loads(chat.messages[0]["content"]), chat.reply_indexes) == (result, [1])
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        {"type": "reasoning", "text": "r"},
+        {"type": "thinking", "thinking": "r"},
+        {"thought": True, "text": "r"},
+    ],
+)
+def test_a_reasoning_part_is_not_the_visible_reply(part):
+    chat = parse_record(messages=create_messages("a", [part, {"type": "text", "text": "b"}]))
+
+    assert chat.messages[1] == {"role": "assistant", "content": "b", "reasoning_content": "r"}
+
+
+@pytest.mark.parametrize(
+    ("record", "name"),
+    [
+        ({"messages": EXCHANGE, "input": "Sunday"}, "input"),
+        ({"messages": EXCHANGE, "response": "d"}, "response"),
+        ({"messages": [{"role": "system", "content": "x"}, *EXCHANGE], "system": "y"}, "system"),
+        ({"prompt": "x", "chosen": EXCHANGE}, "chosen"),
+        ({"prompt": "a", "completion": "b", "context": ["x"]}, "context"),
+        ({"prompt": "a", "completion": "b", "options": ["Red", "Green"]}, "options"),
+        ({"prompt": "a", "completion": "b", "passage": "フェリーは九時に出ます"}, "passage"),
+        ({"messages": [EXCHANGE[0], EXCHANGE[1] | {"channel": "analysis"}]}, "channel"),
+        ({"messages": create_messages("a", [{"type": "summary", "text": "b"}, "c"])}, "summary"),
+    ],
+)
+def test_text_that_would_be_lost_is_refused_by_name(record, name):
+    chat = parse_record(**record)
+
+    assert chat.reply_indexes == []
+    assert f"`{name}`" in chat.unsupported_input
+
+
+def test_an_ignored_label_is_named_and_metadata_is_not(tmp_path, caplog):
+    record = {"messages": EXCHANGE, "department": "Customer Service", "createdAt": "1 May 2024", "id": 1}
+    (tmp_path / "chats").write_text(json.dumps(record))
+
+    assert list(ChatFile(tmp_path / "chats").index["reply_count"]) == [1]
+    assert caplog.messages == ["ignored fields that the model does not see: `department`"]
+
+
+def iterate_objects(value):
+    if isinstance(value, dict):
+        yield value
+    for item in value.values() if isinstance(value, dict) else value if isinstance(value, list) else ():
+        yield from iterate_objects(item)
+
+
+CALL_TURNS = [
+    {"role": "user", "content": [{"type": "text", "text": "When?"}]},
+    {"role": "assistant", "tool_calls": [{"function": {"name": "find", "arguments": {"city": "Oslo"}}}]},
+    {"role": "tool", "content": [{"text": "Ferry"}]},
+    {"role": "assistant", "content": "Nine."},
+]
+RECORDS = [
+    {"messages": CALL_TURNS},
+    {"conversations": [{"from": "human", "value": "When?"}, {"from": "gpt", "value": "Nine."}]},
+    {"instruction": "When?", "output": "Nine."},
+    {"prompt": CALL_TURNS[:1], "chosen": CALL_TURNS},
+]
+FIELD_NAMES = [
+    *("prompt", "instruction", "input", "context", "completion", "output", "response", "chosen", "system"),
+    *("history", "messages", "value", "content", "text", "thinking", "reasoning", "refusal", "args"),
+    *("parameters", "documents", "passage", "quoted_text", "title"),
+]
+
+
+@settings(max_examples=600, deadline=None, derandomize=True)
+@given(st.sampled_from(RECORDS), st.sampled_from(FIELD_NAMES), st.data())
+def test_a_sentence_in_any_field_of_any_object_is_used_or_named(record, name, data):
+    sentence, record = "It rains on Sunday.", json.loads(json.dumps(record))
+    value = data.draw(st.sampled_from([sentence, [sentence], {"text": sentence}, create_messages(sentence)]))
+    data.draw(st.sampled_from(list(iterate_objects(record)))).setdefault(name, value)
+    if sentence not in json.dumps(record):
+        return
+    try:
+        chat = parse_record(**record)
+    except ValueError as error:
+        assert "`" in str(error)
+        return
+
+    is_used = sentence in repr((chat.messages, chat.template_arguments))
+    is_refused = chat.unsupported_input and len(chat.messages) - 1 not in chat.reply_indexes
+    assert is_used or is_refused or chat.ignored_fields == ("title",)

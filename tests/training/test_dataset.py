@@ -93,3 +93,18 @@ def test_only_the_drawn_chats_are_tokenised(tmp_path, monkeypatch, chat_count):
     assert (
         0 < len(texts) <= 2 * 12
     )  # The prompt and the whole text of ten chats, the held-out one and the first.
+
+
+def test_replies_that_exceed_the_cache_are_not_tokenised_for_every_draw(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedlap.training.dataset._MAX_CACHED_TOKENS", 64 * 100)
+    replies = ["".join(f"{prefix}{index:04}" for index in range(2000)) for prefix in "ab"]
+    dataset = create_dataset(write_replies(tmp_path / "chats", replies))
+    texts, encode_text = [], TOKENIZER.encode
+    monkeypatch.setattr(
+        TOKENIZER, "encode", lambda text, **options: texts.append(text) or encode_text(text, **options)
+    )
+
+    drawn = draw_replies(dataset, 10_000)
+
+    assert sorted("".join(drawn)) == sorted("".join(replies))
+    assert sum(len(text) > 10_000 for text in texts) < len(drawn) / 25

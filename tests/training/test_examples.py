@@ -59,6 +59,18 @@ def test_failure_case_16_a_long_prompt_is_trimmed_and_its_reply_is_trained():
     assert len(examples[0].token_ids) == 32
 
 
+def test_every_window_starts_with_the_bos_token():
+    tokenizer = create_tokenizer("{{ bos_token }}" + CHATML_TEMPLATE)
+    tokenizer.add_special_tokens({"bos_token": "<s>"})
+
+    examples = create_examples(tokenizer, [create_chat("x" * 100, "y" * 100)], 32)
+
+    assert "".join(decode_targets(tokenizer, examples)) == "y" * 100 + END_OF_TURN
+    assert {(int(item.token_ids[0]), len(item.token_ids)) for item in examples} == {
+        (tokenizer.bos_token_id, 32)
+    }
+
+
 def test_failure_case_16_chats_without_a_trainable_reply_are_skipped_and_counted(caplog):
     tokenizer = create_tokenizer(
         "{{ raise_exception('no') if messages[0].content == 'bad' }}" + CHATML_TEMPLATE

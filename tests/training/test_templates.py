@@ -175,6 +175,38 @@ def test_a_field_that_the_template_cannot_express_is_refused_by_name(record, cau
     assert cause in encoder.skipped_replies.list_causes()[0]
 
 
+@pytest.mark.parametrize(
+    ("messages", "fields", "cause"),
+    [
+        ([*create_messages("a"), create_call("x") | {"content": "One moment."}], {}, "`content` beside"),
+        ([*create_messages("a"), create_call("Tromsø")], {}, "`tool_calls`"),
+        (
+            [*create_messages("At 9?"), {"role": "tool", "content": "9"}, *create_messages("a", "b")],
+            {},
+            "`tool`",
+        ),
+        (
+            [{"role": "user", "content": "a", "name": name} for name in ("Ann", "Bo")]
+            + create_messages("a", "b"),
+            {},
+            "`name`",
+        ),
+        (create_messages("a", "b"), {"documents": [{"body": "Closed today."}]}, "`documents`"),
+        (create_messages("a", "b"), {"chat_template_kwargs": {"persona": "You are a pilot."}}, "`persona`"),
+    ],
+)
+def test_text_that_the_template_drops_is_refused_although_the_rest_is_rendered(messages, fields, cause):
+    encoder = create_encoder(
+        "{% for m in messages if m.role != 'tool' %}<{{ m.role }}>"
+        "{{ m.tool_calls[0].function.name ~ 'city x' if m.tool_calls else m.content }}<end>"
+        + PROMPT
+        + "{% endif %}"
+    )
+
+    assert list_replies(encoder, messages=messages, **fields) == []
+    assert cause in encoder.skipped_replies.list_causes()[0]
+
+
 @pytest.mark.parametrize("family", ["llama", "glm", "gpt-oss"])
 def test_the_end_of_turn_tokens_are_found_when_the_configuration_lacks_them(family):
     template = create_encoder(TEMPLATES[family], []).template

@@ -1,228 +1,250 @@
 """Conversion of one JSON record (OpenAI, ShareGPT, Alpaca or prompt/completion) to a Chat.
 
-Errors name fields and never quote a record's text.
+A field that is not read here falls under the rule of record_fields.py. Errors never quote a record's text.
 """
 
+import json
 import re
 from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 
+from fedlap.training.record_fields import DECODER, Fields, quote_name
+
 Message = dict[str, Any]
 """`role` and `content`, and if present `tool_calls`, `tool_call_id`, `name` and `reasoning_content`."""
 
-_ROLES = {role: role for role in ("system", "developer", "user", "assistant", "tool")} | {
+SYSTEM_ROLES = ("system", "developer")
+_ROLES = {role: role for role in (*SYSTEM_ROLES, "user", "assistant", "tool")} | {
     "human": "user",
     **dict.fromkeys(("gpt", "model", "bot", "function_call"), "assistant"),
     **dict.fromkeys(("function", "function_response", "ipython", "observation"), "tool"),
 }
 _RESERVED_ARGUMENTS = ("tools", "documents", "continue_final_message", "return_assistant_tokens_mask")
-_PART_TYPE = re.compile(r"[a-z_]{1,32}")
+_TARGET_FLAGS = ("label", "train", "training", "trainable", "loss", "loss_mask", "kto_tag")
+# Their values are no sentences, but they change what a reply means or which part of it is a target.
+_UNSUPPORTED_FIELDS = (
+    *(name + suffix for name in ("image", "audio", "video", "attachment") for suffix in ("", "s", "_url")),
+    *("prefix", "partial", "train_detail", "masked", "is_error"),
+)
+_PROMPT_FIELDS = ("prompt", "instruction", "input", "context", "history")
+_ANSWER_FIELDS = ("completion", "output", "response", "chosen")
+_TEXT_TYPES = ("text", "input_text", "output_text", "refusal")
+_REASONING_TYPES = ("reasoning", "reasoning_text", "thinking")
+_MEDIA_TYPE = re.compile(r"(input_)?(image|audio|video|file|document)(_\w+)?")
+_Object = dict[str, Any]
 
 
-class _Annotated(msgspec.Struct, kw_only=True):
-    """The fields that say whether a message, or a whole record, is a training target."""
+@dataclass
+class _Turn:
+    message: Message
+    fields: Fields
+    is_target: bool
+    unsupported_input: str | None = None
 
-    weight: float | bool | None = None
-    label: Any = None
-    train: bool | None = None
-    training: bool | None = None
-    loss: bool | float | None = None
-    kto_tag: bool | None = None
-    image: Any = None
-    images: Any = None
-    audio: Any = None
-    audios: Any = None
-    video: Any = None
-    videos: Any = None
-    prefix: Any = None
-    partial: Any = None
-    train_detail: Any = None
-
-    def __post_init__(self) -> None:
-        if self.weight not in (None, 0, 1):
-            raise ValueError("`weight` must be 0 or 1")
-
-    @property
-    def is_target(self) -> bool:
-        flags = (self.weight, self.label, self.train, self.training, self.loss, self.kto_tag)
-        return all(flag is None or flag != 0 for flag in flags)
-
-    def find_unsupported_input(self) -> str | None:
-        names = ("image", "images", "audio", "audios", "video", "videos", "prefix", "partial", "train_detail")
-        return next((f"the field `{name}` is not supported" for name in names if getattr(self, name)), None)
+    def get_identity(self) -> str:
+        """Return a value that is equal only for turns that can replace each other."""
+        message = self.message | {"content": self.message["content"].strip()}
+        lost_names = [name for name, has_lost_text in self.fields.iterate_unread_fields() if has_lost_text]
+        return repr((message, self.unsupported_input, lost_names))
 
 
-class _ContentPart(msgspec.Struct):
-    type: str = "text"
-    text: str | None = None
-    refusal: str | None = None
-    thinking: str | None = None
-
-    def get_text(self) -> str | None:
-        return self.refusal if self.text is None else self.text
-
-
-class _Function(msgspec.Struct):
-    name: str
-    arguments: str | dict[str, Any] | None = None
+def _read_target_flags(fields: Fields) -> bool:
+    """Return False if a flag excludes the message, or the whole record, from the targets."""
+    fields.reserve_names(*_UNSUPPORTED_FIELDS)
+    if (weight := fields.take_value(float | bool, "weight")) not in (None, 0, 1):
+        raise ValueError("`weight` must be 0 or 1")
+    flags = [weight, *(fields.unread.pop(name) for name in _TARGET_FLAGS if name in fields.unread)]
+    return all(str(flag).lower() not in ("0", "0.0", "false") for flag in flags)
 
 
-class _ToolCall(msgspec.Struct):
-    id: str | None = None
-    function: _Function | None = None
-    name: str | None = None
-    arguments: str | dict[str, Any] | None = None
-
-    def convert_call(self) -> dict[str, Any]:
-        function = self.function or self
-        if not function.name:
-            raise ValueError("an entry of `tool_calls` has no function `name`")
-        call = {
-            "type": "function",
-            "function": {"name": function.name, "arguments": function.arguments or {}},
-        }
-        return call | {"id": self.id} if self.id else call
+def _read_call(parent: Fields, values: _Object) -> _Object:
+    call = function = parent.open_child(values)
+    call.take_value(str, "type")
+    if nested_values := call.take_value(_Object, "function"):
+        function = call.open_child(nested_values)
+    if not (name := function.take_value(str, "name")):
+        raise ValueError("an entry of `tool_calls` has no function `name`")
+    arguments = function.take_value(str | _Object, "arguments", "args", "parameters", "input")
+    converted = {"type": "function", "function": {"name": name, "arguments": arguments or {}}}
+    return converted | {"id": call_id} if (call_id := call.take_value(str, "id")) else converted
 
 
-class _Message(_Annotated):
-    role: str | None = None
-    content: str | list[str | _ContentPart] | dict[str, Any] | msgspec.UnsetType | None = msgspec.UNSET
-    speaker: str | None = msgspec.field(default=None, name="from")
-    value: str | None = None
-    name: str | None = None
-    refusal: str | None = None
-    reasoning_content: str | None = None
-    reasoning: str | None = None
-    thinking: str | None = None
-    tool_calls: list[_ToolCall] | None = None
-    function_call: _ToolCall | None = None
-    tool_call_id: str | None = None
-
-    def _list_parts(self) -> list[_ContentPart]:
-        content = self.content or self.value or self.refusal or []
-        if isinstance(content, dict):
-            if _ROLES.get((self.role or "").strip().lower()) != "tool":
-                return [msgspec.convert(content, _ContentPart)]
-            content = msgspec.json.format(msgspec.json.encode(content), indent=0).decode()
-        parts = [content] if isinstance(content, str) else content
-        return [_ContentPart(text=part) if isinstance(part, str) else part for part in parts]
-
-    def find_unsupported_input(self) -> str | None:
-        for part in self._list_parts():
-            if part.get_text() is None and part.thinking is None:
-                is_named = part.type != "text" and _PART_TYPE.fullmatch(part.type)
-                return (
-                    f"a content part {f'of type `{part.type}`' if is_named else 'without `text`'} is not text"
-                )
-        return super().find_unsupported_input()
-
-    def convert_message(self) -> Message:
-        role = (self.role or self.speaker or "").strip().lower()
-        if role not in _ROLES:
-            raise ValueError("`role` must be one of system, developer, user, assistant, tool")
-        calls = self.tool_calls or ([self.function_call] if self.function_call else [])
-        if self.content is msgspec.UNSET and self.value is None and not (calls or self.refusal):
-            raise ValueError("`content` is missing")
-        parts = self._list_parts()
-        text = "\n".join(filter(None, (part.get_text() for part in parts)))
-        if role == "function_call":
-            decoded = msgspec.json.decode(text, type=_ToolCall | list[_ToolCall])
-            calls, text = decoded if isinstance(decoded, list) else [decoded], ""
-        reasoning = self.reasoning_content or self.reasoning or self.thinking
-        optional_fields = {
-            "name": self.name,
-            "tool_calls": [call.convert_call() for call in calls],
-            "tool_call_id": self.tool_call_id,
-            "reasoning_content": reasoning or "\n".join(part.thinking for part in parts if part.thinking),
-        }
-        return {"role": _ROLES[role], "content": text} | {
-            name: value for name, value in optional_fields.items() if value
-        }
+def _is_content_part(part: Any) -> bool:
+    """Return whether an item of a tool's result is text or media, as opposed to data."""
+    if not isinstance(part, dict):
+        return isinstance(part, str)
+    is_text = isinstance(part.get("text"), str) and part.keys() <= {"type", "text", "annotations"}
+    part_type = str(part.get("type", "text"))
+    return (is_text and part_type in _TEXT_TYPES) or bool(_MEDIA_TYPE.fullmatch(part_type))
 
 
-_Turns = str | list[_Message] | None
+def _read_content(fields: Fields, role: str) -> tuple[list[str], list[str], str | None]:
+    """Return the visible texts, the reasoning texts, and why a part is neither."""
+    content = fields.take_value(
+        Any if role == "tool" else str | _Object | list[str | _Object], "content", "value"
+    )
+    parts = content if isinstance(content, list) else [] if content is None else [content]
+    if role == "tool" and content is not None and not (parts and all(map(_is_content_part, parts))):
+        parts = [json.dumps(content, ensure_ascii=False)]
+    texts, reasonings, problem = [], [], None
+    for values in parts:
+        if isinstance(values, str):
+            texts.append(values)
+            continue
+        part = fields.open_child(values)
+        part_type = part.take_value(str, "type") or "text"
+        if role == "assistant" and (part_type in _REASONING_TYPES or part.take_value(bool, "thought")):
+            reasonings.append(part.take_value(str, "text", "thinking", "reasoning"))
+        elif part_type in _TEXT_TYPES:
+            texts.append(part.take_value(str, "text", "refusal"))
+        else:
+            problem = problem or f"a content part of type {quote_name(part_type)} is not text"
+    return texts, reasonings, problem
 
 
-class _Record(_Annotated):
-    client_id: str | int | float | None = None
-    messages: list[_Message] | None = None
-    conversations: list[_Message] | None = None
-    conversation: list[_Message] | None = None
-    system: str | None = None
-    history: list[tuple[str, str]] | None = None
-    prompt: _Turns = None
-    instruction: str | None = None
-    input: str | None = None
-    context: Any = None
-    completion: _Turns = None
-    output: _Turns = None
-    response: _Turns = None
-    chosen: _Turns | _Message = None
-    tools: list[dict[str, Any]] | str | None = None
-    functions: list[dict[str, Any]] | str | None = None
-    documents: list[dict[str, Any]] | None = None
-    chat_template_kwargs: dict[str, Any] | None = None
+def _read_turn(record: Fields, values: _Object) -> _Turn:
+    fields = Fields(values, record)
+    role_name = (fields.take_value(str, "role", "from") or "").strip().lower()
+    if (role := _ROLES.get(role_name)) is None:
+        raise ValueError("`role` must be one of system, developer, user, assistant, tool")
+    calls = fields.take_value(_Object | list[_Object], "tool_calls", "function_call") or []
+    refusal = fields.take_value(str, "refusal")
+    if not ("content" in values or "value" in values or calls or refusal):
+        raise ValueError("`content` is missing")
+    texts, reasonings, problem = _read_content(fields, role)
+    text = "\n".join(map(record.record_text, filter(None, [*texts, refusal])))
+    if role_name == "function_call" and not calls:
+        calls, text = msgspec.json.decode(text, type=_Object | list[_Object]), ""
+    if role == "assistant":
+        reasonings.insert(0, fields.take_value(str, "reasoning_content", "reasoning", "thinking"))
+        # The Harmony format addresses reasoning and tool calls with these fields.
+        if fields.unread.get("channel") in ("analysis", "commentary") or fields.unread.get(
+            "recipient"
+        ) not in (None, "all"):
+            problem = problem or "the fields `channel` and `recipient` are not supported"
+    optional_fields = {
+        "name": fields.take_value(str, "name"),
+        "tool_calls": [_read_call(fields, call) for call in (calls if isinstance(calls, list) else [calls])],
+        "tool_call_id": fields.take_value(str, "tool_call_id"),
+        "reasoning_content": "\n".join(map(record.record_text, dict.fromkeys(filter(None, reasonings)))),
+    }
+    if optional_fields["reasoning_content"] and not (text.strip() or calls):
+        problem = problem or "a message has `reasoning_content` and no `content`"
+    message = {"role": role, "content": text} | {k: value for k, value in optional_fields.items() if value}
+    return _Turn(message, fields, _read_target_flags(fields), problem)
 
-    def split_messages(self) -> tuple[list[_Message], list[_Message]]:
-        """Return the messages that are only context, and those whose replies are targets."""
-        context = _list_turns("system", self.system or None)
-        dialogue = _get_first(self.messages, self.conversations, self.conversation)
-        if dialogue is not None:
-            if dialogue and "system" in (dialogue[0].role, dialogue[0].speaker):
-                context = []
-            if self.chosen is None:
-                return context, dialogue
-            return context + dialogue, _list_turns("assistant", self.chosen)
-        prompt = self.prompt
-        if self.instruction is not None or prompt is None:
-            texts = (self.instruction, self.input, self.context if isinstance(self.context, str) else None)
-            prompt = "\n\n".join(filter(None, texts)) or None
-        completion = _get_first(self.completion, self.output, self.response, self.chosen)
-        if prompt is None or completion is None:
+
+def _read_turns(record: Fields, role: str, value: str | _Object | list[_Object] | None) -> list[_Turn]:
+    """`role` applies if `value` is a text."""
+    value = {"role": role, "content": value} if isinstance(value, str) else value
+    return [_read_turn(record, item) for item in ([value] if isinstance(value, dict) else value or [])]
+
+
+def _read_prompt(record: Fields) -> tuple[list[_Turn], bool]:
+    """Return the turns of a record without a dialogue, and whether their replies are targets."""
+    history = record.take_value(list[tuple[str, str]], "history") or []
+    turns = [
+        turn
+        for question, answer in history
+        for turn in _read_turns(record, "user", question) + _read_turns(record, "assistant", answer)
+    ]
+    prompt = record.take_value(str | list[_Object], "instruction", "prompt")
+    if isinstance(prompt, list):
+        return turns + _read_turns(record, "user", prompt), bool(history)
+    texts = [prompt or "", record.take_value(str, "input") or ""]
+    if isinstance(record.unread.get("context"), str):
+        texts.append(record.take_value(str, "context"))
+    if text := "\n\n".join(map(record.record_text, dict.fromkeys(filter(None, texts)))):
+        turns.append(_Turn({"role": "user", "content": text}, Fields({}), False))
+    return turns, bool(history)
+
+
+def _append_answer(prompt: list[_Turn], answer: list[_Turn], name: str) -> list[_Turn]:
+    """Return the dialogue. `answer` continues `prompt`, or restates it as preference data sets do."""
+    identities = {turn.get_identity(): turn for turn in answer}
+    questions = [turn for turn in prompt if turn.message["role"] == "user"]
+    # A question that follows a question restates it, even if the two differ.
+    is_restated = bool(questions) and (
+        prompt[-1] is questions[-1] or questions[0].get_identity() in identities
+    )
+    if is_restated and answer[0].message["role"] in (*SYSTEM_ROLES, "user"):
+        for turn in prompt:
+            identities.get(turn.get_identity(), turn).is_target &= turn.is_target
+        prompt = [turn for turn in prompt if turn.get_identity() not in identities]
+        is_consistent = all(turn.message["role"] in SYSTEM_ROLES for turn in prompt)
+    else:
+        is_consistent = (
+            not prompt or not prompt[-1].message["role"] == answer[0].message["role"] == "assistant"
+        )
+    if not is_consistent:
+        answer[0].unsupported_input = f"the field `{name}` contradicts the rest of the dialogue"
+    return prompt + answer
+
+
+def _remove_implicit_prompt(record: Fields, prompt: list[_Turn]) -> None:
+    """Remove the prompt's text from the beginning of `chosen`, if `rejected` begins with it too."""
+    prefix = prompt[-1].message["content"] if prompt else ""
+    texts = [record.unread.get(name) for name in ("chosen", "rejected")]
+    if all(isinstance(text, str) and text.startswith(prefix) for text in texts):
+        record.unread["chosen"] = record.unread["chosen"].removeprefix(prefix)
+
+
+def _read_dialogue(record: Fields) -> list[_Turn]:
+    record.reserve_names(*_PROMPT_FIELDS)
+    dialogue = record.take_value(list[_Object], "messages", "conversations", "conversation")
+    turns, has_targets = (
+        _read_prompt(record) if dialogue is None else (_read_turns(record, "user", dialogue), False)
+    )
+    _remove_implicit_prompt(record, turns)
+    name = next((name for name in _ANSWER_FIELDS if record.unread.get(name)), "completion")
+    answer = _read_turns(
+        record, "assistant", record.take_value(str | _Object | list[_Object], *_ANSWER_FIELDS)
+    )
+    is_repeated = (
+        dialogue is not None
+        and all(
+            turn.get_identity() == other.get_identity()
+            for turn, other in zip(reversed(answer), reversed(turns), strict=False)
+        )
+        and len(answer) <= len(turns)
+    )
+    if not is_repeated:
+        if not answer or not (turns or len(answer) > 1):
             raise ValueError(
                 "expected `messages`, `conversations`, `instruction`/`output` or `prompt`/`completion`"
             )
-        history = [
-            _Message(role=role, content=text)
-            for pair in self.history or []
-            for role, text in zip(("user", "assistant"), pair, strict=True)
+        for turn in turns:
+            turn.is_target &= has_targets
+        turns = _append_answer(turns, answer, name)
+    record.reserve_names("system")
+    if not (turns and turns[0].message["role"] == "system"):
+        turns[:0] = _read_turns(record, "system", record.take_value(str, "system") or None)
+    return turns
+
+
+def _read_template_arguments(record: Fields) -> _Object:
+    tools = record.take_value(str | list[_Object], "tools", "functions") or []
+    if isinstance(tools, str):
+        tools = msgspec.json.decode(tools, type=list[_Object])
+    if not all(isinstance(tool.get("function", {}), dict) for tool in tools):
+        raise ValueError("`function` of an entry of `tools` must be an object")
+    arguments: _Object = record.take_value(_Object, "chat_template_kwargs") or {}
+    if name := next((name for name in _RESERVED_ARGUMENTS if name in arguments), None):
+        raise ValueError(f"`chat_template_kwargs` must not set `{name}`")
+    if tools:
+        arguments["tools"] = [
+            {"type": "function", "function": tool} if "name" in tool else tool for tool in tools
         ]
-        if history:
-            return context, history + _list_turns("user", prompt) + _list_turns("assistant", completion)
-        return context + _list_turns("user", prompt), _list_turns("assistant", completion)
-
-    def get_template_arguments(self) -> dict[str, Any]:
-        tools = self.tools or self.functions or []
-        if isinstance(tools, str):
-            tools = msgspec.json.decode(tools, type=list[dict[str, Any]])
-        if not all(isinstance(tool.get("function", {}), dict) for tool in tools):
-            raise ValueError("`function` of an entry of `tools` must be an object")
-        arguments = dict(self.chat_template_kwargs or {})
-        if name := next((name for name in _RESERVED_ARGUMENTS if name in arguments), None):
-            raise ValueError(f"`chat_template_kwargs` must not set `{name}`")
-        if tools:
-            arguments["tools"] = [
-                {"type": "function", "function": tool} if "name" in tool else tool for tool in tools
-            ]
-        return arguments | {"documents": self.documents} if self.documents else arguments
-
-
-def _get_first(*values: Any) -> Any:
-    return next((value for value in values if value is not None), None)
-
-
-def _list_turns(role: str, turns: _Turns | _Message) -> list[_Message]:
-    if isinstance(turns, str):
-        return [_Message(role=role, content=turns)]
-    return [turns] if isinstance(turns, _Message) else turns or []
+    documents = record.take_value(list[_Object], "documents")
+    return arguments | {"documents": documents} if documents else arguments
 
 
 @dataclass(frozen=True, repr=False)
 class Chat:
     line_number: int
-    """The position of the record, for a file that is one JSON array."""
+    """The position of the record, for a file that is not JSON Lines."""
     client_id: str | None
     messages: list[Message]
     reply_indexes: list[int]
@@ -233,27 +255,35 @@ class Chat:
     """Why later replies are missing from `reply_indexes`."""
     record: bytes = b""
     """The JSON that the chat was parsed from, on one line."""
+    ignored_fields: tuple[str, ...] = ()
+    """The names of the unread fields that hold numbers, labels or descriptions."""
 
 
-_DECODER = msgspec.json.Decoder(_Record)
+def parse_chat(line: bytes, line_number: int) -> Chat:
+    """Raise ValueError or RecursionError if `line` is not a chat."""
+    values = DECODER.decode(line.decode())
+    msgspec.json.encode(values)  # Raises for an unpaired surrogate, which no tokenizer accepts.
+    record = Fields(msgspec.convert(values, _Object))
+    turns, arguments = _read_dialogue(record), _read_template_arguments(record)
+    is_target, client_id = _read_target_flags(record), record.take_value(str | int | float, "client_id")
+    if isinstance(client_id, float):  # pandas writes 7 as 7.0 if a value is missing.
+        client_id = str(client_id).removesuffix(".0")
+    ignored_fields: dict[str, None] = {}
 
+    def find_lost_text(fields: Fields) -> str | None:
+        for name, has_lost_text in fields.iterate_unread_fields():
+            if has_lost_text:
+                return f"the field {quote_name(name)} is not supported; move it into a message or `metadata`"
+            ignored_fields[name] = None
+        return None
 
-def parse_chat(record: bytes, line_number: int) -> Chat:
-    """Raise ValueError or RecursionError if `record` is not a chat."""
-    decoded = _DECODER.decode(record)
-    context, dialogue = decoded.split_messages()
-    messages: list[Message] = []
-    reply_indexes, unsupported_input = [], decoded.find_unsupported_input()
-    for index, item in enumerate(context + dialogue):
-        messages.append(message := item.convert_message())
+    reply_indexes, problem = [], find_lost_text(record)
+    for index, turn in enumerate(turns):
         # A reply to input that the model does not see would teach it to invent that input.
-        unsupported_input = unsupported_input or item.find_unsupported_input()
+        problem = problem or turn.unsupported_input or find_lost_text(turn.fields)
+        message = turn.message
         is_reply = message["role"] == "assistant" and (message["content"].strip() or "tool_calls" in message)
-        is_target = decoded.is_target and item.is_target and index >= max(len(context), 1)
-        if is_reply and is_target and not unsupported_input:
+        if is_reply and is_target and turn.is_target and index and not problem:
             reply_indexes.append(index)
-    client_id = None if decoded.client_id is None else str(decoded.client_id)
-    if client_id and isinstance(decoded.client_id, float):  # pandas writes 7 as 7.0 if a value is missing.
-        client_id = client_id.removesuffix(".0")
-    arguments = decoded.get_template_arguments()
-    return Chat(line_number, client_id, messages, reply_indexes, arguments, unsupported_input, record)
+    messages, client_id = [turn.message for turn in turns], None if client_id is None else str(client_id)
+    return Chat(line_number, client_id, messages, reply_indexes, arguments, problem, line, (*ignored_fields,))

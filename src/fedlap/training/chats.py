@@ -5,6 +5,7 @@ import hashlib
 import io
 import json
 import logging
+import re
 import stat
 from array import array
 from collections import Counter
@@ -17,27 +18,38 @@ import numpy as np
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chat_formats import Chat, parse_chat
+from fedlap.training.record_fields import quote_name
 
 logger = logging.getLogger(__name__)
 
 _INDEX_DTYPE = np.dtype([(name, np.int64) for name in ("key", "offset", "line_number", "reply_count")])
-_MAX_LOGGED_CAUSES = 5
+_MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _PREFIX_BYTES = 4096
 _STALE_SIGNATURE = (0,)
+_RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
+
+
+def _is_json_lines(content: bytes) -> bool:
+    """Return False if `content` starts with an array, an indented object, or two records on one line."""
+    line = _strip_line(_strip_line(content).partition(b"\n")[0])
+    return not line.startswith(b"[") and line != b"{" and "trailing" not in _find_syntax_error(line)
 
 
 def _convert_to_lines(path: Path, content: bytes) -> bytes:
-    """Return `content`, in any of JSON's encodings and possibly one JSON array, as UTF-8 JSON Lines."""
+    """Return `content`, any sequence of JSON records in one of JSON's encodings, as UTF-8 JSON Lines."""
     try:
         if not (encoding := json.detect_encoding(content)).startswith("utf-8"):
             content = codecs.getincrementaldecoder(encoding)().decode(content).encode()
-        content = content.removeprefix(codecs.BOM_UTF8)
-        if not content.lstrip().startswith(b"["):
-            return content.replace(b"\r{", b"\n{")
-        records = msgspec.json.decode(content, type=list[msgspec.Raw])
-        return b"".join(bytes(record).translate(None, b"\r\n") + b"\n" for record in records)
+        if _is_json_lines(content):
+            return content
+        text, lines, stop = content.decode(), [], 0
+        while (match := _RECORD_SEPARATORS.match(text, stop)) and match.end() < len(text):
+            _, stop = json.JSONDecoder().raw_decode(text, match.end())
+            lines.append(text[match.end() : stop].encode().translate(None, b"\r\n") + b"\n")
+        return b"".join(lines)
     except (ValueError, RecursionError) as error:
-        raise InvalidInputError(f"{path}: {_describe_error(error)}") from None
+        line = f", line {error.lineno}" if isinstance(error, json.JSONDecodeError) else ""
+        raise InvalidInputError(f"{path}{line}: {_describe_error(error)}") from None
 
 
 def _open_lines(path: Path) -> BinaryIO:
@@ -46,8 +58,7 @@ def _open_lines(path: Path) -> BinaryIO:
     if file.seekable():
         prefix = file.read(_PREFIX_BYTES) + file.readline()
         file.seek(0)
-        is_utf8_with_line_feeds = json.detect_encoding(prefix).startswith("utf-8") and b"\r{" not in prefix
-        if is_utf8_with_line_feeds and not _strip_line(prefix).startswith(b"["):
+        if json.detect_encoding(prefix).startswith("utf-8") and _is_json_lines(prefix):
             return file
     with file:
         return io.BytesIO(_convert_to_lines(path, file.read()))
@@ -58,7 +69,12 @@ def _strip_line(line: bytes) -> bytes:
 
 
 def _describe_error(error: Exception) -> str:
-    return f"the text is not valid {error.encoding}" if isinstance(error, UnicodeDecodeError) else str(error)
+    if isinstance(error, UnicodeDecodeError | UnicodeEncodeError):
+        return f"the text is not valid {error.encoding}"
+    if isinstance(error, json.JSONDecodeError):
+        cause = "text follows the record" if error.msg == "Extra data" else error.msg.removesuffix(" at")
+        return f"invalid JSON at column {error.colno}: {cause}"
+    return str(error)
 
 
 def _parse_line(path: Path, line: bytes, line_number: int) -> Chat:
@@ -72,13 +88,18 @@ def _compute_key(line: bytes) -> int:
     return int.from_bytes(hashlib.sha256(line.rstrip()).digest()[:8], signed=True)
 
 
-def _is_interrupted_append(line: bytes) -> bool:
-    """Return whether `line` is an unterminated last line with incomplete JSON."""
+def _find_syntax_error(line: bytes) -> str:
+    """Unlike the json module, msgspec distinguishes "truncated" input from "trailing" characters."""
     try:
-        msgspec.json.decode(_strip_line(line), type=msgspec.Raw)
-    except (ValueError, RecursionError):
-        return not line.endswith(b"\n")
-    return False
+        msgspec.json.decode(_strip_line(line).replace(b"NaN", b"null"), type=msgspec.Raw)
+    except (ValueError, RecursionError) as error:
+        return str(error)
+    return ""
+
+
+def _is_interrupted_append(line: bytes) -> bool:
+    """Return whether `line` is an unterminated last line with the beginning of one record."""
+    return not line.endswith(b"\n") and "truncated" in _find_syntax_error(line)
 
 
 def iterate_chats(path: Path) -> Iterator[Chat]:
@@ -112,6 +133,7 @@ class SkippedReplies:
         self._first_line_numbers: dict[str, int] = {}
         self._counts = Counter[str]()
         self._last_entry: tuple[str, int] | None = None
+        self._ignored_fields: set[str] = set()
 
     def record_cause(self, cause: str, line_number: int) -> None:
         if (cause, line_number) != self._last_entry:
@@ -121,6 +143,7 @@ class SkippedReplies:
 
     def record_chat(self, chat: Chat) -> None:
         """Record what the chat file alone shows."""
+        self._ignored_fields.update(chat.ignored_fields)
         if chat.unsupported_input or not chat.reply_indexes:
             self.record_cause(chat.unsupported_input or "no assistant reply is a target", chat.line_number)
 
@@ -134,6 +157,11 @@ class SkippedReplies:
         """Log the causes, and reset the counts."""
         for cause in self.list_causes():
             logger.warning("skipped replies: %s", cause)
+        if names := sorted(set(map(quote_name, self._ignored_fields))):
+            logger.warning(
+                "ignored fields that the model does not see: %s", ", ".join(names[:_MAX_LOGGED_NAMES])
+            )
+        self._ignored_fields.clear()
         self._counts.clear()
         self._first_line_numbers.clear()
 
@@ -169,7 +197,11 @@ class ChatFile:
             self._signature, self._converted_content = _STALE_SIGNATURE, None
 
     def read_chat(self, row: np.void) -> Chat | None:
-        """Return the chat of a row of `index`, or None if the file no longer has it at that offset."""
+        line = self.read_line(row)
+        return None if line is None else _parse_line(self._path, line, int(row["line_number"]))
+
+    def read_line(self, row: np.void) -> bytes | None:
+        """Return the record of a row of `index`, or None if the file no longer has it at that offset."""
         content = self._converted_content
         try:
             with self._path.open("rb") if content is None else io.BytesIO(content) as file:
@@ -178,7 +210,7 @@ class ChatFile:
         except OSError:
             return None
         if _compute_key(line) == row["key"]:
-            return _parse_line(self._path, line, int(row["line_number"]))
+            return line
         self._signature = _STALE_SIGNATURE  # A rewrite can preserve the size and the timestamps.
         return None
 
@@ -204,7 +236,9 @@ class ChatFile:
                 try:
                     chat = _parse_line(self._path, line, line_number)
                 except InvalidInputError as error:
-                    if _strip_line(line) and not _is_interrupted_append(line):
+                    if _strip_line(line) and _is_interrupted_append(line):
+                        logger.warning("skipped the incomplete last line: %s", error)
+                    elif _strip_line(line):
                         error_count, first_error = error_count + 1, first_error or str(error)
                     continue
                 if self._client_id in (None, chat.client_id):

@@ -11,7 +11,7 @@ from fedlap.training.memorisation import MemorisationGuard
 
 # The first usable chat from this index on is held out, for as long as the file has it.
 _HELD_OUT_INDEX = 3
-# About 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
+# At most 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
 _MAX_CACHED_TOKENS = 2**20
 _SEGMENT_DTYPE = np.dtype(
     [("key", np.int64), *((name, np.int32) for name in ("chat", "segment", "example_count", "draw_count"))]
@@ -32,8 +32,8 @@ class ClientDataset:
         self._segments = np.empty(0, _SEGMENT_DTYPE)
         self._examples: Iterator[Example] = iter(())
         self._usable_key: int | None = None
-        self._cache: dict[int, list[Example]] = {}
-        self._cached_token_count = 0
+        self._cache: dict[tuple[int, int, int], Example] = {}
+        """By segment key, example count and example index, oldest first."""
 
     def refresh_chats(self) -> None:
         """Apply the additions and deletions in the chat file. Not during a round."""
@@ -54,7 +54,8 @@ class ClientDataset:
         for name in ("example_count", "draw_count"):
             segments[name][new_rows] = self._segments[name][old_rows]
         self._segments, self._examples = segments, iter(())
-        self._cache, self._cached_token_count = {}, 0
+        is_present = np.isin([key for key, *_ in self._cache], segments["key"])
+        self._cache = dict(itertools.compress(self._cache.items(), is_present))
 
     def count_examples(self) -> int:
         """Return the number of examples. It is 0 only if there is none, and an estimate otherwise."""
@@ -62,7 +63,7 @@ class ClientDataset:
         segments = self._segments
         if self._usable_key not in segments["key"]:
             rows = np.flatnonzero(segments["example_count"])
-            self._usable_key = next((segments["key"][row] for row in rows if self._encode_row(row)), None)
+            self._usable_key = next((segments["key"][row] for row in rows if self._load_example(row)), None)
         self._encoder.skipped_replies.log_causes()
         return int(segments["example_count"].sum())
 
@@ -77,31 +78,41 @@ class ClientDataset:
 
     def _iterate_examples(self, generator: np.random.Generator) -> Iterator[Example]:
         """Take one example from each segment in turn, so that a long chat does not fill a round."""
-        keys, example_counts, draw_counts = (
-            self._segments[name] for name in ("key", "example_count", "draw_count")
-        )
+        example_counts, draw_counts = self._segments["example_count"], self._segments["draw_count"]
         initial_counts = draw_counts.copy()
         while (rows := np.flatnonzero(draw_counts - initial_counts < example_counts)).size:
             pass_counts = draw_counts[rows] // example_counts[rows]
             for row in generator.permutation(rows[pass_counts == pass_counts.min()]):
-                if examples := self._encode_row(row):
+                if example := self._load_example(row):
                     draw_counts[row] += 1
-                    yield examples[(int(keys[row]) + int(draw_counts[row])) % len(examples)]
+                    yield example
                 else:
                     initial_counts[row] = draw_counts[row] - example_counts[row]
 
-    def _encode_row(self, row: int | np.integer) -> list[Example]:
-        """Tokenise a segment and record its number of examples. A chat that was just deleted has none."""
+    def _load_example(self, row: int | np.integer) -> Example | None:
+        """Return a segment's next example, and record its number of them. A deleted chat has none."""
         segment = self._segments[row]
-        if (chat := self._chat_file.read_chat(self._index[segment["chat"]])) is None:
-            return []
-        if (examples := self._cache.get(int(row))) is None:
-            examples = self._encoder.encode_segment(chat, int(segment["segment"]))
-            self._cached_token_count += sum(len(example.token_ids) for example in examples)
-            if self._cached_token_count <= _MAX_CACHED_TOKENS:
-                self._cache[int(row)] = examples
-        segment["example_count"] = len(examples)
-        return examples
+        chat_row, key = self._index[segment["chat"]], int(segment["key"])
+        position = key + int(segment["draw_count"]) + 1
+        count = max(int(segment["example_count"]), 1)
+        if example := self._cache.get((key, count, position % count)):
+            return example if self._chat_file.read_line(chat_row) else None
+        if (chat := self._chat_file.read_chat(chat_row)) is None:
+            return None
+        examples = self._encoder.encode_segment(chat, int(segment["segment"]))
+        segment["example_count"] = count = len(examples)
+        if not examples:
+            return None
+        # A segment's share of the cache is its share of the draws, so a reply of any length is tokenised
+        # about once per `capacity` draws.
+        capacity = _MAX_CACHED_TOKENS // self._encoder.max_length
+        cached_count = min(count, -(-capacity * count // int(self._segments["example_count"].sum())))
+        for index in (offset % count for offset in range(position, position + cached_count)):
+            self._cache.pop((key, count, index), None)
+            self._cache[key, count, index] = examples[index]
+        for cache_key in list(itertools.islice(self._cache, max(len(self._cache) - capacity, 0))):
+            del self._cache[cache_key]
+        return examples[position % count]
 
     def _select_held_out_example(self) -> None:
         previous_key = self._held_out_key

@@ -7,11 +7,10 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
-from fedlap.training.chat_formats import Message
+from fedlap.training.chat_formats import SYSTEM_ROLES, Message
 
 # Mistral's templates accept no other length.
 _CALL_ID_LENGTH = 9
-SYSTEM_ROLES = ("system", "developer")
 
 
 def decode_arguments(call: dict[str, Any]) -> Any:

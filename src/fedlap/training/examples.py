@@ -2,15 +2,15 @@
 
 import bisect
 import hashlib
+import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
 import torch
 
-from fedlap.training.chat_formats import Chat, Message
+from fedlap.training.chat_formats import SYSTEM_ROLES, Chat, Message
 from fedlap.training.chats import SkippedReplies
-from fedlap.training.dialects import SYSTEM_ROLES
 from fedlap.training.templates import ChatTemplate, RenderedReply, UnsupportedReplyError
 
 SEGMENT_REPLY_COUNT = 16
@@ -29,11 +29,14 @@ class Example:
         return hashlib.sha256(torch.cat([self.token_ids, self.target_positions]).numpy().data).digest()[:16]
 
 
-def split_into_windows(token_ids: list[int], targets: list[int], max_length: int) -> Iterator[Example]:
+def split_into_windows(
+    token_ids: list[int], targets: list[int], max_length: int, bos_count: int = 0
+) -> Iterator[Example]:
     """Cover the sorted `targets` with windows of at most `max_length` tokens.
 
     A window gives its first target at least half of `max_length` as context, if the text has that
-    much. So a long prompt loses its beginning, and no reply is cut off.
+    much. So a long prompt loses its beginning, and no reply is cut off. Every window starts with the
+    first `bos_count` tokens, without which a model such as Gemma predicts badly.
     """
     first_index = 0
     while first_index < len(targets):
@@ -41,9 +44,9 @@ def split_into_windows(token_ids: list[int], targets: list[int], max_length: int
         stop_index = bisect.bisect_left(targets, limit)
         stop = targets[stop_index - 1] + 1
         start = max(stop - max_length, 0)
-        yield Example(
-            torch.tensor(token_ids[start:stop]), torch.tensor(targets[first_index:stop_index]) - start
-        )
+        kept_count = min(bos_count, targets[first_index] - start)
+        window = token_ids[:kept_count] + token_ids[start + kept_count : stop]
+        yield Example(torch.tensor(window), torch.tensor(targets[first_index:stop_index]) - start)
         first_index = stop_index
 
 
@@ -51,7 +54,12 @@ class ExampleEncoder:
     def __init__(self, template: ChatTemplate, max_length: int) -> None:
         self.template = template
         self.skipped_replies = SkippedReplies()
-        self._max_length = max_length
+        self.max_length = max_length
+        self._bos_token_ids = {template.tokenizer.bos_token_id, *template.tokenizer.encode("")}
+
+    def count_bos_tokens(self, token_ids: Iterable[int]) -> int:
+        """Return the number of leading tokens that the tokenizer puts before any text."""
+        return len(list(itertools.takewhile(self._bos_token_ids.__contains__, token_ids)))
 
     def encode_chats(self, chats: Iterable[Chat]) -> Iterator[Example]:
         for chat in chats:
@@ -76,7 +84,11 @@ class ExampleEncoder:
             if sequences and prompt_ids[: len(sequences[-1][0])] == sequences[-1][0]:
                 targets = sequences.pop()[1] + targets
             sequences.append((prompt_ids + completion_ids, targets))
-        return [window for item in sequences for window in split_into_windows(*item, self._max_length)]
+        return [
+            window
+            for ids, targets in sequences
+            for window in split_into_windows(ids, targets, self.max_length, self.count_bos_tokens(ids))
+        ]
 
     def encode_reply(self, reply: RenderedReply) -> tuple[list[int], list[int]]:
         """Return the token ids of the prompt, as inference tokenises it, and of the completion."""
@@ -100,7 +112,7 @@ class ExampleEncoder:
         """Return `messages[:stop]` without the older turns that no window of a later reply can reach."""
         first = next((index for index in range(stop) if messages[index]["role"] not in SYSTEM_ROLES), stop)
         start, token_count = stop, 0
-        while start > first + 1 and (token_count < self._max_length or messages[start]["role"] == "tool"):
+        while start > first + 1 and (token_count < self.max_length or messages[start]["role"] == "tool"):
             start -= 1
             token_count += len(self._encode_text(messages[start]["content"].rpartition("</think>")[2])) + 1
         if start <= first + 1:

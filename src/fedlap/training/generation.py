@@ -20,7 +20,12 @@ def generate_replies(model: Any, encoder: ExampleEncoder, prompts: Sequence[list
     stop_token_ids = encoder.template.stop_token_ids
     context_length = limit_max_length(model.config, _MAX_PROMPT_TOKENS + _MAX_REPLY_TOKENS)
     reply_length = min(_MAX_REPLY_TOKENS, context_length // 2)
-    rows = (torch.tensor(prompt[reply_length - context_length :]) for prompt in prompts)
+
+    def truncate_prompt(prompt: list[int]) -> torch.Tensor:
+        bos_count = encoder.count_bos_tokens(prompt)
+        return torch.tensor(prompt[:bos_count] + prompt[reply_length - context_length :][bos_count:])
+
+    rows = map(truncate_prompt, prompts)
     while batch := list(itertools.islice(rows, _BATCH_SIZE)):
         input_ids, attention_mask = (
             torch.nn.utils.rnn.pad_sequence(tensors, batch_first=True, padding_side="left")

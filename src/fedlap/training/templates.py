@@ -8,7 +8,7 @@ import json
 import os
 import re
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import reduce
 from typing import Any
@@ -18,13 +18,13 @@ import jinja2
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chat_formats import Message
 from fedlap.training.dialects import Dialect, decode_arguments, iterate_dialects
+from fedlap.training.record_fields import is_sentence, iterate_leaves, quote_name
 
 _MARKER, _PROBE_TEXT = "fedlapMarker7f3a", "fedlapProbe7f3a"
 _THINK_START, _THINK_END = "<think>", "</think>"
 _INLINE_REASONING = re.compile(r"(?:\s*<think>)?(?P<reasoning>.*)</think>\s*", re.DOTALL)
 _INCOMPLETE_TAG = re.compile(r"<[^<>]*\Z")
-_WORD = re.compile(r"\w+")
-_COMPARED_CHARACTERS, _COMPARED_WORDS = 200, 3
+_WORD, _ESCAPE = re.compile(r"\w+"), re.compile(r"\\[nrt]")
 _PROBE_CALL = {"type": "function", "function": {"name": _PROBE_TEXT, "arguments": {}}}
 
 
@@ -43,41 +43,54 @@ class RenderedReply:
     """Ends with its only stop token."""
 
 
-def _iterate_inputs(message: Message) -> Iterator[tuple[str, str]]:
-    """Yield (field name, text) for what a template must not drop from a message."""
-    if "tool_calls" in message:
-        for call in message["tool_calls"]:
-            yield "`tool_calls`", call["function"]["name"]
-            values = arguments.values() if isinstance(arguments := decode_arguments(call), dict) else ()
-            yield from (
-                ("`tool_calls`", value) for value in values if isinstance(value, str) and value.isascii()
-            )
-    else:
-        yield f"the role `{message['role']}`", message["content"].rpartition(_THINK_END)[2]
+def _iterate_inputs(message: Message, is_reply: bool = True) -> Iterator[tuple[str, str]]:
+    """Yield (field name, text) for what a template must not drop from a message.
+
+    Templates remove reasoning, and the text beside a tool call, from earlier turns during inference too.
+    """
+    for call in message.get("tool_calls", ()):
+        leaves = iterate_leaves([call["function"]["name"], decode_arguments(call)])
+        yield from (("`tool_calls`", str(leaf)) for leaf in leaves if not isinstance(leaf, bool))
+    text = message["content"].rpartition(_THINK_END)[2]
+    if "tool_calls" not in message:
+        yield f"the role `{message['role']}`", text
+    elif is_reply:
+        yield "`content` beside `tool_calls`", text
 
 
-def _require_text(name: str, text: str, rendered_text: str) -> None:
-    """Compare the longest words, because templates trim, quote and escape text."""
-    words = sorted(_WORD.findall(text[-_COMPARED_CHARACTERS:]), key=len)[-_COMPARED_WORDS:]
-    if not all(word in rendered_text for word in words):
-        raise _DroppedInputError(f"the chat template drops {name}")
+def _iterate_prompt_inputs(
+    messages: Sequence[Message], arguments: dict[str, Any]
+) -> Iterator[tuple[str, str]]:
+    for message in messages:
+        yield from _iterate_inputs(message, is_reply=False)
+    speakers = {message.get("name") for message in messages if message["role"] == "user"} - {None}
+    if len(speakers) > 1:
+        yield from (("`name`, which distinguishes several users", str(name)) for name in speakers)
+    for name, value in arguments.items():
+        if name == "tools":
+            texts = [(tool.get("function") or {}).get("name", "") for tool in value]
+        elif name == "documents":
+            texts = [max(map(str, iterate_leaves(document)), key=len, default="") for document in value]
+        else:
+            texts = list(filter(is_sentence, iterate_leaves(value)))
+        yield from ((quote_name(name), str(text)) for text in texts)
+
+
+def _require_texts(inputs: Iterable[tuple[str, str]], rendered_text: str, suffix: str = "") -> None:
+    """Require each word as often as `inputs` have it. Templates trim, quote and escape the rest."""
+    inputs = list(inputs)
+    expected_counts = Counter(_WORD.findall(" ".join(text for _, text in inputs)))
+    # An escape sequence, or a template's own text, can adjoin a word.
+    for word in expected_counts - Counter(_WORD.findall(_ESCAPE.sub(" ", rendered_text))):
+        if rendered_text.count(word) < expected_counts[word]:
+            candidates = [(name, text) for name, text in inputs if word in _WORD.findall(text)]
+            dropped = [item for item in candidates if item[1].strip() not in rendered_text] or candidates
+            raise _DroppedInputError(f"the chat template drops {' or '.join(dict(dropped))}{suffix}")
 
 
 def _require_inputs(messages: Sequence[Message], arguments: dict[str, Any], reply: RenderedReply) -> None:
-    for message in messages[:-1]:
-        for name, text in _iterate_inputs(message):
-            _require_text(name, text, reply.prompt)
-    tool_names = [str((tool.get("function") or {}).get("name", "")) for tool in arguments.get("tools", ())]
-    call_names = [call["function"]["name"] for item in messages[:-1] for call in item.get("tool_calls", ())]
-    for name, count in Counter(tool_names + call_names).items():
-        if reply.prompt.count(name) < count:
-            raise _DroppedInputError(
-                "the chat template drops `tools`" + " or `tool_calls`" * (name in call_names)
-            )
-    for document in arguments.get("documents", ()):
-        _require_text("`documents`", str(document.get("text", "")), reply.prompt)
-    for name, text in _iterate_inputs(messages[-1]):
-        _require_text(name, text, reply.completion)
+    _require_texts(_iterate_prompt_inputs(messages[:-1], arguments), reply.prompt)
+    _require_texts(_iterate_inputs(messages[-1]), reply.completion)
     # Some templates print a list or an object where they expect text.
     if "[{'type': 'text'" in reply.completion and "[{'type'" not in messages[-1]["content"]:
         raise UnsupportedReplyError("the chat template expects `content` as text")
@@ -123,8 +136,7 @@ class ChatTemplate:
         if not _find_first(self._stop_tokens, completion):
             completion += self._call_ending if "tool_calls" in messages[-1] else self._text_ending
         completion = self._cut_after_stop_token(completion)
-        for name, text in _iterate_inputs(messages[-1]):
-            _require_text(f"{name} before the first stop token", text, completion)
+        _require_texts(_iterate_inputs(messages[-1]), completion, " before the first stop token")
         return RenderedReply(reply.prompt, completion)
 
     def _cut_after_stop_token(self, text: str) -> str:

@@ -1,0 +1,123 @@
+"""The fields of one JSON record, and the rule for those that no conversion has read.
+
+An unread field is metadata, is ignored with a warning that names it, or is lost text, which disqualifies
+the replies that could depend on it. See journal/training-targets.md.
+"""
+
+import json
+import re
+from collections import Counter
+from collections.abc import Iterator
+from typing import Any, Self
+
+import msgspec
+
+# Both match the last word of a field's name. No reply depends on the first kind, and few on the second.
+_METADATA_NAME = re.compile(
+    r"^_|(?:^|[\W_])(?:id|idx|uuid|index|hash|signature|timestamp|created|at|meta|metadata|usage|logprob"
+    r"|annotation|cache_control|rejected)s?$"
+)
+_DESCRIPTIVE_NAME = re.compile(
+    r"(?:^|[\W_])(?:time|date|version|model|source|dataset|licen[sc]e|author|annotator|name|title|category"
+    r"|categories|topic|tag|label|language|score|rating|feedback|comment|note|country|device|agent|header"
+    r"|moderation|extra|info)s?$"
+)
+# Three words, two words and a full stop, or a phrase in a script without spaces.
+_SENTENCE = re.compile(
+    r"[^\W\d]\S{0,32}\s+(?:\S*[^\W\d]\S{0,32}\s+\S*[^\W\d]|\S+[.!?])|[\u0e00-\u0eff\u2e80-\ud7ff]{5}"
+)
+_PRINTABLE_NAME = re.compile(r"[\w :.-]{1,32}", re.ASCII)
+
+
+def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(result := dict(pairs)) < len(pairs):
+        [(name, _)] = Counter(name for name, _ in pairs).most_common(1)
+        raise ValueError(f"the field {quote_name(name)} occurs twice in one object")
+    return result
+
+
+# Python's json module writes an empty cell of a pandas table as NaN.
+DECODER = json.JSONDecoder(
+    object_pairs_hook=_create_object, parse_constant=lambda name: None if name == "NaN" else float(name)
+)
+
+
+def quote_name(name: str) -> str:
+    """Return a field name for a message. A key that is no identifier could be a chat's text."""
+    return f"`{name}`" if _PRINTABLE_NAME.fullmatch(name) else "(name omitted)"
+
+
+def iterate_leaves(value: Any) -> Iterator[Any]:
+    """Yield the scalars in a JSON value, except null and blank strings."""
+    if isinstance(value, dict | list):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from iterate_leaves(item)
+    elif value is not None and str(value).strip():
+        yield value
+
+
+def is_sentence(value: Any) -> bool:
+    return isinstance(value, str) and _SENTENCE.search(value) is not None
+
+
+class Fields:
+    """A JSON object whose fields are removed as they are read."""
+
+    def __init__(self, values: dict[str, Any], parent: Self | None = None, is_strict: bool = False) -> None:
+        """`is_strict` objects are part of a message's text, so they have no labels."""
+        self.unread = dict(values)
+        self._is_strict = is_strict
+        self._requested_names: set[str] = set()
+        self._children: list[Fields] = []
+        self._read_texts: list[str] = parent._read_texts if parent else []
+
+    def take_value(self, value_type: Any, *names: str) -> Any:
+        """Remove and return the first of the synonyms `names` that is not null or blank."""
+        self._requested_names.update(names)
+        present_names = [name for name in names if self.unread.get(name) is not None]
+        if not present_names:
+            return None
+        name = next((name for name in present_names if self.unread[name]), present_names[0])
+        try:
+            return msgspec.convert(self.unread.pop(name), value_type)
+        except msgspec.ValidationError as error:
+            raise ValueError(f"`{name}`: {error}") from None
+
+    def reserve_names(self, *names: str) -> None:
+        """Count any value of these fields as lost text if it stays unread."""
+        self._requested_names.update(names)
+
+    def record_text(self, text: str) -> str:
+        """Record that `text` is part of the chat, so that a copy of it is not lost text."""
+        self._read_texts.append(text.strip())
+        return text
+
+    def open_child(self, values: dict[str, Any]) -> "Fields":
+        self._children.append(child := Fields(values, self, is_strict=True))
+        return child
+
+    def iterate_unread_fields(self) -> Iterator[tuple[str, bool]]:
+        """Yield (name, whether it has lost text) for the fields that have a value and are not metadata."""
+        for name, value in self.unread.items():
+            snake_case_name = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name).strip().lower()
+            leaves = [leaf for leaf in iterate_leaves(value) if leaf is not False]
+            if not leaves or _METADATA_NAME.search(snake_case_name):
+                continue
+            if self._is_strict:
+                yield name, True
+            elif snake_case_name in self._requested_names:
+                if not all(map(self._is_copy, leaves)):
+                    yield name, True
+            else:
+                texts = [leaf for leaf in leaves if isinstance(leaf, str) and not self._is_copy(leaf)]
+                has_text = bool(texts) and (not isinstance(value, str) or is_sentence(value))
+                yield name, has_text and not _DESCRIPTIVE_NAME.search(snake_case_name)
+        for child in self._children:
+            yield from child.iterate_unread_fields()
+
+    def _is_copy(self, leaf: Any) -> bool:
+        """Return whether `leaf` is part of one of the chat's texts, or a formatted copy of all of them."""
+        texts = self._read_texts
+        return isinstance(leaf, str) and (
+            any(leaf.strip() in text for text in texts) or all(text in leaf for text in texts)
+        )
