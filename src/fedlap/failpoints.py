@@ -1,8 +1,9 @@
-"""Named steps at which tests and scenarios inject faults.
+"""Named steps at which tests and scenarios inject faults, and by which the leader times a commit.
 
-A step is inert unless the process installs a handler. No production entry point installs one.
+A step injects nothing unless the process installs a handler. No production entry point installs one.
 """
 
+import time
 from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 
@@ -32,6 +33,8 @@ STEPS_BY_PHASE: dict[str, tuple[str, ...]] = {
 
 current_round: ContextVar[int | None] = ContextVar("current_round", default=None)
 """Round number for steps in code that does not know rounds, such as replication."""
+step_times: ContextVar[dict[str, float] | None] = ContextVar("step_times", default=None)
+"""Receives the monotonic time at which this context last reached each step."""
 
 _handler: Handler | None = None
 
@@ -44,5 +47,7 @@ def install_handler(handler: Handler | None) -> None:
 
 async def reach_step(step: str, round_number: int | None = None) -> None:
     """Mark that execution reached `step`. The handler may wait, raise or end the process."""
+    if (times := step_times.get()) is not None:
+        times[step] = time.monotonic()
     if _handler is not None:
         await _handler(step, current_round.get() if round_number is None else round_number)

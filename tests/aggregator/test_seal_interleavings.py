@@ -6,7 +6,7 @@ import random
 import msgspec
 import pytest
 
-from fedlap.aggregator.seal import SealFence
+from fedlap.aggregator.seal.fence import SealFence
 from fedlap.protocol.errors import FencedError, InvalidInputError
 from fedlap.protocol.seal_messages import SealLabel
 

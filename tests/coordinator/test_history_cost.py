@@ -14,7 +14,7 @@ from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.log import SEGMENT_LENGTH, BlobLog, Log
 from fedlap.protocol.manifest import Manifest
-from fedlap.replication import garbage, scrub
+from fedlap.replication.storage import garbage, scrub
 from tests.coordinator.fleet import run_tasks
 from tests.coordinator.jobs import create_change, create_job, create_summary
 from tests.replication.test_service import find_leader, run_services

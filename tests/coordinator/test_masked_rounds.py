@@ -8,8 +8,8 @@ import pytest
 
 from fedlap import failpoints
 from fedlap.aggregator.server import run_aggregator
+from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.coordinator.commit.preparer import VersionPreparer
-from fedlap.coordinator.commit.seal import SealAttempt
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.provisioning import get_node_directory

@@ -138,7 +138,7 @@ def test_back_to_back_commits_keep_the_cohort():
     fleet.commit_round()
     patch_size_bytes = fleet.job.history[-1].patch_size_bytes
     fleet.send_reports(dict.fromkeys(fleet.contributions, CheckIn("job", 1, patch_size_bytes)))
-    assert len(fleet.scheduler.invitations.take_census(patch_size_bytes, fleet.now).ready) == 11
+    assert len(fleet.scheduler.invitations.classify_clients(patch_size_bytes, fleet.now).ready) == 11
 
 
 def test_clients_that_still_catch_up_are_released_with_the_last_cohort():
@@ -171,8 +171,8 @@ def test_a_long_catch_up_is_progress_although_the_first_report_had_nothing_pendi
     for remaining_bytes in range(10**9, 10**8, -(10**7)):
         fleet.now += 1
         fleet.send_reports({"returning": CheckIn("job", 5, remaining_bytes)})
-    census = fleet.scheduler.invitations.take_census(1e5, fleet.now)
-    assert [client.client_id for client in census.catching_up] == ["returning"]
+    readiness = fleet.scheduler.invitations.classify_clients(1e5, fleet.now)
+    assert [client.client_id for client in readiness.catching_up] == ["returning"]
 
 
 def test_absent_clients_are_replaced_only_once():
@@ -200,5 +200,5 @@ def test_members_that_deliver_only_the_newer_round_do_not_count_as_supply():
     fleet.scheduler.record_deliveries(newer, set(newer.client_ids), 0, fleet.now)
     for _ in range(20):
         fleet.advance_time(0)
-    ready_ids = {client.client_id for client in fleet.scheduler.invitations.census.ready}
+    ready_ids = {client.client_id for client in fleet.scheduler.invitations.readiness.ready}
     assert len(ready_ids - set(older.client_ids)) >= 10

@@ -1,6 +1,6 @@
 import random
 
-from fedlap.replication.blob_graph import BlobGraph, Links
+from fedlap.replication.storage.blob_graph import BlobGraph, Links
 
 
 def list_reachable(root, indexes):

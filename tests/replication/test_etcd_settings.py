@@ -3,7 +3,7 @@ import platform
 import pytest
 
 from fedlap.operations.provisioning import get_node_directory
-from fedlap.replication.etcd_settings import build_environment
+from fedlap.replication.etcd.settings import build_environment
 from fedlap.runtime.config import load_node_config
 from tests.support.cluster import provision_cluster
 

@@ -14,8 +14,8 @@ from benchmarks.replication.process_cluster import run_replicas
 from benchmarks.replication.replica_process import Append
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication import state_files
-from fedlap.replication.etcd_election import EtcdElection
-from fedlap.replication.etcd_settings import get_client_url
+from fedlap.replication.etcd.election import EtcdElection
+from fedlap.replication.etcd.settings import get_client_url
 from fedlap.storage.blobs import BlobStore
 from tests.support.cluster import reserve_base_port, wait_until
 

@@ -10,10 +10,11 @@ import pytest
 from fedlap import failpoints
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import IntegrityError, NotFoundError
-from fedlap.replication import garbage, scrub, state_files
-from fedlap.replication.disk import FileDisk
+from fedlap.replication import state_files
 from fedlap.replication.messages import Record
 from fedlap.replication.service import LeadershipLostError, ReplicationService
+from fedlap.replication.storage import garbage, scrub
+from fedlap.replication.storage.disk import FileDisk
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.storage import durable

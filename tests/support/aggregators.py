@@ -22,7 +22,7 @@ from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.patch import encode_patch
 from fedlap.codec.update import UpdateHeader, encode_update, parse_header
-from fedlap.coordinator.commit.registration import register_job
+from fedlap.coordinator.key_registration import register_job
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol import seal_messages as seals
@@ -180,12 +180,12 @@ class ScriptedLeader:
         return Seal(msgspec.structs.replace(label, selection_digest=f"selection-{label.attempt}"), holders)
 
     async def select_updates(self, seal: Seal) -> None:
-        holder_urls = {
+        source_urls = {
             node_id: item.url for node_id, item in self.addresses.items() if seal.holders[item.url]
         }
         for url, contributions in seal.holders.items():
             client_ids = tuple(each.client_id for each in contributions)
-            request = seals.SelectRequest(seal.label, client_ids, holder_urls, len(seal.contributions), 120)
+            request = seals.SelectRequest(seal.label, client_ids, source_urls, len(seal.contributions), 120)
             if pad_seed := (
                 await self.post_message(url, seals.SELECT_PATH, request, seals.SelectReply)
             ).pad_seed:

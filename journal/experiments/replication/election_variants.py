@@ -15,7 +15,7 @@ from benchmarks.replication.process_cluster import ProcessCluster
 from benchmarks.replication.replica_process import run_replica
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication import service
-from fedlap.replication.etcd_election import EtcdElection
+from fedlap.replication.etcd.election import EtcdElection
 from fedlap.runtime.node import run_until_signalled
 
 

@@ -16,8 +16,8 @@ from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.downloads import DownloadService
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.probes import create_probe_routes
-from fedlap.aggregator.reduce import SealService
 from fedlap.aggregator.revisions import RevisionBuilder
+from fedlap.aggregator.seal.service import SealService
 from fedlap.aggregator.state import AggregatorState
 from fedlap.aggregator.uploads import UploadService
 from fedlap.codec.warm_up import compile_kernels

@@ -10,7 +10,7 @@ from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.cpu_meter import CpuMeter
 from fedlap.aggregator.range_checks import check_continuously
 from fedlap.aggregator.rounds import OpenRound
-from fedlap.aggregator.seal import SealFence
+from fedlap.aggregator.seal.fence import SealFence
 from fedlap.aggregator.spool import Spool
 from fedlap.protocol.log import Log, LogLoader, LogSet
 from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobView, StatusRequest

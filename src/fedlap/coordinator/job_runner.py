@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.selection import SealError
+from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS, find_divergence
 from fedlap.coordinator.scheduling.rounds import decide_round
@@ -62,6 +64,8 @@ class JobRunner:
         self._sealer = sealer
         self._changed = changed
         self._progress_count = -1
+        self._first_attempts: dict[int, tuple[float, float]] = {}
+        self._last_step_seconds: dict[str, float] = {}
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self._divergence_reason = find_divergence(self.job)
         self.feedback = FeedbackCollector(chain.descriptor)
@@ -201,7 +205,7 @@ class JobRunner:
         invitations = self.scheduler.invitations
         refusal_count = sum(item.client_count for item in self.feedback.summarise_refusals())
         return (
-            f"{invitations.describe_census()}; round 1 expects {invitations.cohort_size} "
+            f"{invitations.describe_readiness()}; round 1 expects {invitations.cohort_size} "
             f"and needs min_updates = {self.chain.descriptor.min_updates}"
         ) + (f"; {refusal_count} clients cannot take part" if refusal_count else "")
 
@@ -218,6 +222,9 @@ class JobRunner:
         # Uploads that complete during the seal must not shorten commit_seconds.
         end_time = open_round.get_end_time(get_time())
         failpoints.current_round.set(open_round.number)
+        step_times: dict[str, float] = {}
+        failpoints.step_times.set(step_times)
+        start = self._first_attempts.setdefault(open_round.number, (get_time() - end_time, time.monotonic()))
         self.reason = ("sealing", f"round {open_round.number} is being sealed and committed")
         try:
             version = await self._sealer.prepare_version(
@@ -234,8 +241,9 @@ class JobRunner:
             return False
 
         summary = self._summarise_round(version, end_time)
+        summary = replace(summary, step_seconds=compute_step_seconds(*start, step_times))
         summaries = self.feedback.losses.merge_into_summaries(
-            (*self.job.history[-REPORT_WINDOW_ROUNDS:], summary), version.held_out_losses
+            (*self._list_recent_summaries(), summary), version.held_out_losses
         )
         change = scheduler.plan_next_cohort(get_time())
         timing = TimingHints(
@@ -249,6 +257,7 @@ class JobRunner:
             return record_version(job, version.manifest_digest, version.change, summaries)
 
         await self._store.update_job(self.job_id, record_commit)
+        self._first_attempts, self._last_step_seconds = {}, compute_step_seconds(*start, step_times)
         self.chain.append_manifest(version.manifest_bytes)
         self.feedback.discard_reports(open_round.number)
         self._load.close_round(open_round.number)
@@ -282,7 +291,7 @@ class JobRunner:
             assigned_count=len(open_round.client_ids),
             counted_count=len(version.contributions),
             counted_steps=sum(contribution.step_count for contribution in version.contributions),
-            prefetching_count=len(self.scheduler.invitations.census.catching_up),
+            prefetching_count=len(self.scheduler.invitations.readiness.catching_up),
             patch_size_bytes=version.change.patch_size_bytes,
             refusal_counts=self._pool.count_refusals(open_round.number),
             train_loss=version.train_loss,
@@ -291,8 +300,14 @@ class JobRunner:
             was_paused=open_round.number <= self.job.resumed_version,
         )
 
+    def _list_recent_summaries(self) -> list[RoundSummary]:
+        summaries = list(self.job.history[-REPORT_WINDOW_ROUNDS:])
+        if self._last_step_seconds:
+            summaries[-1] = replace(summaries[-1], step_seconds=self._last_step_seconds)
+        return summaries
+
     async def _record_final_losses(self) -> None:
         """The last round's losses arrive after its announcement, while clients fetch the final version."""
         await asyncio.sleep(self.scheduler.invitations.stall_timeout_seconds)
-        summaries = self.feedback.losses.merge_into_summaries(self.job.history[-REPORT_WINDOW_ROUNDS:], {})
+        summaries = self.feedback.losses.merge_into_summaries(self._list_recent_summaries(), {})
         await self._store.update_job(self.job_id, lambda job: record_summaries(job, summaries))

@@ -9,10 +9,10 @@ from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.announcer import Announcer
 from fedlap.coordinator.clock import get_time
-from fedlap.coordinator.commit.registration import RegistrationKeeper
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.feedback.losses import find_divergence
 from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.key_registration import RegistrationKeeper
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, start_next_job
 from fedlap.coordinator.state.store import StateStore

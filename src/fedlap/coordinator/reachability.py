@@ -78,7 +78,7 @@ class ReachabilityCheck:
                     timeout_seconds=probe.timeout_seconds + _CONNECTION_PROBE.timeout_seconds,
                 )
 
-        silent_ids = leadership.list_silent_peers()
+        silent_ids = leadership.list_unresponsive_peers()
         peers = [peer for peer in self._node.config.other_coordinators if peer.node_id not in silent_ids]
         await asyncio.gather(*(ask_follower(peer.node_id, peer.url) for peer in peers))
         return {peer_id: addresses for peer_id, addresses in replies.items() if addresses}

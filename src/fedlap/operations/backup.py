@@ -19,9 +19,9 @@ from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.replication import state_files
-from fedlap.replication.blob_graph import Links
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.participant import create_fresh_epoch
+from fedlap.replication.storage.blob_graph import Links
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.node import lock_data_directory
 from fedlap.storage.blobs import BlobStore

@@ -45,6 +45,8 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     committed_unix_seconds: float
     commit_seconds: float
     """From the earlier of the deadline and the last delivery until the blobs are durable on the leader."""
+    step_seconds: dict[str, float] = msgspec.field(default_factory=dict)
+    """The steps from that start, in order. "store" and "replicate" are added with the next record."""
     train_seconds: float | None
     """The median client's time for local_steps steps."""
     assigned_count: int

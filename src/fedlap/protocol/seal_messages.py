@@ -46,7 +46,7 @@ class SelectRequest(Message, frozen=True):
     label: SealLabel
     client_ids: tuple[str, ...]
     """The subset of the FreezeReply that this aggregator's sum must contain. It may be empty."""
-    holder_urls: dict[str, str]
+    source_urls: dict[str, str]
     """By node id, the aggregators with a non-empty part of the selection."""
     selection_size: Count
     """Updates in all parts."""

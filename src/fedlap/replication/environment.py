@@ -4,8 +4,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Protocol
 
-from fedlap.replication.blob_graph import Links
 from fedlap.replication.messages import Record, ReplicaState, Request
+from fedlap.replication.storage.blob_graph import Links
 
 
 @dataclass(frozen=True)

@@ -149,7 +149,7 @@ class Leadership:
         finally:
             self._end_epoch("the replica stopped")
 
-    def list_silent_peers(self) -> tuple[str, ...]:
+    def list_unresponsive_peers(self) -> tuple[str, ...]:
         return tuple(
             peer_id for peer_id, count in self._silent_counts.items() if count > MAX_SILENT_HEARTBEATS
         )
@@ -246,7 +246,7 @@ class Leadership:
             working_replies = [
                 reply
                 for peer_id, reply in self._heartbeat_replies.items()
-                if peer_id not in self.list_silent_peers()
+                if peer_id not in self.list_unresponsive_peers()
                 and reply.disk_stall_seconds < stall_limit_seconds / 2
             ]
             if len(working_replies) <= self._required_peer_count:
@@ -265,12 +265,12 @@ class Leadership:
                 )
 
     async def _watch_majority(self) -> None:
-        while len(self._silent_counts) - len(self.list_silent_peers()) >= self._required_peer_count:
+        while len(self._silent_counts) - len(self.list_unresponsive_peers()) >= self._required_peer_count:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             self._observe_promise(self._replica.promised_epoch)
             for peer_id in self._silent_counts:
                 self._silent_counts[peer_id] += 1
-        self._end_epoch(f"no majority: {', '.join(self.list_silent_peers())} did not answer")
+        self._end_epoch(f"no majority: {', '.join(self.list_unresponsive_peers())} did not answer")
 
     def _observe_promise(self, promised_epoch: int) -> None:
         if promised_epoch > self.epoch:

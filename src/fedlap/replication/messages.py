@@ -1,7 +1,7 @@
 """The replicated record, and the messages between replicas."""
 
 from fedlap.protocol.encoding import Count, Digest, Message, Seconds
-from fedlap.replication.blob_graph import Links
+from fedlap.replication.storage.blob_graph import Links
 
 # Version 1 had no index blobs. A replica that ignored them would acknowledge a record without its history.
 REPLICA_PATH = "/node/v2/replica"  # POST Envelope -> ReplicaState

@@ -6,10 +6,10 @@ from dataclasses import dataclass
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from fedlap.replication.disk import FileDisk
-from fedlap.replication.etcd_member import EtcdMember
-from fedlap.replication.garbage import GarbageCollector
+from fedlap.replication.etcd.member import EtcdMember
 from fedlap.replication.participant import Participant
+from fedlap.replication.storage.disk import FileDisk
+from fedlap.replication.storage.garbage import GarbageCollector
 
 PREFIX = "fedlap_replication_"
 

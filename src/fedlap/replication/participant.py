@@ -91,7 +91,9 @@ class Participant:
             missing_blob_count=len(replica.missing_blobs),
             leader_id=leader_id,
             awaited_peer_ids=self._list_awaited_peers(),
-            silent_peer_ids=self._leadership.list_silent_peers() if is_leader and self._leadership else (),
+            silent_peer_ids=self._leadership.list_unresponsive_peers()
+            if is_leader and self._leadership
+            else (),
             disk_stall_seconds=round(replica.disk_stall_seconds, 1),
             resignation=self._get_recent_resignation(),
             restore_conflict_ids=replica.restore_conflict_ids,
@@ -170,11 +172,13 @@ class Participant:
             if epoch is None or leader_id is None or heartbeat_count != self.replica.heartbeat_count:
                 silent_count = 0
             elif silent_count >= timeout_tick_count:
-                self._forget_leader(leader_id, epoch, f"no heartbeat for {silent_count * TICK_SECONDS:.1f} s")
+                self._mark_leader_failed(
+                    leader_id, epoch, f"no heartbeat for {silent_count * TICK_SECONDS:.1f} s"
+                )
             elif silent_count == PROBE_TICK_COUNT and (reason := await self._probe_leader(leader_id, epoch)):
-                self._forget_leader(leader_id, epoch, reason)
+                self._mark_leader_failed(leader_id, epoch, reason)
 
-    def _forget_leader(self, leader_id: str, epoch: int, reason: str) -> None:
+    def _mark_leader_failed(self, leader_id: str, epoch: int, reason: str) -> None:
         logger.info("%s, the leader of epoch %d, does not answer: %s", leader_id, epoch, reason)
         self.replica.clear_leader_epoch(epoch)
 

@@ -7,9 +7,7 @@ from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 
 from fedlap.protocol.errors import UnavailableError
-from fedlap.replication.blob_graph import BlobGraph, GraphChange, Links
 from fedlap.replication.environment import Disk, Membership, Network
-from fedlap.replication.fetcher import BlobFetcher
 from fedlap.replication.messages import (
     EMPTY_RECORD,
     Accept,
@@ -23,6 +21,8 @@ from fedlap.replication.messages import (
     Resign,
     VerifyBlob,
 )
+from fedlap.replication.storage.blob_graph import BlobGraph, GraphChange, Links
+from fedlap.replication.storage.fetcher import BlobFetcher
 from fedlap.runtime.signals import ChangeSignal
 
 logger = logging.getLogger(__name__)

@@ -11,20 +11,20 @@ from prometheus_client import Histogram
 from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.operator_messages import ReplicaStatus
-from fedlap.replication.disk import FileDisk
 from fedlap.replication.environment import Membership
-from fedlap.replication.etcd_election import EtcdElection
-from fedlap.replication.etcd_member import EtcdMember
-from fedlap.replication.etcd_settings import get_client_url
-from fedlap.replication.garbage import GarbageCollector
+from fedlap.replication.etcd.election import EtcdElection
+from fedlap.replication.etcd.member import EtcdMember
+from fedlap.replication.etcd.settings import get_client_url
 from fedlap.replication.leadership import Leadership, LeadershipLostError
 from fedlap.replication.messages import ETCD_GENERATION_PATH, REPLICA_PATH, Envelope, EtcdGeneration
 from fedlap.replication.metrics import PREFIX, ReplicaCollector
 from fedlap.replication.network import HttpNetwork, serve_peers
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
-from fedlap.replication.scrub import Scrubber
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME
+from fedlap.replication.storage.disk import FileDisk
+from fedlap.replication.storage.garbage import GarbageCollector
+from fedlap.replication.storage.scrub import Scrubber
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.storage.blobs import BlobStore

@@ -6,9 +6,9 @@ import zlib
 from dataclasses import dataclass, field
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
-from fedlap.replication.blob_graph import Links
 from fedlap.replication.leadership import MIN_STAGGERED_BYTES
 from fedlap.replication.messages import EMPTY_RECORD, Record
+from fedlap.replication.storage.blob_graph import Links
 
 
 def parse_links(digest):

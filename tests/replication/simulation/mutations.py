@@ -6,9 +6,9 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 from fedlap.replication import participant, recovery
-from fedlap.replication.blob_graph import BlobGraph
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.replica import Replica
+from fedlap.replication.storage.blob_graph import BlobGraph
 
 
 class Mutation(NamedTuple):

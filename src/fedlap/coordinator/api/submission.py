@@ -8,7 +8,7 @@ import numpy as np
 
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.codec.grid import add_grid
-from fedlap.coordinator.commit.registration import register_job
+from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS, LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.model.history import rebuild_revision, require_version

@@ -10,7 +10,7 @@ from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.plain import PlainScheme
 from fedlap.aggregation.scheme import Sums
 from fedlap.codec.kernels import Floats
-from fedlap.coordinator.commit.seal import SealAttempt
+from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, Release, RoundReference
@@ -48,7 +48,7 @@ class PlainMean(RoundMean):
 
     def __init__(self, scheme: PlainScheme, attempt: SealAttempt, selection: Sequence[Contribution]) -> None:
         self.release = Release(tuple(selection))
-        self.window_size = _RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.holder_count
+        self.window_size = _RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count
         self._scheme = scheme
         self._attempt = attempt
         self._divisors = scheme.compute_divisors(selection)
@@ -69,7 +69,7 @@ async def collect_masked_sums(attempt: SealAttempt, sums: Sums) -> None:
             await attempt.reduce_range(start, sums[start : start + MAX_RANGE_SUM_COUNT])
             await reach_step("seal.range_reduced")
 
-    await run_all(*(reduce_ranges() for _ in range(_RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.holder_count)))
+    await run_all(*(reduce_ranges() for _ in range(_RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count)))
 
 
 class MaskedMean(RoundMean):

@@ -18,9 +18,9 @@ from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.plain import PlainScheme
 from fedlap.coordinator.aggregators.monitor import AggregatorMonitor
 from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.commit.attempt import AggregatorError, SealAttempt
 from fedlap.coordinator.commit.means import MaskedMean, PlainMean, RoundMean, ZeroMean, collect_masked_sums
 from fedlap.coordinator.commit.preparer import PreparedVersion, VersionPreparer, encode_contributors
-from fedlap.coordinator.commit.seal import AggregatorError, SealAttempt
 from fedlap.coordinator.commit.selection import SealError, assign_contributions, select_contributions
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord

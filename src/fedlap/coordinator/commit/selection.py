@@ -40,12 +40,14 @@ def assign_contributions(
     selection: Iterable[Contribution], replies: Mapping[str, FreezeReply]
 ) -> tuple[dict[str, list[str]], set[str]]:
     """Return the client ids of each aggregator's part, and those whose selected update nobody holds."""
-    holder_ids = {item: node_id for node_id, reply in replies.items() for item in reply.contributions}
+    source_aggregator_ids = {
+        item: node_id for node_id, reply in replies.items() for item in reply.contributions
+    }
     parts: dict[str, list[str]] = {node_id: [] for node_id in replies}
     missing_ids = set()
     for contribution in selection:
-        if contribution in holder_ids:
-            parts[holder_ids[contribution]].append(contribution.client_id)
+        if contribution in source_aggregator_ids:
+            parts[source_aggregator_ids[contribution]].append(contribution.client_id)
         else:
             missing_ids.add(contribution.client_id)
     return parts, missing_ids

@@ -59,7 +59,7 @@ class InvitedClient:
 
 
 @dataclass
-class Census:
+class ClientReadiness:
     """The invited clients by state."""
 
     ready: list[InvitedClient] = field(default_factory=list)

@@ -10,7 +10,7 @@ import numpy as np
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.upload_margin import compute_planned_size
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
-from fedlap.coordinator.scheduling.planner import FleetEstimate, RoundPlan
+from fedlap.coordinator.scheduling.planner import FleetEstimate, PeriodPlan
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RoundSummary
@@ -63,7 +63,7 @@ class FleetEstimator:
             if self._job.spec.download != "raw":
                 self.patch_size_bytes = max(item.patch_size_bytes for item in summaries)
 
-    def record_steps(self, plan: RoundPlan, step_counts: Sequence[int]) -> None:
+    def record_steps(self, plan: PeriodPlan, step_counts: Sequence[int]) -> None:
         shortfall = plan.median_step_share - median(step_counts) / self._job.spec.local_steps
         self._unmeasured_seconds += _SHORTFALL_GAIN * (shortfall - _SHORTFALL_TOLERANCE) * plan.train_seconds
         self._unmeasured_seconds = min(max(self._unmeasured_seconds, 0.0), plan.train_seconds)

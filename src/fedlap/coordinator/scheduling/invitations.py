@@ -3,7 +3,7 @@
 from collections.abc import Sequence, Set
 from statistics import median
 
-from fedlap.coordinator.scheduling.client_registry import Census, InvitedClient
+from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
 from fedlap.coordinator.scheduling.selection import (
     CatchUpBudget,
     count_required_clients,
@@ -49,7 +49,7 @@ class Invitations:
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
         self.budget = CatchUpBudget(job)
-        self.census = Census()
+        self.readiness = ClientReadiness()
         self.latest_version = 0
         self.grown_at = now
         """When more clients were ready than ever before."""
@@ -78,11 +78,11 @@ class Invitations:
     def list_unassigned_ids(self) -> tuple[str, ...]:
         return tuple(self.clients.keys() - self._member_ids)
 
-    def describe_census(self) -> str:
-        census = self.census
+    def describe_readiness(self) -> str:
+        readiness = self.readiness
         return (
-            f"{len(census.ready)} invited clients are ready, {len(census.catching_up)} are loading the "
-            f"model, {len(census.stalled)} make no progress and {len(census.absent)} are absent"
+            f"{len(readiness.ready)} invited clients are ready, {len(readiness.catching_up)} are loading the "
+            f"model, {len(readiness.stalled)} make no progress and {len(readiness.absent)} are absent"
         ) + ("; busy aggregators limit the catch-up traffic" if self.budget.saturation else "")
 
     def record_reports(self, reports: Sequence[ClientReport], now: float) -> list[str]:
@@ -106,33 +106,33 @@ class Invitations:
                 invited_ids.append(client_id)
         return invited_ids
 
-    def take_census(self, patch_size_bytes: float, now: float) -> Census:
-        census = Census()
+    def classify_clients(self, patch_size_bytes: float, now: float) -> ClientReadiness:
+        readiness = ClientReadiness()
         stalled_before = now - max(_PROGRESS_ROUNDS * (self.period_seconds or 0.0), self._load_seconds)
         for client in self.clients.values():
             is_ready = client.is_ready(self.latest_version, patch_size_bytes, now)
             is_stalled = client.progress_at < stalled_before and (client.was_assigned or not is_ready)
             if now > client.expected_until:
-                census.absent.append(client)
+                readiness.absent.append(client)
             elif is_stalled and not client.report.suspension_seconds:
-                census.stalled.append(client)
+                readiness.stalled.append(client)
             else:
-                (census.ready if is_ready else census.catching_up).append(client)
-        return census
+                (readiness.ready if is_ready else readiness.catching_up).append(client)
+        return readiness
 
-    def refresh_census(self, patch_size_bytes: float, delivered_ids: Set[str], now: float) -> None:
+    def refresh_readiness(self, patch_size_bytes: float, delivered_ids: Set[str], now: float) -> None:
         for client_id in delivered_ids & self.clients.keys():
             self.clients[client_id].progress_at = now
-        self.census = census = self.take_census(patch_size_bytes, now)
-        for client in census.ready:
+        self.readiness = readiness = self.classify_clients(patch_size_bytes, now)
+        for client in readiness.ready:
             if client.client_id not in self._member_ids:
                 client.progress_at = now
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
-        unreplaced_count = max(len(census.absent) - count_required_clients(self.cohort_size), 0)
-        self._supply_count = len(census.ready) + len(census.catching_up) + unreplaced_count
-        if len(census.ready) > self._peak_ready_count:
-            self._peak_ready_count, self.grown_at = len(census.ready), now
-        for client in census.absent:
+        unreplaced_count = max(len(readiness.absent) - count_required_clients(self.cohort_size), 0)
+        self._supply_count = len(readiness.ready) + len(readiness.catching_up) + unreplaced_count
+        if len(readiness.ready) > self._peak_ready_count:
+            self._peak_ready_count, self.grown_at = len(readiness.ready), now
+        for client in readiness.absent:
             if now > client.expected_until + _ABSENCE_ROUNDS * self.round_seconds:
                 del self.clients[client.client_id]
 
@@ -147,8 +147,8 @@ class Invitations:
             # A client that is invited now would be ready too late for the last cohort.
             self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
         self._excluded_until = {key: end for key, end in self._excluded_until.items() if end > version}
-        if len(self.census.ready) >= self.cohort_size:
-            stalled_ids = [client.client_id for client in self.census.stalled]
+        if len(self.readiness.ready) >= self.cohort_size:
+            stalled_ids = [client.client_id for client in self.readiness.stalled]
             self._excluded_until |= dict.fromkeys(stalled_ids, version + _EXCLUSION_ROUNDS)
             released_ids = (*released_ids, *stalled_ids)
         for client_id in released_ids:

@@ -51,7 +51,7 @@ class FleetEstimate:
 
 
 @dataclass(frozen=True, kw_only=True)
-class RoundPlan:
+class PeriodPlan:
     train_seconds: float
     """The median client's time for all its steps."""
     period_seconds: float
@@ -74,7 +74,7 @@ class RoundPlan:
         return _MARGIN_SHARE * self.period_seconds
 
 
-def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> RoundPlan:
+def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
     train_seconds = float(np.median(fleet.train_seconds))
     preferred_seconds = fleet.download_seconds + fleet.preferred_upload_seconds
     # Without overlap no transfer is hidden, so the smallest width would always win.
@@ -119,7 +119,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> RoundPlan:
     is_link_bound = required_seconds > _PERIOD_FACTOR * fleet.train_seconds
     is_limited = required_seconds >= period_seconds
     limit = "transfers and the commit" if is_link_bound[is_limited].mean() > 0.5 else "training"
-    return RoundPlan(
+    return PeriodPlan(
         train_seconds=train_seconds,
         period_seconds=period_seconds,
         compute_seconds=float(np.median(compute_seconds[index])),

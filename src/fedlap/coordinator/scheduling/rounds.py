@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 from typing import Literal
 
-from fedlap.coordinator.scheduling.planner import RoundPlan
+from fedlap.coordinator.scheduling.planner import PeriodPlan
 
 # After the deadline, uploads in progress get this share of the period if the round is short of updates.
 _GRACE_SHARE = 0.3
@@ -27,7 +27,7 @@ class OpenRound:
     """When the previous round committed, or this leader had collected the deliveries."""
     min_updates: int
     client_ids: tuple[str, ...] = ()
-    plan: RoundPlan | None = None
+    plan: PeriodPlan | None = None
     deadline: float | None = None
     extension_count: int = 0
     delivered_ids: set[str] = field(default_factory=set)
@@ -53,17 +53,17 @@ class OpenRound:
         """Return the time of the last delivery if the round is complete, else the deadline."""
         return min(now, self.deadline or now, self.last_delivery_at if self.is_complete else now)
 
-    def is_plan_outdated(self, plan: RoundPlan) -> bool:
+    def is_plan_outdated(self, plan: PeriodPlan) -> bool:
         if self.plan is None or self.extension_count:
             return self.plan is None
         has_first_rates = plan.rates is not None and self.plan.rates is None
         return has_first_rates or abs(plan.train_seconds / self.plan.train_seconds - 1) > _REVISION_TOLERANCE
 
-    def predict_end(self, plan: RoundPlan, previous_end: float) -> float:
+    def predict_end(self, plan: PeriodPlan, previous_end: float) -> float:
         """Keep the clients training without a pause, unless the base version was too late for that."""
         return max(previous_end + plan.period_seconds, self.opened_at + plan.window_seconds)
 
-    def set_deadline(self, plan: RoundPlan, previous_end: float, now: float) -> None:
+    def set_deadline(self, plan: PeriodPlan, previous_end: float, now: float) -> None:
         deadline = self.predict_end(plan, previous_end)
         if self.deadline is not None:
             # Clients that planned with the previous deadline need the time for their uploads.

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.invitations import Invitations
-from fedlap.coordinator.scheduling.planner import RoundPlan, plan_round
+from fedlap.coordinator.scheduling.planner import PeriodPlan, plan_round
 from fedlap.coordinator.scheduling.rounds import OpenRound
 from fedlap.coordinator.scheduling.selection import replace_members, select_cohort
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
@@ -35,7 +35,7 @@ class Scheduler:
         self.estimator = FleetEstimator(descriptor, job.timing.block_seconds)
         self.invitations = Invitations(descriptor, job, now)
         self.open_rounds: list[OpenRound] = []
-        self.plan: RoundPlan | None = None
+        self.plan: PeriodPlan | None = None
         """The plan of the newest open round that has one."""
         self._previous_end = -math.inf
         self._next_refresh_at = self._viable_at = self._next_addition_at = now
@@ -57,7 +57,7 @@ class Scheduler:
         open_round.delivered_ids, open_round.active_upload_count = ids, active_count
 
     def refresh_plans(self, now: float, *, is_forced: bool = False) -> bool:
-        """Update the census and the deadlines, unless that is not due. Return whether a deadline changed."""
+        """Update the readiness and the deadlines, if that is due. Return whether a deadline changed."""
         if now < self._next_refresh_at and not is_forced:
             return False
         invitations, clients = self.invitations, self.invitations.clients.values()
@@ -69,7 +69,7 @@ class Scheduler:
         delivered_ids: set[str] = set()
         for open_round in reversed(self.open_rounds):
             delivered_ids = delivered_ids.difference(open_round.client_ids) | open_round.delivered_ids
-        invitations.refresh_census(self.estimator.patch_size_bytes, delivered_ids, now)
+        invitations.refresh_readiness(self.estimator.patch_size_bytes, delivered_ids, now)
         for oldest in self.open_rounds[:1]:
             # The upload of a client that lost its network stays open, so none counts after the deadline.
             upload_count = 0 if oldest.extension_count else oldest.active_upload_count
@@ -79,15 +79,19 @@ class Scheduler:
 
     def plan_first_cohorts(self, now: float) -> CohortChange:
         """Return no cohort while more clients are likely to become ready."""
-        job, census, cohort_size = self.descriptor, self.invitations.census, self.invitations.cohort_size
-        is_short = len(census.ready) < job.spec.clients_per_round
+        job, readiness, cohort_size = (
+            self.descriptor,
+            self.invitations.readiness,
+            self.invitations.cohort_size,
+        )
+        is_short = len(readiness.ready) < job.spec.clients_per_round
         # Every ready client reports within one interval. Spare clients are worth only a short wait.
         settle_seconds = self.invitations.report_interval_seconds * (1.0 if is_short else 0.3)
-        is_loading = is_short and census.catching_up
+        is_loading = is_short and readiness.catching_up
         has_settled = now >= self.invitations.grown_at + settle_seconds and not is_loading
-        if len(census.ready) < (job.min_updates if has_settled else cohort_size):
+        if len(readiness.ready) < (job.min_updates if has_settled else cohort_size):
             return CohortChange()
-        client_ids = tuple(client.client_id for client in census.ready[:cohort_size])
+        client_ids = tuple(client.client_id for client in readiness.ready[:cohort_size])
         numbers = range(1, min(job.open_round_count, job.spec.rounds) + 1)
         return CohortChange(tuple(Cohort(number, client_ids) for number in numbers))
 
@@ -97,7 +101,7 @@ class Scheduler:
         if shortage_seconds < invitations.stall_timeout_seconds or now < self._next_addition_at:
             return CohortChange()
         timeout_seconds = _REPLACEMENT_ROUNDS * 2**self._replacement_count * invitations.round_seconds
-        ready_ids, cohorts = [client.client_id for client in invitations.census.ready], []
+        ready_ids, cohorts = [client.client_id for client in invitations.readiness.ready], []
         for item in self.open_rounds:
             kept_ids = self._list_viable_members(item) if shortage_seconds > timeout_seconds else None
             client_ids = replace_members(
@@ -112,10 +116,12 @@ class Scheduler:
         job, newest = self.descriptor, self.open_rounds[-1]
         if newest.number == job.spec.rounds:
             return CohortChange()
-        census = self.invitations.take_census(self.estimator.patch_size_bytes, now)
-        client_ids, released_ids = select_cohort(job, census, newest.client_ids, self.invitations.cohort_size)
+        readiness = self.invitations.classify_clients(self.estimator.patch_size_bytes, now)
+        client_ids, released_ids = select_cohort(
+            job, readiness, newest.client_ids, self.invitations.cohort_size
+        )
         if newest.number + 1 == job.spec.rounds:
-            released_ids |= {client.client_id for client in census.catching_up}.difference(client_ids)
+            released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)
         return CohortChange((Cohort(newest.number + 1, client_ids),), tuple(released_ids))
 
     def apply_record(
@@ -135,7 +141,7 @@ class Scheduler:
         self.refresh_plans(now, is_forced=True)
 
     def list_reasons(self) -> tuple[str, ...]:
-        return (*self.plan.reasons, self.invitations.describe_census()) if self.plan else ()
+        return (*self.plan.reasons, self.invitations.describe_readiness()) if self.plan else ()
 
     def _create_round(self, job: JobRecord, number: int, now: float) -> OpenRound:
         descriptor, opened_at = self.descriptor, now
@@ -180,6 +186,6 @@ class Scheduler:
         return has_changed
 
     def _list_viable_members(self, open_round: OpenRound) -> set[str]:
-        census = self.invitations.census
-        active_ids = {client.client_id for client in (*census.ready, *census.catching_up)}
+        readiness = self.invitations.readiness
+        active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
         return open_round.delivered_ids | active_ids.intersection(open_round.client_ids)

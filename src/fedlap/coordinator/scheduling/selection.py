@@ -8,7 +8,7 @@ import math
 from collections.abc import Collection, Sequence, Set
 from statistics import median
 
-from fedlap.coordinator.scheduling.client_registry import Census, InvitedClient
+from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 
@@ -74,11 +74,13 @@ def count_required_clients(cohort_size: int) -> int:
 
 
 def select_cohort(
-    job: JobDescriptor, census: Census, previous_ids: Sequence[str], cohort_size: int
+    job: JobDescriptor, readiness: ClientReadiness, previous_ids: Sequence[str], cohort_size: int
 ) -> tuple[tuple[str, ...], set[str]]:
     """Return the cohort that follows `previous_ids`, and the ready clients that are no longer needed."""
     member_ids, round_limit = set(previous_ids), get_round_limit(job)
-    median_offset = median([client.offset for client in census.ready if client.offset is not None] or [0.0])
+    median_offset = median(
+        [client.offset for client in readiness.ready if client.offset is not None] or [0.0]
+    )
 
     def rank_client(client: InvitedClient) -> tuple[bool, float]:
         slowness = 0.0 if client.offset is None else max(client.offset - median_offset, 0.0)
@@ -88,13 +90,13 @@ def select_cohort(
     def is_eligible(client: InvitedClient) -> bool:
         return client.report.contributed_rounds + (client.client_id in member_ids) < round_limit
 
-    retained = sorted(filter(is_eligible, census.ready), key=rank_client)[
+    retained = sorted(filter(is_eligible, readiness.ready), key=rank_client)[
         : count_required_clients(cohort_size)
     ]
     # A member that swapped with a standby client would lose its provisional block.
     retained.sort(key=lambda client: client.was_assigned and client.client_id not in member_ids)
     retained_ids = [client.client_id for client in retained]
-    ready_ids = {client.client_id for client in census.ready}
+    ready_ids = {client.client_id for client in readiness.ready}
     # An otherwise unused assignment costs nothing, and a member that is away may be back in time for it.
     client_ids = (*retained_ids, *(client_id for client_id in previous_ids if client_id not in ready_ids))
     return client_ids[:cohort_size] or tuple(previous_ids), ready_ids.difference(retained_ids)

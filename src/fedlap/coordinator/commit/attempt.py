@@ -48,14 +48,14 @@ class SealAttempt:
         self._label = label
         self._stall_timeout_seconds = stall_timeout_seconds
         self._on_slow_request = on_slow_request
-        self._holder_ids: list[str] = []
+        self._source_aggregator_ids: list[str] = []
         self._pad_seeds: list[bytes] = []
         self._selection_size = 0
 
     @property
-    def holder_count(self) -> int:
+    def source_count(self) -> int:
         """The number of aggregators with a non-empty part of the selection."""
-        return len(self._holder_ids)
+        return len(self._source_aggregator_ids)
 
     async def freeze_round(self) -> dict[str, api.FreezeReply]:
         labels = dict.fromkeys(self._aggregators, self._label)
@@ -64,9 +64,9 @@ class SealAttempt:
     async def send_selection(self, selection_digest: str, parts: Mapping[str, Sequence[str]]) -> None:
         """`parts` has the client ids whose updates each aggregator adds."""
         self._label = replace(self._label, selection_digest=selection_digest)
-        self._holder_ids = [node_id for node_id, part in parts.items() if part]
+        self._source_aggregator_ids = [node_id for node_id, part in parts.items() if part]
         self._selection_size = sum(map(len, parts.values()))
-        urls = {node_id: self._aggregators[node_id].address.url for node_id in self._holder_ids}
+        urls = {node_id: self._aggregators[node_id].address.url for node_id in self._source_aggregator_ids}
         timeout_seconds = _PEER_REQUEST_TIMEOUTS * self._stall_timeout_seconds
         requests = {
             node_id: api.SelectRequest(self._label, tuple(part), urls, self._selection_size, timeout_seconds)
@@ -77,7 +77,9 @@ class SealAttempt:
 
     async def reduce_range(self, start: int, sums: Sums) -> None:
         """Fill `sums` with the selection's sums from index `start`."""
-        node_id = self._holder_ids[(self._label.round + start // api.MAX_RANGE_SUM_COUNT) % self.holder_count]
+        node_id = self._source_aggregator_ids[
+            (self._label.round + start // api.MAX_RANGE_SUM_COUNT) % self.source_count
+        ]
         url = self._aggregators[node_id].address.url + api.REDUCE_PATH
         request = api.RangeRequest(self._label, start, start + sums.size)
 
@@ -96,7 +98,7 @@ class SealAttempt:
             for seed in self._pad_seeds:
                 np.subtract(sums, generate_pad(seed, start, sums), out=sums)
 
-        replies = await self._await_replies({node_id: fetch_sums()}, self._holder_ids)
+        replies = await self._await_replies({node_id: fetch_sums()}, self._source_aggregator_ids)
         await asyncio.to_thread(decode_sums, replies[node_id])
 
     async def unfreeze_round(self) -> None:

@@ -86,7 +86,7 @@ class SealService:
         open_round = self._get_round(message.label)
         open_round.selection_size = message.selection_size
         if self._part is None or self._part.request.label != message.label:
-            is_exposed = open_round.job.masking is None and len(message.holder_urls) > 1
+            is_exposed = open_round.job.masking is None and len(message.source_urls) > 1
             is_padded = is_exposed and 0 < len(client_ids) < MIN_UNPADDED_UPDATES
             self._part = _Part(
                 message, client_ids, secrets.token_bytes(SEED_SIZE_BYTES) if is_padded else None
@@ -144,7 +144,7 @@ class SealService:
         return sums
 
     def _get_peer_urls(self, part: _Part) -> dict[str, str]:
-        return {node_id: url for node_id, url in part.request.holder_urls.items() if node_id != self._node_id}
+        return {node_id: url for node_id, url in part.request.source_urls.items() if node_id != self._node_id}
 
     def _get_part(self, message: api.RangeRequest) -> _Part:
         self._state.fence.get_selection(message.label)

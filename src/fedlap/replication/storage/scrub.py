@@ -4,9 +4,9 @@ import asyncio
 import logging
 import time
 
-from fedlap.replication.blob_graph import GraphChange
-from fedlap.replication.disk import FileDisk
 from fedlap.replication.replica import Replica
+from fedlap.replication.storage.blob_graph import GraphChange
+from fedlap.replication.storage.disk import FileDisk
 from fedlap.storage.blobs import BlobStore
 
 INTERVAL_SECONDS = 2.0

@@ -15,8 +15,8 @@ from typing import TypeVar
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.replication import state_files
-from fedlap.replication.blob_graph import Links
 from fedlap.replication.messages import EMPTY_RECORD, Record
+from fedlap.replication.storage.blob_graph import Links
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import sync_directory
 

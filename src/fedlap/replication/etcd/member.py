@@ -11,8 +11,8 @@ import time
 from contextlib import suppress
 
 from fedlap.protocol.errors import FedlapError, UnavailableError
-from fedlap.replication.etcd_election import EtcdElection
-from fedlap.replication.etcd_settings import build_environment
+from fedlap.replication.etcd.election import EtcdElection
+from fedlap.replication.etcd.settings import build_environment
 from fedlap.replication.messages import ETCD_GENERATION_PATH, EtcdGeneration
 from fedlap.runtime.config import PeerConfig
 from fedlap.runtime.node import NodeContext

@@ -5,8 +5,8 @@ import logging
 import time
 from contextlib import suppress
 
-from fedlap.replication.blob_graph import GraphChange
 from fedlap.replication.replica import Replica
+from fedlap.replication.storage.blob_graph import GraphChange
 from fedlap.storage.blobs import BlobStore
 
 INTERVAL_SECONDS = 2.0
