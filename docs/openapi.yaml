@@ -121,10 +121,15 @@ components:
       headers:
         ETag: {schema: {type: string}}
         Content-Range: {schema: {type: string}}
+        Fedlap-Connections: &connections
+          description: The connections that the client's transfers in this direction may use. Ignore it from a cache.
+          schema: {type: integer, minimum: 1, maximum: 8, default: 8}
       content:
         application/octet-stream: {}
     Upload:
       description: The update's status. It may arrive before the request's body is complete.
+      headers:
+        Fedlap-Connections: *connections
       content:
         application/json:
           schema: {$ref: "#/components/schemas/UploadReply"}
@@ -356,6 +361,7 @@ components:
           - {type: string}
           - {type: 'null'}
           default: null
+        retry_after_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
       required: [status, incarnation]
     ErrorReply:
       description: Body of every response with status 400 or above.

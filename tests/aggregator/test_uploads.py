@@ -7,7 +7,7 @@ import pytest
 
 from fedlap import failpoints
 from fedlap.aggregator.accumulator import Segment
-from fedlap.aggregator.limits import MAX_REQUESTS_PER_CLIENT
+from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_LENGTH_HEADER
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
 from fedlap.transport.tls import transfers

@@ -14,20 +14,26 @@ from fedlap.client.parts import transfer_parts
 from fedlap.client.state.links import PART_BYTES, ConnectionTuner, RateMonitor
 from fedlap.client.state.operations import SendUpdate
 from fedlap.client.upload.attempt import UploadAttempt
-from fedlap.protocol.device_messages import UPLOAD_PATH, AggregatorAddress
+from fedlap.protocol.device_messages import CONNECTION_LIMIT_HEADER, UPLOAD_PATH, AggregatorAddress
 from fedlap.protocol.errors import UnavailableError
 from fedlap.transport.http_client import HttpClient
 
 MBIT = 125_000
 
 
-def transfer_body(tuner: ConnectionTuner, size_bytes: int, link_rate: float, connection_rate: float) -> int:
+def transfer_body(
+    tuner: ConnectionTuner, size_bytes: int, link_rate: float, connection_rate: float, grant: int = 8
+) -> int:
     """Feed the tuner parts whose rates vary by 20%. Return the number of requests."""
     generator, request_count = random.Random(0), 0
+    tuner.start_transfer()
     while size_bytes > 0:
         is_split = tuner.should_split(size_bytes)
-        count, part_bytes = (tuner.connection_count, PART_BYTES) if is_split else (1, size_bytes)
+        count, part_bytes = (
+            (min(tuner.connection_count, tuner.granted_count), PART_BYTES) if is_split else (1, size_bytes)
+        )
         rate = min(link_rate / count, connection_rate) * generator.uniform(0.8, 1.2)
+        tuner.apply_grant({CONNECTION_LIMIT_HEADER: str(grant)})
         tuner.record_part(part_bytes, part_bytes / rate, count)
         size_bytes, request_count = size_bytes - part_bytes, request_count + 1
     return request_count
@@ -49,6 +55,38 @@ def test_clean_link_is_probed_once_and_again_when_it_turns_lossy() -> None:
     for _ in range(2):
         transfer_body(tuner, 50_000_000, 10 * MBIT, 1 * MBIT)
     assert tuner.proven_count == 8
+
+
+def test_busy_server_gets_two_requests_on_one_connection_until_it_grants_more() -> None:
+    tuner = ConnectionTuner()
+    results = [
+        (transfer_body(tuner, 50_000_000, 10 * MBIT, 1 * MBIT, grant), tuner.proven_count)
+        for grant in (1, 8, 1, 1, 2)
+    ]
+    assert [count for _, count in results] == [1, 8, 8, 1, 8]
+    assert results[0][0] == results[3][0] == 2
+
+
+def test_client_returns_to_one_connection_after_the_loss_has_ended() -> None:
+    tuner = ConnectionTuner()
+    transfer_body(tuner, 50_000_000, 10 * MBIT, 1 * MBIT)
+    request_counts = [transfer_body(tuner, 50_000_000, 10 * MBIT, 100 * MBIT) for _ in range(10)]
+    assert request_counts[0] > 90 and request_counts[-1] == 1
+
+
+async def test_running_transfer_follows_a_lower_grant() -> None:
+    tuner, running_starts, concurrencies = ConnectionTuner(), set(), []
+
+    async def transfer_part(start: int, stop: int) -> bool:
+        running_starts.add(start)
+        concurrencies.append(len(running_starts))
+        await asyncio.sleep(0)
+        running_starts.remove(start)
+        tuner.apply_grant({CONNECTION_LIMIT_HEADER: "1"})
+        return True
+
+    await transfer_parts([(0, 100 * PART_BYTES)], transfer_part, tuner, 8)
+    assert concurrencies == [*range(1, 9), 1]
 
 
 def test_lossy_connection_that_starts_fast_is_probed_again_within_the_transfer() -> None:

@@ -50,7 +50,7 @@ def test_openapi_matches_the_message_types_and_paths() -> None:
     assert remove_prose(document["components"]["schemas"]) == remove_prose(create_schemas())
     constants = vars(device_messages)
     assert set(document["paths"]) == {value for name, value in constants.items() if name.endswith("_PATH")}
-    assert all(f"name: {value}" in text for name, value in constants.items() if name.endswith("_HEADER"))
+    assert all(value in text for name, value in constants.items() if name.endswith("_HEADER"))
     for section, name in re.findall(r"#/components/(\w+)/(\w+)", text):
         assert name in document["components"][section]
 

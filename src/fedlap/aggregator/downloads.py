@@ -6,7 +6,7 @@ from aiohttp import web
 
 from fedlap.aggregator.cache import FileCache
 from fedlap.aggregator.catalog import JobCatalog
-from fedlap.aggregator.limits import RequestLimiter
+from fedlap.aggregator.load import TransferAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.revisions import Entry, RevisionBuilder
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
@@ -30,7 +30,7 @@ class DownloadService:
         self._cache = cache
         self._builder = builder
         self._metrics = metrics
-        self._limiter = RequestLimiter()
+        self._admission = TransferAdmission(state.load)
         self.routes = [web.get(BLOB_PATH, self._handle_blob), web.get(REVISION_PATH, self._handle_revision)]
 
     async def prefetch_continuously(self) -> None:
@@ -57,7 +57,7 @@ class DownloadService:
 
     async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]
-        with self._limiter.admit_request(get_identity(request).subject):
+        with self._admission.admit_request(get_identity(request).subject):
             await self._state.changed.wait_until(
                 lambda: self._state.catalog and digest in self._state.catalog.blob_sizes, VIEW_WAIT_SECONDS
             )
@@ -75,7 +75,7 @@ class DownloadService:
         digest, source_name = request.match_info["digest"], request.match_info["source"]
         digests = {digest} if source_name in ("raw", "full") else {digest, source_name}
         client_id = get_identity(request).subject
-        with self._limiter.admit_request(client_id):
+        with self._admission.admit_request(client_id):
             await self._state.changed.wait_until(
                 lambda: self._state.catalog and digests <= self._state.catalog.revisions.keys(),
                 VIEW_WAIT_SECONDS,
@@ -106,7 +106,7 @@ class DownloadService:
     async def _send_entry(self, request: web.Request, entry: Entry, kind: str) -> web.StreamResponse:
         self._metrics.downloads.labels(kind).inc()
         async with entry as file:
-            return await send_file(request, file.path, file.digest)
+            return await send_file(request, file.path, file.digest, self._admission.create_grant_header())
 
 
 def _compute_cache_limit(catalog: JobCatalog, free_bytes: int) -> int:

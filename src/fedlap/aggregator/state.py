@@ -7,7 +7,7 @@ from concurrent.futures import Executor
 
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
-from fedlap.aggregator.cpu_meter import CpuMeter
+from fedlap.aggregator.load import LoadMeter
 from fedlap.aggregator.range_checks import check_continuously
 from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.seal.fence import SealFence
@@ -34,6 +34,7 @@ class AggregatorState:
         self.rounds: dict[int, OpenRound] = {}
         self.fence = SealFence()
         self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes)
+        self.load = LoadMeter()
         self.changed = ChangeSignal()
         """Notified when the view changes or a seal ends."""
         self._logs = LogLoader(coordinators.read_blob)
@@ -44,7 +45,6 @@ class AggregatorState:
         self._coordinators = coordinators
         self._executor = executor
         self._key_holders = node.key_holders
-        self._cpu_meter = CpuMeter()
         self._round_tasks: dict[int, asyncio.Task[None]] = {}
         self._loading_catalog: JobCatalog | None = None
         self._view_lock = asyncio.Lock()
@@ -62,7 +62,7 @@ class AggregatorState:
             open_round.get_progress(request.cursors.get(number, 0))
             for number, open_round in sorted(self.rounds.items())
         )
-        busy_share = self._cpu_meter.measure_busy_share()
+        busy_share = self.load.measure_busy_share()
         return AggregatorStatus(
             self.incarnation, view.epoch, view.sequence, rounds, self.spool.reserved_bytes, busy_share
         )

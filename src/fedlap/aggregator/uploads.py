@@ -4,11 +4,12 @@ import contextlib
 import logging
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.contributors import ContributorCache
-from fedlap.aggregator.limits import RequestLimiter
+from fedlap.aggregator.load import TransferAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.spool import RETRY_AFTER_SECONDS, SpooledUpload, UploadClosedError
@@ -47,13 +48,13 @@ class UploadService:
         self._check_ins = check_ins
         self._contributors = contributors
         self._metrics = metrics
-        self._limiter = RequestLimiter()
+        self._admission = TransferAdmission(state.load)
         path = UPLOAD_PATH.replace("{digest}", "{digest:[0-9a-f]{64}}")
         self.routes = [web.put(path, self._handle_upload), web.get(path, self._handle_upload)]
 
     async def _handle_upload(self, request: web.Request) -> web.Response:
         client_id = get_identity(request).subject
-        with self._limiter.admit_request(client_id):
+        with self._admission.admit_request(client_id):
             ticket = await self._check_ins.authorise_upload(request.headers.get(TICKET_HEADER, ""), client_id)
             reply = await self._process_upload(request, ticket, request.match_info["digest"])
         self._metrics.upload_replies.labels(reply.status).inc()
@@ -61,6 +62,7 @@ class UploadService:
             self._count_refusal(reply.reason or reply.status)
         response = create_response(reply)
         response.headers["Cache-Control"] = "no-store"
+        response.headers.update(self._admission.create_grant_header())
         return response
 
     async def _process_upload(self, request: web.Request, ticket: Ticket, digest: str) -> UploadReply:
@@ -122,7 +124,8 @@ class UploadService:
         # A complete upload is never replaced.
         if upload and (upload.is_discarded or (upload.digest != digest and upload.contribution is None)):
             upload = None
-        if request.method == "PUT" and (upload is None or upload.contribution is None):
+        is_deferred = self._should_defer(open_round)
+        if request.method == "PUT" and not is_deferred and (upload is None or upload.contribution is None):
             size_bytes, extent = _parse_extent(request)
             if upload is None or upload.size_bytes != size_bytes:
                 upload = self._start_upload(open_round, ticket, digest, size_bytes)
@@ -136,9 +139,15 @@ class UploadService:
                 return UploadReply("received", incarnation, message=message)
             if upload.digest == digest:
                 raise upload.error
+        reply = UploadReply("partial", incarnation, retry_after_seconds=is_deferred * RETRY_AFTER_SECONDS)
         if upload is None or upload.is_discarded:
-            return UploadReply("partial", incarnation)
-        return UploadReply("partial", incarnation, upload.received_bytes, held_ranges=upload.held_ranges)
+            return reply
+        return replace(reply, offset=upload.received_bytes, held_ranges=upload.held_ranges)
+
+    def _should_defer(self, open_round: OpenRound) -> bool:
+        """Under overload the oldest round goes first, because no later one can be committed before it."""
+        oldest_round = self._state.rounds.get(open_round.number - 1)
+        return bool(oldest_round and oldest_round.transfers) and self._state.load.is_overloaded()
 
     def _start_upload(
         self, open_round: OpenRound, ticket: Ticket, digest: str, size_bytes: int
@@ -156,6 +165,8 @@ class UploadService:
 
         def write_bytes(data: memoryview) -> None:
             nonlocal offset
+            if offset + len(data) > extent.stop:
+                raise InvalidInputError(f"the body exceeds the remaining {len(extent)} bytes")
             upload.write(offset, data)
             offset += len(data)
 
@@ -170,7 +181,7 @@ class UploadService:
         try:
             await reach_step("upload.body_started", open_round.number)
             with contextlib.suppress(UploadClosedError):
-                await receive_body(request, len(extent), write_bytes)
+                await receive_body(request, upload.size_bytes, write_bytes)
         finally:
             del transfers[transport]
             if not transfers:

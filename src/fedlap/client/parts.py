@@ -28,8 +28,8 @@ async def transfer_parts(
             now = time.monotonic()
             while queue:
                 (start, stop), remaining_bytes = queue[-1], sum(stop - start for start, stop in queue)
-                is_split = min_connection_count > 1 or tuner.should_split(remaining_bytes)
-                limit = max(tuner.connection_count, min_connection_count) if is_split else 1
+                limit = min(max(tuner.connection_count, min_connection_count), tuner.granted_count)
+                is_split = limit > 1 or tuner.should_split(remaining_bytes)
                 oldest_start = min((part[0] for part in running.values()), default=start)
                 if len(running) >= limit or start - oldest_start > _MAX_WINDOW_BYTES:
                     break

@@ -18,6 +18,9 @@ nothing) or "raw" (the block's bytes)."""
 TICKET_HEADER = "Fedlap-Ticket"
 UPLOAD_LENGTH_HEADER = "Upload-Length"
 UPLOAD_OFFSET_HEADER = "Upload-Offset"
+CONNECTION_LIMIT_HEADER = "Fedlap-Connections"
+"""In an aggregator's reply to an upload or a download: the connections that a client's transfer may use."""
+MAX_TRANSFER_CONNECTIONS = 8
 
 MAX_WAIT_SECONDS = 25.0
 """Longest hold of a check-in, below the idle timeout of common proxies."""
@@ -202,3 +205,5 @@ class UploadReply(Message, frozen=True):
     reason: str | None = None
     """For "invalid": base, size, digest, weight, values, format, envelope, repeated or budget."""
     message: str | None = None
+    retry_after_seconds: Seconds = 0.0
+    """For "partial": above 0 while an older round has priority. The client then repeats its GET after it."""

@@ -1,6 +1,7 @@
 """Responses that stream an immutable file over TLS."""
 
 import os
+from collections.abc import Mapping
 from pathlib import Path
 
 from aiohttp import ETag, web
@@ -10,8 +11,10 @@ from fedlap.transport.request_body import get_connection
 from fedlap.transport.tls.transfers import FileTransmission
 
 
-async def send_file(request: web.Request, path: Path, etag: str) -> web.StreamResponse:
-    """Answer GET or HEAD with `path`, honouring Range and the conditions on `etag`.
+async def send_file(
+    request: web.Request, path: Path, etag: str, headers: Mapping[str, str] | None = None
+) -> web.StreamResponse:
+    """Answer GET or HEAD with `path`, honouring the conditions on `etag`, and Range in a GET.
 
     `etag` must identify the content. aiohttp's FileResponse derives its validator from the modification
     time, which differs between nodes, and has no write timeout.
@@ -29,6 +32,7 @@ async def send_file(request: web.Request, path: Path, etag: str) -> web.StreamRe
                 "Accept-Ranges": "bytes",
                 # Without "public", a shared cache stores no reply to a request with Authorization.
                 "Cache-Control": "max-age=31536000, immutable",
+                **(headers or {}),
             }
         )
         if request.if_match and not any(
@@ -38,7 +42,7 @@ async def send_file(request: web.Request, path: Path, etag: str) -> web.StreamRe
         if any(_matches_etag(tag, etag) for tag in request.if_none_match or ()):
             return web.Response(status=304, headers=response.headers)
         start, stop = 0, size_bytes
-        if (byte_range := _get_range(request, etag)) is not None:
+        if request.method == "GET" and (byte_range := _get_range(request, etag)) is not None:
             start, stop, _ = byte_range.indices(size_bytes)
             if start >= stop:
                 return web.Response(status=416, headers={"Content-Range": f"bytes */{size_bytes}"})

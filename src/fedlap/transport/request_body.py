@@ -22,7 +22,7 @@ def get_connection(request: web.Request) -> TlsConnection:
 
 
 async def receive_body(request: web.Request, max_size_bytes: int, consume: Consumer) -> None:
-    """Pass the body to `consume` in order, in worker threads unless the body is small.
+    """Pass the body to `consume` in order, in worker threads unless `max_size_bytes` is small.
 
     The view is valid during the call only. An exception of `consume` propagates, and the connection
     can still carry the reply.
@@ -34,7 +34,7 @@ async def receive_body(request: web.Request, max_size_bytes: int, consume: Consu
     connection = get_connection(request)
     async with connection.acquire_socket():
         parsed = b"".join(iter(request.content.read_nowait, b""))
-        reception = transfers.Reception(connection, size_bytes - len(parsed), consume)
+        reception = transfers.Reception(connection, size_bytes - len(parsed), max_size_bytes, consume)
         unparsed_bytes = reception.remaining_bytes
         if parsed and reception.is_inline:
             consume(memoryview(parsed))

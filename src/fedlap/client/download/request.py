@@ -43,6 +43,8 @@ class DownloadAttempt:
     ) -> None:
         """Add the verified blob to the store. After an error or a cancellation, the next attempt resumes."""
         fetch, sink, started_at, is_complete = self._fetch, self._sink, time.monotonic(), False
+        self._tuner = tuner
+        tuner.start_transfer()
         is_split = min_connection_count > 1 or tuner.should_split(fetch.expected_bytes - sink.size_bytes)
         try:
             await self._receive_first_part(sink.size_bytes + _FIRST_PART_BYTES if is_split else None)
@@ -94,6 +96,8 @@ class DownloadAttempt:
 
     async def _copy_body(self, response: aiohttp.ClientResponse, offset: int) -> None:
         download, sink = self._fetch.download, self._sink
+        # A cache repeats the grant that the aggregator once gave to it.
+        self._tuner.apply_grant({} if self._fetch.is_from_cache else response.headers)
         batcher, started_at = ReadBatcher(response, self._fetch.timeout_seconds), time.monotonic()
         try:
             while data := await response.content.readany():

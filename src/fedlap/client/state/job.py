@@ -20,7 +20,7 @@ from fedlap.client.state.model_sync import ModelSync, SyncTarget
 from fedlap.client.state.pacing import Pacer
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.client.state.servers import ServerDirectory
-from fedlap.client.state.uploads import Delivery, Upload
+from fedlap.client.state.uploads import Delivery, Upload, advance_uploads
 from fedlap.protocol.device_messages import Assignment, CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import IntegrityError
 
@@ -119,8 +119,8 @@ class JobState:
         if self._restoration is not None or self.privacy.violation is not None:
             return
         now, was_resyncing = snapshot.now, self.sync.is_resyncing
-        for upload in self._uploads:
-            upload.advance(self.announced_version, servers, now, self.pacer.upload_rate.bytes_per_second)
+        usual_rate = self.pacer.upload_rate.bytes_per_second
+        advance_uploads(self._uploads, self.announced_version, servers, now, usual_rate)
         has_foreign_updates = self.sync.installed_version < 0 and self._uploads
         if has_foreign_updates or self.chain.latest_version < max(self.announced_version, 0):
             return

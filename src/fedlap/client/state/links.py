@@ -1,12 +1,16 @@
 """Decisions within a transfer: how many connections it uses, and when its server is too slow.
 
-journal/parallel-ranges.md has the measurements.
+journal/parallel-ranges.md and journal/connection-grants.md have the measurements.
 """
+
+from collections.abc import Mapping
+
+from fedlap.protocol.device_messages import CONNECTION_LIMIT_HEADER, MAX_TRANSFER_CONNECTIONS
 
 PART_BYTES = 512 * 1024
 _MIN_PROBED_BYTES = 8 * PART_BYTES
 _MIN_PROBED_SECONDS = 4.0
-_PARALLEL_COUNT = 8
+_TRANSFERS_PER_PROBE = 8
 # The rate of a lossy connection varies by a third from second to second.
 _MIN_GAIN = 1.3
 _SAMPLE_SECONDS = 2.0
@@ -14,13 +18,18 @@ _SLOWDOWN_FACTOR = 4
 
 
 class ConnectionTuner:
-    """Uses several connections in one direction if a probe shows that they raise the rate.
+    """Uses the granted connections of one direction, if a probe shows that they raise the rate.
 
     With loss, TCP limits each connection to a rate that depends on the round trip and not on the link.
+    Several connections also get a larger share of a busy server, which only that server can tell.
     """
 
     def __init__(self) -> None:
         self.connection_count = 1
+        """What the link needs. A transfer uses at most granted_count."""
+        self.granted_count = MAX_TRANSFER_CONNECTIONS
+        self._transfer_count = 0
+        """Since the last probe."""
         self._single_rate: float | None = None
         """During a probe: the rate of one connection before it."""
         self._parallel_rate: float | None = None
@@ -33,16 +42,34 @@ class ConnectionTuner:
     def proven_count(self) -> int:
         return 1 if self._single_rate else self.connection_count
 
+    def start_transfer(self) -> None:
+        """Return to one connection if the last grant was one, and periodically, because loss can end."""
+        self._transfer_count += 1
+        if self.connection_count > 1 and (
+            self.granted_count == 1 or self._transfer_count > _TRANSFERS_PER_PROBE
+        ):
+            self.connection_count, self._single_rate, self._parallel_rate = 1, None, None
+            self._sampled_bytes, self._sampled_seconds, self._sampled_parts = 0, 0.0, 0
+        if self.granted_count == 1:
+            # The transfer starts on one connection, and its first reply has the current grant.
+            self.granted_count = 2
+
+    def apply_grant(self, response_headers: Mapping[str, str]) -> None:
+        grant = response_headers.get(CONNECTION_LIMIT_HEADER, "")
+        granted_count = int(grant) if grant.isdecimal() else MAX_TRANSFER_CONNECTIONS
+        self.granted_count = min(max(granted_count, 1), MAX_TRANSFER_CONNECTIONS)
+
     def should_split(self, remaining_bytes: int) -> bool:
         """Return whether to move `remaining_bytes` in parts, and not in one request."""
-        if self.connection_count > 1:
-            return True
+        if self.connection_count > 1 or self.granted_count == 1:
+            return self.connection_count > 1
         is_short = self._part_rate and remaining_bytes < _MIN_PROBED_SECONDS * self._part_rate
         return remaining_bytes >= _MIN_PROBED_BYTES and not is_short and not self._is_single_enough
 
     def record_part(self, size_bytes: int, duration_seconds: float, concurrency: int) -> None:
         """Record a request during all of which `concurrency` requests were running."""
-        if concurrency != self.connection_count or size_bytes < PART_BYTES or duration_seconds <= 0:
+        is_sample = self.granted_count > 1 and concurrency == min(self.connection_count, self.granted_count)
+        if not is_sample or size_bytes < PART_BYTES or duration_seconds <= 0:
             return
         is_slow_start, self._part_rate = self._part_rate is None, size_bytes / duration_seconds
         if is_slow_start:
@@ -58,14 +85,14 @@ class ConnectionTuner:
         if self._single_rate is not None:
             if rate < _MIN_GAIN * self._single_rate:
                 self.connection_count = 1
-            self._single_rate, self._parallel_rate = None, rate
+            self._single_rate, self._parallel_rate, self._transfer_count = None, rate, 0
         elif self.connection_count == 1:
             # A lossy connection can be fast for seconds, so a second sample must confirm a failed probe.
             self._is_single_enough = (
                 self._parallel_rate is not None and self._parallel_rate < _MIN_GAIN * rate
             )
             if not self._is_single_enough:
-                self.connection_count, self._single_rate = _PARALLEL_COUNT, rate
+                self.connection_count, self._single_rate = MAX_TRANSFER_CONNECTIONS, rate
 
 
 class RateMonitor:

@@ -165,9 +165,8 @@ class ModelSync:
         expected_bytes = next((plan.size_bytes for plan in plans if plan.download == download), 0)
         can_move = self._failure_count == 0 and servers.has_alternative(url, snapshot.now)
         timeout_seconds = timeout_factor * servers.stall_timeout_seconds
-        return FetchBlob(
-            download, url, timeout_seconds, expected_bytes, target.usual_rate if can_move else None
-        )
+        usual_rate = target.usual_rate if can_move else None
+        return FetchBlob(download, url, timeout_seconds, expected_bytes, usual_rate, servers.is_cache(url))
 
     def _is_useful(self, download: Download, target: SyncTarget, stored: Set[str]) -> bool:
         """Return whether `download` still brings the store closer to `target`."""

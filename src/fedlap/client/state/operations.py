@@ -51,6 +51,7 @@ class FetchBlob(Operation):
     expected_bytes: int = 0
     usual_rate: float | None = None
     """In bytes per second. Far below it the operation fails, so that another server takes over."""
+    is_from_cache: bool = False
 
 
 class SendUpdate(Operation):

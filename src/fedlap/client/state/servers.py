@@ -69,6 +69,9 @@ class ServerDirectory:
     def has_url(self, url: str) -> bool:
         return url in self._aggregators or url in self._download_urls
 
+    def is_cache(self, url: str) -> bool:
+        return url in self._download_urls
+
     def has_incarnation(self, incarnation: str) -> bool:
         return any(aggregator.incarnation == incarnation for aggregator in self._announced)
 

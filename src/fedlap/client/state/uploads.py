@@ -1,6 +1,7 @@
 """The upload path: the life cycle of each update, and its delivery to an aggregator."""
 
 import logging
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from fedlap.client.interfaces import PendingUpdate
@@ -55,6 +56,10 @@ class Delivery:
         reply: UploadReply = ended.get_result()
         if reply.status != "partial":
             return reply
+        if reply.retry_after_seconds:
+            self._ranges, self._attempt_count = (), 0
+            self.operation = Sleep(Backoff().compute_delay(reply.retry_after_seconds))
+            return None
         size_bytes = self.update.payload.size_bytes
         self._ranges = _list_missing_ranges(reply, size_bytes)
         held_bytes = size_bytes - sum(stop - start for start, stop in self._ranges)
@@ -105,7 +110,12 @@ class Upload:
         return self.local_operation or (self.delivery.operation if self.delivery else None)
 
     def advance(
-        self, committed_version: int, servers: ServerDirectory, now: float, usual_rate: float | None
+        self,
+        committed_version: int,
+        servers: ServerDirectory,
+        now: float,
+        usual_rate: float | None,
+        may_send: bool,
     ) -> None:
         if self.local_operation is not None or self.delivery is None:
             return
@@ -117,7 +127,8 @@ class Upload:
             if servers.aggregator_list_version == list_version or servers.has_incarnation(incarnation):
                 return
             self.receipt, self.delivery = None, Delivery(self.delivery.update, is_new=False)
-        self.delivery.advance(servers, now, usual_rate)
+        if may_send or self.delivery.operation is not None:
+            self.delivery.advance(servers, now, usual_rate)
 
     def handle_delivery(self, ended: Ended, servers: ServerDirectory, now: float) -> UploadReply | None:
         """Return the aggregator's answer, if it is final."""
@@ -131,3 +142,17 @@ class Upload:
             logger.warning("the update of round %d cannot be sent: %s", self.round, outcome)
             return None
         return outcome
+
+
+def advance_uploads(
+    uploads: Iterable[Upload],
+    committed_version: int,
+    servers: ServerDirectory,
+    now: float,
+    usual_rate: float | None,
+) -> None:
+    """The oldest round goes first: a later update starts no request while an earlier one is being sent."""
+    may_send = True
+    for upload in sorted(uploads, key=lambda upload: upload.round):
+        upload.advance(committed_version, servers, now, usual_rate, may_send)
+        may_send &= not isinstance(upload.operation, SendUpdate)

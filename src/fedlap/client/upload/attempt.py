@@ -34,6 +34,8 @@ class UploadAttempt:
         """Return the last answer. Raise UnavailableError if the aggregator stalls or is too slow."""
         update, ranges, node_id = self._send.update, self._send.ranges, self._send.aggregator.node_id
         report_event(UploadStarted(update, node_id, ranges[0][0] if ranges else None))
+        if ranges:
+            self._tuner.start_transfer()
         sending = transfer_parts(ranges, self._send_part, self._tuner) if ranges else self._send_request(None)
         reply = None
         try:
@@ -59,11 +61,13 @@ class UploadAttempt:
         if self._first_parallel_index is None and self._tuner.connection_count > 1:
             self._first_parallel_index = len(self._requests)
         await self._send_request((start, stop))
-        return self._reply is not None and self._reply.status == "partial"
+        assert self._reply is not None
+        return self._reply.status == "partial" and not self._reply.retry_after_seconds
 
     async def _send_request(self, byte_range: tuple[int, int] | None) -> None:
         self._requests.append(request := UploadRequest(self._send.update, byte_range))
         reply = await request.send_body(self._http, self._send.aggregator.url)
+        self._tuner.apply_grant(request.response_headers)
         if self._reply is None or self._reply.status == "partial":
             self._reply = reply
 

@@ -10,6 +10,7 @@ import socket
 import struct
 import sys
 import time
+from collections.abc import Mapping
 from typing import Any
 
 import aiohttp
@@ -54,6 +55,7 @@ class UploadRequest(aiohttp.Payload):
         self._is_answered = False
         self.started_at = self.progressed_at = time.monotonic()
         self.delivered_bytes = 0
+        self.response_headers: Mapping[str, str] = {}
 
     @property
     def size(self) -> int:
@@ -72,7 +74,8 @@ class UploadRequest(aiohttp.Payload):
                 raise self._local_error from None
             raise
         self._is_answered = True
-        if reply.status in ("received", "partial") and self._written_bytes == self._length_bytes:
+        is_stored = reply.status in ("received", "partial") and not reply.retry_after_seconds
+        if is_stored and self._written_bytes == self._length_bytes:
             self._record_progress(self._length_bytes, is_drained=True)
         return reply
 
@@ -120,6 +123,7 @@ class UploadRequest(aiohttp.Payload):
         url = server_url + UPLOAD_PATH.format(digest=payload.digest)
         try:
             async with http.request(method, url, headers=headers, data=body, timeout=_NO_TIMEOUT) as response:
+                self.response_headers = response.headers
                 reply = decode_message(await read_limited(response.content, _MAX_REPLY_BYTES), UploadReply)
         except BaseException:
             self._abort_connection()

@@ -16,7 +16,10 @@ STALL_TIMEOUT_SECONDS = 60.0
 """A peer that moves no byte for this long is disconnected."""
 
 MAX_INLINE_BYTES = 2**20
-"""The event loop moves up to this size itself: threads would spend more on the interpreter lock."""
+"""The event loop moves a payload of up to this size: threads would spend more on the interpreter lock.
+
+The whole payload's size decides, so that the ranges of a large one do not all land on the event loop.
+"""
 
 _CHECK_INTERVAL_SECONDS = 2.0
 _BUFFERS_PER_STEP = 4
@@ -34,9 +37,9 @@ _record_lock = threading.Lock()
 
 
 class _Transfer:
-    def __init__(self, connection: TlsConnection, size_bytes: int) -> None:
+    def __init__(self, connection: TlsConnection, size_bytes: int, payload_size_bytes: int) -> None:
         self.remaining_bytes = size_bytes
-        self.is_inline = size_bytes <= MAX_INLINE_BYTES
+        self.is_inline = payload_size_bytes <= MAX_INLINE_BYTES
         self._connection = connection
         self._socket = connection.socket
 
@@ -74,9 +77,13 @@ class Reception(_Transfer):
     """
 
     def __init__(
-        self, connection: TlsConnection, size_bytes: int, consume: Callable[[memoryview], None]
+        self,
+        connection: TlsConnection,
+        size_bytes: int,
+        payload_size_bytes: int,
+        consume: Callable[[memoryview], None],
     ) -> None:
-        super().__init__(connection, size_bytes)
+        super().__init__(connection, size_bytes, payload_size_bytes)
         self._consume = consume
 
     async def run(self) -> None:
@@ -143,12 +150,12 @@ class FileTransmission(_Transfer):
     """Sends bytes [start, stop) of the file `descriptor`."""
 
     def __init__(self, connection: TlsConnection, descriptor: int, start: int, stop: int) -> None:
-        super().__init__(connection, stop - start)
+        super().__init__(connection, stop - start, os.fstat(descriptor).st_size)
         self._descriptor = descriptor
         self._stop = stop
 
     async def run(self) -> None:
-        if self.is_inline:
+        if self.remaining_bytes <= MAX_INLINE_BYTES:
             self._enlarge_send_buffer()
         owner = self._connection.owner
         await self._run_in_workers(owner.inline_senders if self.is_inline else owner.senders)

@@ -6,7 +6,9 @@ import dataclasses
 import os
 import select
 import threading
+import time
 from collections.abc import Callable
+from typing import ClassVar
 
 from fedlap.transport.tls.error_queue import clear_error_queue
 
@@ -29,6 +31,9 @@ class TransferWorkers:
     With a `thread_count` of 0, the event loop runs the steps.
     """
 
+    busy_seconds: ClassVar[dict[int, float]] = {select.EPOLLIN: 0.0, select.EPOLLOUT: 0.0}
+    """The mean wall time that a thread of this process has spent in steps, by direction."""
+
     def __init__(self, thread_count: int, event_mask: int) -> None:
         self._loop = asyncio.get_running_loop()
         # One-shot events give each socket to one thread at a time.
@@ -37,7 +42,10 @@ class TransferWorkers:
         self._epoll = select.epoll()
         self._stop_descriptor = os.eventfd(0)
         self._epoll.register(self._stop_descriptor, select.EPOLLIN)
-        self._threads = [threading.Thread(target=self._run_steps, daemon=True) for _ in range(thread_count)]
+        self._threads = [
+            threading.Thread(target=self._run_steps, args=(event_mask,), daemon=True)
+            for _ in range(thread_count)
+        ]
         for thread in self._threads:
             thread.start()
         if not self._threads:
@@ -59,10 +67,13 @@ class TransferWorkers:
         os.close(self._stop_descriptor)
         self._epoll.close()
 
-    def _run_steps(self) -> None:
+    def _run_steps(self, direction: int) -> None:
         buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
         while (descriptor := self._epoll.poll(maxevents=1)[0][0]) != self._stop_descriptor:
+            started_at = time.monotonic()
             self._run_step(descriptor, buffer)
+            mean_seconds = (time.monotonic() - started_at) / len(self._threads)
+            self.busy_seconds[direction] += mean_seconds
 
     def _run_ready_steps(self, buffer: memoryview) -> None:
         for descriptor, _ in self._epoll.poll(0, _STEPS_PER_CALLBACK):

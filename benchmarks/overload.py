@@ -1,0 +1,82 @@
+"""Run scenarios/overload.toml with an aggregator that gets only a share of one core, as under a CPU quota.
+
+python benchmarks/overload.py --cpu-share 0.25
+"""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+SCENARIO_PATH = Path(__file__).parent / "scenarios" / "overload.toml"
+QUOTA_PERIOD_SECONDS = 0.05
+
+
+def count_connections(process):
+    rows = Path(f"/proc/{process.pid}/net/tcp").read_text().splitlines()
+    return sum(row.split()[3] == "01" for row in rows)
+
+
+def find_serving_aggregator(simulation, min_connection_count):
+    for process in simulation.children(recursive=True):
+        with contextlib.suppress(psutil.Error, OSError):
+            if "nodes/aggregator-1" in " ".join(process.cmdline()):
+                return process if count_connections(process) >= min_connection_count else None
+    return None
+
+
+def throttle_process(process, cpu_share):
+    """Pin `process` to one core and stop it periodically until it exits. Return its peak connection count."""
+    peak_count, cpu = 0, process.cpu_num()
+    with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
+        for thread in process.threads():
+            psutil.Process(thread.id).cpu_affinity([cpu])
+        while process.status() != psutil.STATUS_ZOMBIE:
+            process.suspend()
+            try:
+                resume_at = time.monotonic() + QUOTA_PERIOD_SECONDS * (1 - cpu_share)
+                peak_count = max(peak_count, count_connections(process))
+                time.sleep(max(resume_at - time.monotonic(), 0))
+            finally:
+                process.resume()
+            time.sleep(QUOTA_PERIOD_SECONDS * cpu_share)
+    return peak_count
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--cpu-share", type=float, default=0.25)
+    parser.add_argument("--output-dir", type=Path, default=Path("runs/overload"))
+    arguments, simulate_options = parser.parse_known_args()
+    command = [
+        sys.executable,
+        "-m",
+        "fedlap",
+        "simulate",
+        SCENARIO_PATH,
+        "--output-dir",
+        arguments.output_dir,
+    ]
+    simulation = psutil.Popen([*command, *simulate_options], stdout=subprocess.DEVNULL)
+    # The throttle starts with the clients, so that it does not slow the aggregator's start.
+    while (aggregator := find_serving_aggregator(simulation, min_connection_count=16)) is None:
+        if simulation.poll() is not None:
+            sys.exit("the simulation ended before clients connected to the aggregator")
+        time.sleep(0.5)
+    peak_connection_count = throttle_process(aggregator, arguments.cpu_share)
+    exit_status = simulation.wait()
+    report = json.loads((arguments.output_dir / "report.json").read_text())
+    keys = ("effective_ratio", "counted_work", "mean_upload_bits", "round_seconds", "counted_updates")
+    figures = {key: report[key] for key in keys}
+    figures["aggregator_cpu_seconds"] = report["usage"]["aggregator"]["cpu_seconds"]
+    print(json.dumps(figures | {"peak_connection_count": peak_connection_count}))
+    sys.exit(exit_status)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,75 @@
+"""How busy an aggregator is, and what it admits as a result. See journal/connection-grants.md."""
+
+import collections
+import contextlib
+import operator
+import time
+from collections.abc import Iterator
+
+import psutil
+
+from fedlap.protocol.device_messages import CONNECTION_LIMIT_HEADER, MAX_TRANSFER_CONNECTIONS
+from fedlap.protocol.errors import UnavailableError
+from fedlap.transport.tls.workers import TransferWorkers
+
+MAX_REQUESTS_PER_CLIENT = 2 * MAX_TRANSFER_CONNECTIONS
+_OVERLOAD_BUSY_SHARE = 0.8
+_WINDOW_SECONDS = 1.0
+# Per direction. It also limits parallel connections where the bottleneck is the aggregator's own link.
+_CONNECTION_BUDGET = 512
+
+
+class LoadMeter:
+    """Create and use it on the event loop's thread."""
+
+    def __init__(self) -> None:
+        self._measured_at = time.monotonic()
+        self._busy_seconds = self._read_busy_seconds()
+        self._host_share = self._busy_share = 0.0
+
+    def measure_busy_share(self) -> float:
+        """Return the highest recent busy share among the host, the event loop and the transfer threads.
+
+        The threads' share is wall time, so it includes a slow disk and a CPU quota.
+        """
+        if (elapsed_seconds := time.monotonic() - self._measured_at) >= _WINDOW_SECONDS:
+            previous_seconds, self._busy_seconds = self._busy_seconds, self._read_busy_seconds()
+            self._measured_at += elapsed_seconds
+            # At the descriptor limit /proc/stat cannot be opened, and the last value stands.
+            with contextlib.suppress(OSError):
+                self._host_share = psutil.cpu_percent() / 100
+            busy_seconds = max(map(operator.sub, self._busy_seconds, previous_seconds))
+            self._busy_share = min(max(self._host_share, busy_seconds / elapsed_seconds), 1.0)
+        return self._busy_share
+
+    def is_overloaded(self) -> bool:
+        return self.measure_busy_share() >= _OVERLOAD_BUSY_SHARE
+
+    @staticmethod
+    def _read_busy_seconds() -> tuple[float, ...]:
+        return time.thread_time(), *TransferWorkers.busy_seconds.values()
+
+
+class TransferAdmission:
+    """Counts the open requests of one direction, and divides the connection budget among their clients."""
+
+    def __init__(self, load: LoadMeter) -> None:
+        self._load = load
+        self._request_counts: collections.Counter[str] = collections.Counter()
+
+    @contextlib.contextmanager
+    def admit_request(self, client_id: str) -> Iterator[None]:
+        if self._request_counts[client_id] >= MAX_REQUESTS_PER_CLIENT:
+            raise UnavailableError(f"this client already has {MAX_REQUESTS_PER_CLIENT} open requests", 1.0)
+        self._request_counts[client_id] += 1
+        try:
+            yield
+        finally:
+            self._request_counts[client_id] -= 1
+            if not self._request_counts[client_id]:
+                del self._request_counts[client_id]
+
+    def create_grant_header(self) -> dict[str, str]:
+        """Return the response header with the number of connections that one client may use."""
+        share = 1 if self._load.is_overloaded() else _CONNECTION_BUDGET // max(len(self._request_counts), 1)
+        return {CONNECTION_LIMIT_HEADER: str(min(max(share, 1), MAX_TRANSFER_CONNECTIONS))}

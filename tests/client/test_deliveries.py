@@ -1,0 +1,33 @@
+"""The order of uploads, and their reaction to an aggregator's answers."""
+
+from fedlap.client.state import operations as ops
+from fedlap.protocol.device_messages import UploadReply
+from tests.client.machine import Driver, create_chain
+
+
+def start_uploading_client() -> Driver:
+    """Return a client that is sending its update of round 4, and training round 5."""
+    driver = Driver(create_chain(12), installed_version=3).start()
+    driver.announce(3, {4: None, 5: None})
+    driver.train_round()
+    return driver
+
+
+def test_later_update_waits_while_an_earlier_one_is_being_sent() -> None:
+    driver = start_uploading_client()
+    driver.train_round()
+    assert driver.get_running(ops.SendUpdate).update.round == 4
+    driver.end(ops.SendUpdate, UploadReply("received", "i0"))
+    assert driver.get_running(ops.SendUpdate).update.round == 5
+
+
+def test_deferred_update_stays_with_its_aggregator() -> None:
+    driver = start_uploading_client()
+    for _ in range(5):
+        driver.end(ops.SendUpdate, UploadReply("partial", "i0", 1000, retry_after_seconds=2.0))
+        assert driver.get_running(ops.Sleep).seconds >= 2.0
+        driver.end(ops.Sleep)
+        assert driver.get_running(ops.SendUpdate).ranges == ()
+    driver.end(ops.SendUpdate, UploadReply("partial", "i0", 1000))
+    assert driver.get_running(ops.SendUpdate).ranges == ((1000, 10**7),)
+    assert len({send.aggregator for send in driver.list_started(ops.SendUpdate)}) == 1
