@@ -5,6 +5,7 @@ import random
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from fedlap.aggregation.stripes import get_first_stripe
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
@@ -12,7 +13,6 @@ from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
 from fedlap.aggregation.planning import add_masking
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.stripes import get_first_stripe
 from fedlap.key_holder.mask_sums import Mask, create_segments
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.job import JobDescriptor

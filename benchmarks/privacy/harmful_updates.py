@@ -9,6 +9,7 @@ import secrets
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
+from fedlap.aggregation.stripes import list_stripes
 
 from benchmarks.privacy.parties import Parties
 from fedlap.aggregation.masked_format import (
@@ -17,7 +18,6 @@ from fedlap.aggregation.masked_format import (
     PREFIX_SIZE_BYTES,
     count_rows,
 )
-from fedlap.aggregation.stripes import list_stripes
 from fedlap.codec.ring import gather_words, pack_words
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout

@@ -4,6 +4,7 @@ import secrets
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from fedlap.aggregation.stripes import get_first_stripe
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
@@ -12,7 +13,6 @@ from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTE
 from fedlap.aggregation.planning import add_masking
 from fedlap.aggregation.range_check import create_range_query, is_in_range
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.stripes import get_first_stripe
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.key_holder.mask_sums import Mask, create_segments
 from fedlap.protocol.job import JobDescriptor

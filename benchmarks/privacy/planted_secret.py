@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import torch
+from fedlap.aggregation.stripes import list_stripes
 from msgspec.structs import replace
 
 from benchmarks.privacy.parties import Parties
@@ -23,7 +24,6 @@ from fedlap.aggregation.keystream import sample_words
 from fedlap.aggregation.masked import compute_noise_deviation
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.range_check import SAMPLE_COUNT, create_range_query, draw_samples, sample_mask
-from fedlap.aggregation.stripes import list_stripes
 from fedlap.codec.ring import centre_words, gather_words
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.privacy import STRIPE_COUNT, STRIPE_WIDTH

@@ -4,6 +4,7 @@ import zlib
 
 import numpy as np
 import pytest
+from fedlap.aggregation.stripes import list_stripes
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
@@ -11,7 +12,6 @@ from fedlap.aggregation.keystream import generate_noise, generate_words, sample_
 from fedlap.aggregation.masked import compute_max_norm
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.range_check import RangeSampler, create_range_query, is_in_range
-from fedlap.aggregation.stripes import list_stripes
 from fedlap.codec.ring import add_stripes, centre_words, gather_words, pack_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError

@@ -4,18 +4,18 @@ import itertools
 import math
 
 import pytest
-from msgspec.structs import replace
-from prv_accountant import GaussianMechanism, PRVAccountant
-
-from fedlap.aggregation.masked import MAX_NOISE_DEVIATIONS, compute_noise_deviation
-from fedlap.aggregation.planning import describe_privacy, preview_masking
-from fedlap.aggregation.policy import find_policy_violation
 from fedlap.aggregation.stripes import (
     count_released_updates,
     find_stripe_shortage,
     get_first_stripe,
     limit_selection,
 )
+from msgspec.structs import replace
+from prv_accountant import GaussianMechanism, PRVAccountant
+
+from fedlap.aggregation.masked import MAX_NOISE_DEVIATIONS, compute_noise_deviation
+from fedlap.aggregation.planning import describe_privacy, preview_masking
+from fedlap.aggregation.policy import find_policy_violation
 from fedlap.cli.display import format_descriptor
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, create_descriptor

@@ -6,11 +6,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
+from fedlap.aggregation.stripes import list_stripes
 
 from fedlap.aggregation.envelope import is_envelope_key_certified, open_envelope
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.stripes import list_stripes
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.protocol.privacy import EnvelopeKey
 

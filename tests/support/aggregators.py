@@ -12,11 +12,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from aiohttp import web
+from fedlap.aggregation.stripes import get_first_stripe
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.partial_sums import add_encoded_sums, generate_pad
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.stripes import get_first_stripe
 from fedlap.aggregator.server import run_aggregator
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits

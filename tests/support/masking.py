@@ -3,13 +3,13 @@
 import secrets
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from fedlap.aggregation.stripes import get_first_stripe
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
 from fedlap.aggregation.planning import add_masking
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.stripes import get_first_stripe
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout

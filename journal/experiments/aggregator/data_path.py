@@ -23,10 +23,10 @@ from pathlib import Path
 import numpy as np
 import psutil
 import uvloop
+from fedlap.aggregation.stripes import get_first_stripe
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.stripes import get_first_stripe
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol import device_messages as api
 from fedlap.protocol.encoding import compute_digest

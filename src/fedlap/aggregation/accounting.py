@@ -1,12 +1,16 @@
 """Exact accounting of the Gaussian mechanism (Balle and Wang 2018; Dong, Roth and Su 2019).
 
-One round with the noise multiplier z costs 1 / z**2, and costs add over rounds and jobs.
+A client's *cost* is the squared sensitivity of all that it has sent, over the noise's variance. Costs add
+over blocks and jobs, also if the operator chooses the rounds adaptively (Smith and Thakurta 2022). Within a
+block it is |C x|^2 / noise_multiplier^2, for noise.py's strategy C and the passes x that the client sent.
 """
 
+import functools
 import math
 from collections.abc import Callable
 
-from fedlap.protocol.privacy import PRIVACY_DELTA
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import PRIVACY_DELTA, RoundRanges
 
 _BISECTION_STEPS = 100
 _MAX_EPSILON = 700.0  # The exponential overflows above it.
@@ -27,10 +31,46 @@ def _find_boundary(is_private: Callable[[float], bool], private: float, exposed:
     return private
 
 
-def compute_cost(noise_multiplier: float, round_count: int) -> float:
-    return round_count / noise_multiplier**2 if noise_multiplier else math.inf
-
-
+@functools.lru_cache(64)
 def compute_max_cost(epsilon: float) -> float:
     """Return the largest total cost that keeps (`epsilon`, PRIVACY_DELTA)-differential privacy."""
+    if epsilon == math.inf:
+        return math.inf
     return _find_boundary(lambda cost: _compute_delta(cost, epsilon) <= PRIVACY_DELTA, 0.0, _MAX_EPSILON)
+
+
+def compute_overlap(charged: RoundRanges, round_number: int, block_count: int, correlation: float) -> float:
+    """Return the sum of correlation ** (distance in passes) over the other `charged` rounds of the block."""
+    total = 0.0
+    for first, last in charged:
+        for near, far in (
+            (round_number - last, round_number - first),
+            (first - round_number, last - round_number),
+        ):
+            nearest, farthest = max(-(-near // block_count), 1), far // block_count
+            if nearest <= farthest:
+                total += (correlation**nearest - correlation ** (farthest + 1)) / (1 - correlation)
+    return total
+
+
+def compute_round_cost(job: JobDescriptor, charged: RoundRanges, round_number: int) -> float:
+    """Return what an update for `round_number` adds to the cost of a client that has paid for `charged`.
+
+    At most one update of a client joins a round's sum, so a round is paid for once.
+    """
+    if (guarantee := job.guarantee) is None:
+        return math.inf
+    if any(first <= round_number <= last for first, last in charged):
+        return 0.0
+    overlap = compute_overlap(charged, round_number, len(job.layout.blocks), guarantee.noise_correlation)
+    return (1 + 2 * overlap) / job.get_masking().noise_multiplier ** 2
+
+
+def add_round(charged: RoundRanges, round_number: int) -> RoundRanges:
+    merged: list[tuple[int, int]] = []
+    for first, last in sorted((*charged, (round_number, round_number))):
+        if merged and first <= merged[-1][1] + 1:
+            merged[-1] = (merged[-1][0], max(merged[-1][1], last))
+        else:
+            merged.append((first, last))
+    return tuple(merged)

@@ -9,12 +9,12 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-from fedlap.protocol.encoding import Count, Message, decode_message, encode_message
+from fedlap.protocol.encoding import Message, decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import EnvelopeKey
 
 ENVELOPE_SIZE_BYTES = 768
-"""Constant, so that it shows neither the credential nor whether losses are reported."""
+"""Constant, so that it shows nothing of the credential."""
 _PLAINTEXT_SIZE_BYTES = ENVELOPE_SIZE_BYTES - 32 - 16  # Without the encapsulated key and the tag.
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM)
 
@@ -22,9 +22,6 @@ _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM
 class EnvelopeContent(Message, frozen=True):
     mask_seed: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}$", max_length=32)]
     credential: str
-    train_loss: float | None = None
-    held_out_loss: float | None = None
-    held_out_version: Count = 0
 
 
 def _create_info(descriptor_digest: str, header: bytes) -> bytes:

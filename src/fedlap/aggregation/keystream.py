@@ -3,7 +3,9 @@
 from typing import Any
 
 import numpy as np
+from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from numpy.typing import DTypeLike, NDArray
 
 from fedlap.codec.kernels import Integers
@@ -40,13 +42,16 @@ def sample_words(seed: bytes, indices: Integers, dtype: DTypeLike) -> NDArray[An
     return np.frombuffer(blocks, dtype).take(positions)
 
 
-def generate_noise(seed: bytes, start: int, count: int, deviation: float) -> Integers:
-    """Return the values [start, start + count) of rounded Gaussian noise. Both arguments are even.
+def generate_normals(seed: bytes, start: int, count: int) -> NDArray[np.float64]:
+    """Return the values [start, start + count) of standard Gaussian noise. Both arguments are even.
 
-    Adding it to an integer sum equals rounding the output of the Gaussian mechanism.
+    The radius takes 128 bits, so that its uniform has float64's relative precision in the tail too.
     """
-    uniforms = (generate_words(seed, start, count, "<u8").reshape(-1, 2) + 0.5) * 2.0**-64
-    radii = deviation * np.sqrt(-2 * np.log(uniforms[:, 0]))
-    angles = 2 * np.pi * uniforms[:, 1]
-    noise = np.stack((radii * np.cos(angles), radii * np.sin(angles)), axis=1)
-    return np.asarray(np.rint(noise), np.int64).reshape(-1)
+    words = generate_words(seed, start // 2 * 3, count // 2 * 3, "<u8").reshape(-1, 3)
+    radii = np.sqrt(-2 * np.log((words[:, 0] + (words[:, 1] + 0.5) * 2.0**-64) * 2.0**-64))
+    angles = words[:, 2] * (2 * np.pi * 2.0**-64)
+    return np.stack((radii * np.cos(angles), radii * np.sin(angles)), axis=1).reshape(-1)
+
+
+def derive_seed(secret: bytes, purpose: bytes) -> bytes:
+    return HKDF(hashes.SHA256(), SEED_SIZE_BYTES, salt=None, info=purpose).derive(secret)

@@ -1,64 +1,83 @@
 """The bytes of a masked update: header, envelope, then packed words. See docs/formats.md.
 
-The words are the blinding values, the update's stripes row by row, and one row of masked zeros, which
-proves that aggregators and key holders have summed the same updates. Word i is masked with word i of the
-mask's keystream.
+The words are the blinding values and then the summed words: zeros, which prove that aggregators and key
+holders have summed the same updates, the statistics, and the trained values in upload order. So an update
+with fewer stripes is a prefix. Word i is masked with word i of the mask's keystream.
 """
 
 import struct
 from dataclasses import dataclass
 from typing import Self
 
+import numpy as np
+
 from fedlap.aggregation.envelope import ENVELOPE_SIZE_BYTES
 from fedlap.codec.kernels import Buffer
+from fedlap.codec.ring import Words
+from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import InvalidUpdateError
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import ROW_PARAMETERS, STRIPE_COUNT, STRIPE_WIDTH
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 _MAGIC = b"FLUP"
-_FORMAT_VERSION = 2
-_HEADER = struct.Struct("<4sBBBBIII4s32s8s")
+_FORMAT_VERSION = 3
+_HEADER = struct.Struct("<4sBBHIII4s32s8s")
 HEADER_SIZE_BYTES = _HEADER.size
 PREFIX_SIZE_BYTES = HEADER_SIZE_BYTES + ENVELOPE_SIZE_BYTES
 BLINDING_WORD_COUNT = 32
+FIRST_STATISTICS_SUM = 64
+FIRST_VALUE_SUM = 128
+FIRST_VALUE_WORD = BLINDING_WORD_COUNT + FIRST_VALUE_SUM
+FULL_TIME_SHARE = 16
 
 
-def count_rows(parameter_count: int) -> int:
-    """Return the rows that hold parameters. The check row follows them."""
-    return -(-parameter_count // ROW_PARAMETERS)
+def count_summed_words(parameter_count: int, stripe_count: int) -> int:
+    return FIRST_VALUE_SUM + get_trained_values(parameter_count, STRIPE_COUNT).count_words(stripe_count)
 
 
-def get_word_index(row: int, stripe_count: int) -> int:
-    return BLINDING_WORD_COUNT + row * stripe_count * STRIPE_WIDTH
+def get_sum_offset(sum_index: int, ring_bits: int) -> int:
+    """Return the offset in an update of the word that joins the sum with the even `sum_index`."""
+    return PREFIX_SIZE_BYTES + (BLINDING_WORD_COUNT + sum_index) * ring_bits // 8
 
 
-def get_row_offset(row: int, stripe_count: int, ring_bits: int) -> int:
-    return PREFIX_SIZE_BYTES + get_word_index(row, stripe_count) * ring_bits // 8
-
-
-def compute_masked_size(parameter_count: int, stripe_count: int, ring_bits: int) -> int:
-    return get_row_offset(count_rows(parameter_count) + 1, stripe_count, ring_bits)
+def compute_check_digest(summed_words: Words, ring_bits: int) -> str:
+    """Return the digest of the check words, with which `summed_words` begin."""
+    check_words = summed_words[:FIRST_STATISTICS_SUM].astype("<u4") & np.uint32(2**ring_bits - 1)
+    return compute_digest(check_words.tobytes())
 
 
 @dataclass(frozen=True, slots=True)
 class MaskedHeader:
     ring_bits: int
-    first_stripe: int
     stripe_count: int
     parameter_count: int
-    step_count: int
+    time_share: int
+    """The sixteenths of local_steps that the deadline allowed. The client's examples do not affect it."""
     round: int
     base_digest: str
 
     @property
+    def sum_count(self) -> int:
+        """The leading sums to which the update adds."""
+        return count_summed_words(self.parameter_count, self.stripe_count)
+
+    @property
+    def value_word_count(self) -> int:
+        return self.sum_count - FIRST_VALUE_SUM
+
+    @property
     def size_bytes(self) -> int:
         """The size of the whole update."""
-        return compute_masked_size(self.parameter_count, self.stripe_count, self.ring_bits)
+        return get_sum_offset(self.sum_count, self.ring_bits)
+
+    def count_allowed_steps(self, job: JobDescriptor) -> int:
+        return max(round(job.spec.local_steps * self.time_share / FULL_TIME_SHARE), 1)
 
     def encode(self) -> bytes:
         return _HEADER.pack(
-            *(_MAGIC, _FORMAT_VERSION, self.ring_bits, self.first_stripe, self.stripe_count),
-            *(self.parameter_count, self.step_count, self.round, b"", bytes.fromhex(self.base_digest), b""),
+            *(_MAGIC, _FORMAT_VERSION, self.ring_bits, self.stripe_count, self.parameter_count),
+            *(self.time_share, self.round, b"", bytes.fromhex(self.base_digest), b""),
         )
 
     @classmethod
@@ -76,13 +95,13 @@ class MaskedHeader:
         masking = job.get_masking()
         if self.round != round_number:
             raise InvalidUpdateError("base", f"round is {self.round}, expected {round_number}")
-        if self.ring_bits != masking.ring_bits or self.first_stripe >= STRIPE_COUNT:
-            raise InvalidUpdateError("format", "ring_bits or first_stripe does not fit the job")
+        if self.ring_bits != masking.ring_bits:
+            raise InvalidUpdateError("format", f"ring_bits is {self.ring_bits}, expected {masking.ring_bits}")
         if not masking.min_stripes <= self.stripe_count <= masking.max_stripes:
             limits = f"{masking.min_stripes} to {masking.max_stripes}"
             raise InvalidUpdateError("size", f"stripe_count is {self.stripe_count}, expected {limits}")
         if self.parameter_count != (expected_count := job.count_parameters(round_number)):
             raise InvalidUpdateError("size", f"{self.parameter_count} values, expected {expected_count}")
-        if not 1 <= self.step_count <= job.spec.local_steps:
-            limit = job.spec.local_steps
-            raise InvalidUpdateError("weight", f"step_count is {self.step_count}, expected 1 to {limit}")
+        if not 1 <= self.time_share <= FULL_TIME_SHARE:
+            message = f"time_share is {self.time_share}, expected 1 to {FULL_TIME_SHARE}"
+            raise InvalidUpdateError("weight", message)

@@ -1,6 +1,6 @@
 """The plain scheme: quantised updates that aggregators can read, and a weighted mean."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -75,8 +75,5 @@ class PlainScheme:
     def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Buffer], sign: int = 1) -> None:
         fold.fold_updates(sums, start, payloads, self._fraction_bits, sign)
 
-    def compute_divisors(self, contributions: Collection[Contribution]) -> tuple[int, ...]:
-        return (sum(contribution.weight for contribution in contributions),)
-
-    def finalise_mean(self, sums: Sums, divisors: Sequence[int]) -> Floats:
-        return fold.compute_mean(sums, divisors[0], self._fraction_bits)
+    def finalise_mean(self, sums: Sums, total_weight: int) -> Floats:
+        return fold.compute_mean(sums, total_weight, self._fraction_bits)

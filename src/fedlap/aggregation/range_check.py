@@ -7,7 +7,6 @@ with noise, so that they tell the key holders next to nothing. See journal/range
 
 import hmac
 import math
-import secrets
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,15 +14,15 @@ import numpy as np
 from fedlap.aggregation.keystream import SEED_SIZE_BYTES, generate_words, sample_words
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
+    FIRST_STATISTICS_SUM,
+    FIRST_VALUE_WORD,
     PREFIX_SIZE_BYTES,
     MaskedHeader,
-    count_rows,
-    get_word_index,
+    compute_check_digest,
 )
 from fedlap.codec.kernels import Buffer, Integers, view_bytes
 from fedlap.codec.ring import Words, centre_words, get_word_dtype
 from fedlap.codec.sampling import UnsignedWords, add_samples, gather_word_parts, locate_samples
-from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.key_holder_messages import RangeQuery, UploadHint
 
 # Each sample joins a random sum. With a fixed, even number in each, an update with every word at half the
@@ -31,6 +30,7 @@ from fedlap.protocol.key_holder_messages import RangeQuery, UploadHint
 _MEAN_SAMPLES_PER_SUM = 1024 * 2 / 3
 SAMPLE_COUNT = int(BLINDING_WORD_COUNT * _MEAN_SAMPLES_PER_SUM)
 _WINDOW_SAMPLES = 2048
+_LEADING_INDICES = np.arange(FIRST_VALUE_WORD)
 _SUM_DEVIATION = math.sqrt(_MEAN_SAMPLES_PER_SUM)
 _BLINDING_FACTOR = 1.5
 BLINDING_DEVIATION = _BLINDING_FACTOR * _SUM_DEVIATION
@@ -51,44 +51,32 @@ class MaskSample:
     check_digest: str
 
     def unmask_query(self, query: RangeQuery) -> tuple[Words, bool]:
-        """Return all that `query` tells the key holders: the blinded sums, and if the check row is zero."""
+        """Return all that `query` tells the key holders: the blinded sums, and if the check words are 0."""
         sums = centre_words(np.frombuffer(query.sums, "<u4") - self.sums, self.ring_bits)
         return sums, query.check_digest == self.check_digest
 
     def is_in_range(self, query: RangeQuery, clip_level: float) -> bool:
         """Answers to several queries about one envelope would decrypt it."""
-        sums, has_zero_check_row = self.unmask_query(query)
+        sums, has_zero_check_words = self.unmask_query(query)
         levels = sums / clip_level
-        return has_zero_check_row and bool(levels @ levels <= _MAX_MEAN_SQUARE * levels.size)
-
-
-def _count_value_words(header: MaskedHeader) -> int:
-    return get_word_index(count_rows(header.parameter_count), header.stripe_count) - BLINDING_WORD_COUNT
-
-
-def _list_fixed_indices(header: MaskedHeader) -> Integers:
-    """Return the indices of the blinding values, and then of the check row."""
-    row_count = count_rows(header.parameter_count)
-    check_indices = np.arange(
-        *(get_word_index(row, header.stripe_count) for row in (row_count, row_count + 1))
-    )
-    return np.concatenate((np.arange(BLINDING_WORD_COUNT), check_indices))
+        return has_zero_check_words and bool(levels @ levels <= _MAX_MEAN_SQUARE * levels.size)
 
 
 def draw_samples(header: MaskedHeader, seed: bytes, start: int, stop: int) -> tuple[UnsignedWords, Integers]:
     draws = generate_words(seed, start, stop - start, "<u4")
-    indices = locate_samples(draws, start, SAMPLE_COUNT, _count_value_words(header))
-    indices += BLINDING_WORD_COUNT
+    indices = locate_samples(draws, start, SAMPLE_COUNT, header.value_word_count)
+    indices += FIRST_VALUE_WORD
     return draws, indices
 
 
 def _finish_sums(
-    sums: UnsignedWords, fixed_words: UnsignedWords, ring_bits: int
+    sums: UnsignedWords, leading_words: UnsignedWords, seed: bytes, ring_bits: int
 ) -> tuple[UnsignedWords, str]:
-    """Return the sums with their blinding values, and the digest of the check row."""
-    ring_mask = np.uint32(2**ring_bits - 1)
-    blinding, check_row = fixed_words[:BLINDING_WORD_COUNT], fixed_words[BLINDING_WORD_COUNT:] & ring_mask
-    return sums + blinding & ring_mask, compute_digest(check_row.tobytes())
+    """Return the sums with the blinding values and every statistics word, and the check words' digest."""
+    blinding, summed_words = np.split(leading_words, [BLINDING_WORD_COUNT])
+    sums, statistics = sums + blinding, summed_words[FIRST_STATISTICS_SUM:]
+    add_samples(sums, generate_words(seed, SAMPLE_COUNT, statistics.size, "<u4"), statistics)
+    return sums & np.uint32(2**ring_bits - 1), compute_check_digest(summed_words, ring_bits)
 
 
 class RangeSampler:
@@ -106,6 +94,7 @@ class RangeSampler:
         self._offset = 0
         self._window: tuple[int, UnsignedWords, Integers] | None = None
         self._sums = np.zeros(BLINDING_WORD_COUNT, np.uint32)
+        self._leading_words = np.zeros(FIRST_VALUE_WORD, np.uint32)
 
     def feed(self, data: Buffer) -> None:
         array = view_bytes(data)
@@ -115,21 +104,20 @@ class RangeSampler:
             if len(self._prefix) < PREFIX_SIZE_BYTES:
                 return
             self._header = MaskedHeader.parse(self._prefix)
-            self._fixed_words = np.zeros(_list_fixed_indices(self._header).size, np.uint32)
             seed = hmac.digest(self._sample_key, self._prefix, "sha256")[:SEED_SIZE_BYTES]
             self.hint = UploadHint(self._prefix, seed)
         header, offset = self._header, self._offset
-        bits, word_count = header.ring_bits, _count_value_words(header)
+        bits, word_count = header.ring_bits, header.value_word_count
         # Margins of one word and one sample cover every sample that has a byte in `array`.
-        first_word = 8 * offset // bits - BLINDING_WORD_COUNT - 1
-        stop_word = 8 * (offset + array.size) // bits - BLINDING_WORD_COUNT + 2
+        first_word = 8 * offset // bits - FIRST_VALUE_WORD - 1
+        stop_word = 8 * (offset + array.size) // bits - FIRST_VALUE_WORD + 2
         start = max(first_word * SAMPLE_COUNT // word_count - 1, 0)
         stop = min(stop_word * SAMPLE_COUNT // word_count + 2, SAMPLE_COUNT)
         if start < stop:
             draws, indices = self._get_samples(self.hint.seed, start, stop)
             add_samples(self._sums, draws, gather_word_parts(array, offset, indices, bits))
-        if first_word < 0 or stop_word > word_count:
-            self._fixed_words += gather_word_parts(array, offset, _list_fixed_indices(header), bits)
+        if first_word < 0:
+            self._leading_words += gather_word_parts(array, offset, _LEADING_INDICES, bits)
         self._offset += array.size
 
     def _get_samples(self, seed: bytes, start: int, stop: int) -> tuple[UnsignedWords, Integers]:
@@ -144,27 +132,19 @@ class RangeSampler:
     def create_query(self, update_digest: str) -> RangeQuery:
         """The whole payload must have been fed."""
         assert self.hint is not None
-        sums, check_digest = _finish_sums(self._sums, self._fixed_words, self._header.ring_bits)
+        sums, check_digest = _finish_sums(
+            self._sums, self._leading_words, self.hint.seed, self._header.ring_bits
+        )
         return RangeQuery(
             update_digest, self._prefix, self.hint.seed, sums.astype("<u4").tobytes(), check_digest
         )
 
 
-def create_range_query(payload: Buffer, update_digest: str) -> RangeQuery:
-    sampler = RangeSampler(secrets.token_bytes(32))
-    sampler.feed(payload)
-    return sampler.create_query(update_digest)
-
-
 def sample_mask(header: MaskedHeader, seed: bytes, mask_seed: bytes) -> MaskSample:
     """The key holders' half."""
     draws, indices = draw_samples(header, seed, 0, SAMPLE_COUNT)
-    indices = np.concatenate((indices, _list_fixed_indices(header)))
+    indices = np.concatenate((indices, _LEADING_INDICES))
     words = sample_words(mask_seed, indices, get_word_dtype(header.ring_bits)).astype(np.uint32)
     sums = np.zeros(BLINDING_WORD_COUNT, np.uint32)
     add_samples(sums, draws, words)
-    return MaskSample(header.ring_bits, *_finish_sums(sums, words[SAMPLE_COUNT:], header.ring_bits))
-
-
-def is_in_range(query: RangeQuery, header: MaskedHeader, mask_seed: bytes, clip_level: float) -> bool:
-    return sample_mask(header, query.seed, mask_seed).is_in_range(query, clip_level)
+    return MaskSample(header.ring_bits, *_finish_sums(sums, words[SAMPLE_COUNT:], seed, header.ring_bits))

@@ -1,10 +1,10 @@
-"""The interface of an aggregation scheme: encode, validate, fold and finalise. All methods block.
+"""The interface of an aggregation scheme: encode, validate and fold. All methods block.
 
 The *width* of an update selects its size: bits per value in the plain scheme, stripes in the masked one.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
@@ -24,22 +24,23 @@ class UpdateTerms:
 
     round: int
     base_digest: str
-    first_stripe: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
 class UpdateMetadata:
-    """What a client adds to the values of an update. The plain scheme uses only the first four."""
+    """What a client adds to the values of an update. Each scheme uses only some of it."""
 
     terms: UpdateTerms
     width: int
     step_count: int
     weight: int
+    """These two depend on the client's examples, so no masked update holds them."""
+    allowed_step_count: int | None = None
+    """The steps that the deadline allowed, or would have with more examples. None is local_steps."""
     credential: str = field(default="", repr=False)
     train_loss: float | None = None
+    """Infinity reports a round that diverged."""
     held_out_loss: float | None = None
-    held_out_version: int = 0
-    """The version that held_out_loss was measured on."""
 
 
 class UpdateEncoder(ABC):
@@ -53,9 +54,10 @@ class UpdateEncoder(ABC):
 
     @abstractmethod
     def encode_chunk(self, index: int, values: Floats) -> bytes:
-        """Encode the parameters from index * UPDATE_CHUNK_PARAMETERS. The same values give the same bytes."""
+        """Encode the sent values from index * UPDATE_CHUNK_PARAMETERS. The same ones give the same bytes."""
 
     def encode_update(self, delta: Floats) -> bytearray:
+        """`delta` holds the job's trained values, in block order."""
         payload = bytearray(self.size_bytes)
         view = memoryview(payload)
         view[: len(self.prefix)] = self.prefix
@@ -94,7 +96,7 @@ class AggregationScheme(Protocol):
     def compute_update_size(self, parameter_count: int, width: int) -> int: ...
 
     def count_sums(self, parameter_count: int) -> int:
-        """Return the length of a round's sums. Index i below parameter_count is parameter i."""
+        """Return the length of a round's sums."""
 
     def create_encoder(self, metadata: UpdateMetadata, secret: bytes) -> UpdateEncoder:
         """`secret` is 32 random bytes that no server knows and no other update uses."""
@@ -103,12 +105,3 @@ class AggregationScheme(Protocol):
 
     def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Buffer], sign: int = 1) -> None:
         """Add `sign` times each payload to `sums`. `start` is a multiple of UPDATE_CHUNK_PARAMETERS."""
-
-    def compute_divisors(self, contributions: Collection[Contribution]) -> tuple[int, ...]:
-        """Return what finalise_mean needs to know of the selected updates."""
-
-    def finalise_mean(self, sums: Sums, divisors: Sequence[int]) -> Floats:
-        """Return the mean of a range of `sums` that starts at a multiple of UPDATE_CHUNK_PARAMETERS.
-
-        In the masked scheme the caller first subtracts the key holders' release from `sums`.
-        """

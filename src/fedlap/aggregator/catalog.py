@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from fedlap.model.history import get_snapshot_source
 from fedlap.protocol.manifest import ManifestChain
 
 
@@ -40,10 +41,12 @@ class JobCatalog:
     def find_stored_patch(self, source: Revision | None, target: Revision) -> str | None:
         """Return the digest of the patch or snapshot from `source` to `target`, if one is stored."""
         change = self.chain.manifests[target.version].change
-        if change is None or source is None:
-            return change.snapshot if change else None
-        is_parent = source.digest == self.chain.manifests[target.version - 1].blocks[target.block]
-        return change.patch if is_parent else None
+        if change is None:
+            return None
+        source_digest = source.digest if source else None
+        if source_digest == self.chain.manifests[target.version - 1].blocks[target.block]:
+            return change.patch
+        return change.snapshot if source_digest == get_snapshot_source(self.chain, target.block) else None
 
     def has_outcome(self, round_number: int) -> bool:
         return self.is_complete or round_number <= self.chain.latest_version

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.codec.grid import Grid, slice_grid
+from fedlap.codec.grid import Grid
 from fedlap.codec.kernels import Bits
-from fedlap.codec.patch import PATCH_CHUNK_PARAMETERS, PatchDecoder, encode_patch_header, encode_patch_range
+from fedlap.codec.patch import PATCH_CHUNK_PARAMETERS, PatchDecoder, PatchEncoder
 from fedlap.model.history import DeltaChain
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER, BlockDtype
@@ -46,11 +46,14 @@ class RevisionStreams:
             raise IntegrityError(f"the rebuilt revision has digest {checksum.hexdigest()}, expected {digest}")
 
     def encode_patch(
-        self, source: Iterable[Bits] | None, target: Iterable[Bits], grid: Grid
+        self, source: Iterable[Bits] | None, target: Iterable[Bits], grid: Grid, stripe_count: int
     ) -> Iterator[bytes]:
-        yield encode_patch_header(self.parameter_count, self.dtype, source is not None, grid)
+        encoder = PatchEncoder(self.parameter_count, self.dtype, grid, stripe_count)
+        gather = encoder.trained.gather
+        yield encoder.encode_header(source is not None)
         for start, old, new in zip(self._list_starts(), source or self._read_base(None), target, strict=True):
-            yield encode_patch_range(old, new, self.dtype, slice_grid(grid, start, start + new.size))
+            old_values = None if old is None else gather(old, start)
+            yield encoder.encode_range(start, start + new.size, old_values, gather(new, start))
 
     def _list_starts(self) -> range:
         return range(0, self.parameter_count, PATCH_CHUNK_PARAMETERS)

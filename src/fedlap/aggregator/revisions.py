@@ -14,6 +14,7 @@ from fedlap.aggregator.revision_streams import RevisionStreams
 from fedlap.codec.grid import get_block_grid
 from fedlap.model.history import DeltaChain, PatchReference, find_delta_chain
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, UnavailableError
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 Entry = AbstractAsyncContextManager[CacheEntry]
 
@@ -87,6 +88,8 @@ class RevisionBuilder:
             find_delta_chain(chain, source.block, source.version) if source else DeltaChain(None, ())
         )
         target_chain = find_delta_chain(chain, target.block, target.version)
+        # Revisions of one block differ only in its trained values.
+        stripe_count = catalog.job.stripe_count if source and source.block == target.block else STRIPE_COUNT
         continues_source = False
         if source and source.block == target.block and source.version < target.version:
             changes = chain.list_changes(target.block, source.version, target.version)
@@ -99,7 +102,7 @@ class RevisionBuilder:
             if old and continues_source:
                 old, base = itertools.tee(old)
             return streams.encode_patch(
-                old, streams.iterate_revision(target.digest, target_chain, base), grid
+                old, streams.iterate_revision(target.digest, target_chain, base), grid, stripe_count
             )
 
         digests = [*source_chain.list_digests(), *target_chain.list_digests()]

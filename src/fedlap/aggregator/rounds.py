@@ -79,9 +79,9 @@ class OpenRound:
             check_delay_seconds=now - next(iter(self.unchecked.values()), now),
         )
 
-    def start_upload(self, client_id: str, digest: str, size_bytes: int, first_stripe: int) -> SpooledUpload:
+    def start_upload(self, client_id: str, digest: str, size_bytes: int) -> SpooledUpload:
         """Replace the client's incomplete upload, if any, with an empty one."""
-        terms = UpdateTerms(round=self.number, base_digest=self.base_digest, first_stripe=first_stripe)
+        terms = UpdateTerms(round=self.number, base_digest=self.base_digest)
         validator = self._scheme.create_validator(terms, size_bytes)
         if client_id in self.uploads:
             self._discard_upload(self.uploads[client_id])

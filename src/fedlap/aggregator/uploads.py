@@ -153,7 +153,7 @@ class UploadService:
         self, open_round: OpenRound, ticket: Ticket, digest: str, size_bytes: int
     ) -> SpooledUpload:
         try:
-            return open_round.start_upload(ticket.client_id, digest, size_bytes, ticket.first_stripe)
+            return open_round.start_upload(ticket.client_id, digest, size_bytes)
         except UnavailableError:
             self._count_refusal("overloaded")
             raise

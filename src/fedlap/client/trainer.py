@@ -29,6 +29,8 @@ class RoundResult:
     """Distinct examples that the round trained on: the update's weight."""
     train_loss: float | None = None
     """NaN or infinity reports the round as diverged, and discards the update."""
+    is_trained_only: bool = False
+    """`delta` holds only the job's trained values, in block order. See codec/stripes.py."""
 
 
 class Trainer(Protocol):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.kernels import Bits, Floats
+from fedlap.codec.stripes import TrainedValues, get_block_values, get_trained_values
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype, BlockLayout
 
@@ -40,8 +41,11 @@ def list_tensor_ranges(block: BlockLayout) -> Iterator[tuple[int, int]]:
     return itertools.pairwise(itertools.accumulate(sizes, initial=0))
 
 
-def _choose_quantum(bits: Bits, dtype: BlockDtype, distance: float) -> tuple[float, float]:
-    """Return a matrix's quantum and the width of its dither."""
+def _choose_quantum(
+    block: Bits, start: int, stop: int, dtype: BlockDtype, distance: float
+) -> tuple[float, float]:
+    """Return the quantum of the matrix [start, stop) and the width of its dither."""
+    bits = block[start:stop]
     # Unlike a stride, these indices cannot coincide with a few columns of the matrix.
     indices = np.arange(min(bits.size, _SAMPLE_COUNT)) * (2**31 - 1) % bits.size
     values = convert_to_float32(bits[np.sort(indices)], dtype).astype(np.float64)
@@ -51,6 +55,9 @@ def _choose_quantum(bits: Bits, dtype: BlockDtype, distance: float) -> tuple[flo
     if not (math.isfinite(rms) and limit >= min_quantum):
         return 0.0, 0.0
     quantum = min(math.ldexp(0.5, math.frexp(limit)[1]), max_quantum)
+    # Every earlier job has trained the first stripe, and perhaps no other.
+    if (first_stripe := get_trained_values(block.size, 1).gather(bits, start)).size:
+        values = convert_to_float32(first_stripe[:_SAMPLE_COUNT], dtype).astype(np.float64)
     is_on_grid = np.array_equal(values / quantum, np.rint(values / quantum))
     return quantum, quantum if is_on_grid else 0.0
 
@@ -66,7 +73,7 @@ def add_grid(job: JobDescriptor, read_block: Callable[[int], Bits]) -> JobDescri
         bits = read_block(index)
         choices.append(
             [
-                _choose_quantum(bits[start:stop], job.layout.dtype, distance)
+                _choose_quantum(bits, start, stop, job.layout.dtype, distance)
                 if len(tensor.shape) > 1 and stop > start
                 else (0.0, 0.0)
                 for tensor, (start, stop) in zip(block.tensors, list_tensor_ranges(block), strict=True)
@@ -76,7 +83,12 @@ def add_grid(job: JobDescriptor, read_block: Callable[[int], Bits]) -> JobDescri
     dithers = tuple(tuple(dither for _, dither in tensors) for tensors in choices)
     if not any(map(any, quanta)):
         return job
-    return replace(job, format_version=2, quanta=quanta, dithers=dithers if any(map(any, dithers)) else ())
+    return replace(
+        job,
+        format_version=max(job.format_version, 2),
+        quanta=quanta,
+        dithers=dithers if any(map(any, dithers)) else (),
+    )
 
 
 def list_segments(block: BlockLayout, quanta: Sequence[float]) -> Grid:
@@ -89,6 +101,18 @@ def list_segments(block: BlockLayout, quanta: Sequence[float]) -> Grid:
 
 def get_block_grid(job: JobDescriptor, block: int) -> Grid:
     return list_segments(job.layout.blocks[block], job.quanta[block]) if job.quanta else ()
+
+
+def select_trained(grid: Grid, trained: TrainedValues) -> Grid:
+    """Return a block's `grid` with the positions of its trained values in place of the block's indices."""
+    return tuple(
+        Segment(trained.count_before(start), trained.count_before(stop), quantum)
+        for start, stop, quantum in grid
+    )
+
+
+def get_trained_grid(job: JobDescriptor, block: int) -> Grid:
+    return select_trained(get_block_grid(job, block), get_block_values(job, block))
 
 
 def slice_grid(grid: Grid, start: int, stop: int) -> Grid:

@@ -1,21 +1,26 @@
-"""A block's float32 master copy: its first values, and the step of a round. See docs/formats.md."""
+"""The float32 master copy of a block's trained values: its first values, and the step of a round.
+
+Arrays hold the trained values of a range of the block, in block order. See docs/formats.md.
+"""
 
 import numpy as np
 
 from fedlap.codec.floats import convert_to_float32
-from fedlap.codec.grid import list_segments, list_tensor_ranges, slice_grid
+from fedlap.codec.grid import list_segments, list_tensor_ranges, select_trained, slice_grid
 from fedlap.codec.kernels import Bits, Floats
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobDescriptor
 
 
 def create_first_master(job: JobDescriptor, block: int, block_digest: str, start: int, bits: Bits) -> Floats:
-    """Return the master of `bits`, the values from `start` on of version 0's block with `block_digest`.
+    """Return the master of `bits`, the trained values from position `start` on of version 0's block.
 
     A matrix that is already on the grid is dithered over the intervals that round to its values. From their
     centres, no step below half a quantum would change the revision.
     """
     master = convert_to_float32(bits, job.layout.dtype)
     dithers = list_segments(job.layout.blocks[block], job.dithers[block]) if job.dithers else ()
+    dithers = select_trained(dithers, get_block_values(job, block))
     for first, stop, width in slice_grid(dithers, start, start + bits.size):
         if width:
             words = np.arange(start + first, start + stop, dtype=np.uint32) + np.uint32(
@@ -28,14 +33,14 @@ def create_first_master(job: JobDescriptor, block: int, block_digest: str, start
 
 
 def advance_master(job: JobDescriptor, block: int, start: int, master: Floats, mean: Floats) -> Floats:
-    """Return the values from `start` on of the next master, in a new array."""
+    """Return the values from position `start` on of the next master, in a new array."""
     step = np.float32(job.server_learning_rate) * mean
     if job.masking is not None:
-        layout = job.layout.blocks[block]
+        layout, trained = job.layout.blocks[block], get_block_values(job, block)
         vector_rate = np.float32(job.server_learning_rate * job.masking.vector_rate_factor)
-        for tensor, (first, stop) in zip(layout.tensors, list_tensor_ranges(layout), strict=True):
+        for tensor, indices in zip(layout.tensors, list_tensor_ranges(layout), strict=True):
             if len(tensor.shape) < 2:
-                part = slice(max(first - start, 0), max(stop - start, 0))
+                part = slice(*(max(trained.count_before(index) - start, 0) for index in indices))
                 step[part] = vector_rate * mean[part]
     step += master
     return step

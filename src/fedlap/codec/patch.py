@@ -1,5 +1,6 @@
 """The lossless patch between two revisions of a block: a header and framed chunks. See docs/formats.md."""
 
+import itertools
 import math
 import struct
 from collections.abc import Callable, Iterator
@@ -10,18 +11,26 @@ import numpy as np
 
 from fedlap.codec.ans_decoder import pad_body
 from fedlap.codec.float_coder import decode_floats, encode_floats
-from fedlap.codec.grid import Grid, slice_grid
+from fedlap.codec.grid import Grid, Segment, select_trained, slice_grid
 from fedlap.codec.grid_coder import decode_steps, encode_steps
 from fedlap.codec.kernels import Bits, Buffer, view_bytes, view_read_only
+from fedlap.codec.stripes import get_trained_values
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER, BlockDtype
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 PATCH_CHUNK_PARAMETERS = 1 << 18
 
 _MAGIC = b"FLPA"
 _FULL_PRECISION_FORMAT = 1
 _GRID_FORMAT = 2
-_HEADER = struct.Struct("<4sBBBxI")
+_STRIPE_FORMAT = 3
+# Format, whether there is a source, and whether there is a stripe count.
+_VALID_KINDS = {
+    *itertools.product((_FULL_PRECISION_FORMAT, _GRID_FORMAT), (0, 1), [False]),
+    (_STRIPE_FORMAT, 1, True),
+}
+_HEADER = struct.Struct("<4sBBBBI")
 _FRAME = struct.Struct("<I")
 _SEGMENT = struct.Struct("<IIB")
 _MANTISSA_BITS = {"bfloat16": 7, "float16": 10}
@@ -34,11 +43,6 @@ def compute_max_patch_size(parameter_count: int) -> int:
     """Return the size of a patch whose chunks are all raw. No valid patch is larger."""
     chunk_count = -(-parameter_count // PATCH_CHUNK_PARAMETERS)
     return _HEADER.size + chunk_count * _FRAME.size + parameter_count * BYTES_PER_PARAMETER
-
-
-def encode_patch_header(parameter_count: int, dtype: BlockDtype, has_source: bool, grid: Grid = ()) -> bytes:
-    format_version = _GRID_FORMAT if grid else _FULL_PRECISION_FORMAT
-    return _HEADER.pack(_MAGIC, format_version, _MANTISSA_BITS[dtype], has_source, parameter_count)
 
 
 def _view_source(old: Bits | None, parameter_count: int) -> Bits:
@@ -72,25 +76,59 @@ def _encode_chunk(source: Bits, new: Bits, dtype: BlockDtype, grid: Grid) -> byt
     return _FRAME.pack(len(body)) + body
 
 
-def encode_patch_range(old: Bits | None, new: Bits, dtype: BlockDtype, grid: Grid = ()) -> bytes:
-    """Return the framed chunks of a range that starts at a multiple of PATCH_CHUNK_PARAMETERS.
+class PatchEncoder:
+    """Encodes a patch of a block range by range. Calls may run concurrently.
 
-    `grid` is that of the range.
+    With fewer than all stripes, the patch needs a source and holds only the trained values.
     """
-    source, new = _view_source(old, new.size), view_read_only(new, np.uint16)
-    if grid and grid[-1].stop != new.size:
-        raise ValueError(f"grid covers {grid[-1].stop} values, expected {new.size}")
-    ranges = ((start, start + PATCH_CHUNK_PARAMETERS) for start in range(0, new.size, PATCH_CHUNK_PARAMETERS))
-    return b"".join(
-        _encode_chunk(source[start:stop], new[start:stop], dtype, slice_grid(grid, start, stop))
-        for start, stop in ranges
-    )
+
+    def __init__(
+        self, parameter_count: int, dtype: BlockDtype, grid: Grid = (), stripe_count: int = STRIPE_COUNT
+    ) -> None:
+        if grid and grid[-1].stop != parameter_count:
+            raise ValueError(f"grid covers {grid[-1].stop} values, expected {parameter_count}")
+        self.trained = get_trained_values(parameter_count, stripe_count)
+        self._dtype = dtype
+        self._format_version = _GRID_FORMAT if grid else _FULL_PRECISION_FORMAT
+        if not self.trained.is_whole_block:
+            self._format_version, grid = _STRIPE_FORMAT, grid or (Segment(0, parameter_count, 0.0),)
+        self._grid = select_trained(grid, self.trained)
+
+    def encode_header(self, has_source: bool) -> bytes:
+        fields = (has_source, self.trained.stripe_count % STRIPE_COUNT, self.trained.parameter_count)
+        return _HEADER.pack(_MAGIC, self._format_version, _MANTISSA_BITS[self._dtype], *fields)
+
+    def encode_range(self, start: int, stop: int, old: Bits | None, new: Bits) -> bytes:
+        """Return the framed chunks of the block's [start, stop), whose trained values `old` and `new` hold.
+
+        `start` is a multiple of PATCH_CHUNK_PARAMETERS.
+        """
+        source, new = _view_source(old, new.size), view_read_only(new, np.uint16)
+        positions = [
+            self.trained.count_before(index) for index in (*range(start, stop, PATCH_CHUNK_PARAMETERS), stop)
+        ]
+        if positions[-1] - positions[0] != new.size:
+            raise ValueError(f"new has {new.size} values, expected {positions[-1] - positions[0]}")
+        chunks = []
+        for first, last in itertools.pairwise(positions):
+            part, grid = slice(first - positions[0], last - positions[0]), slice_grid(self._grid, first, last)
+            chunks.append(
+                _encode_chunk(source[part], new[part], self._dtype, grid) if first < last else _FRAME.pack(0)
+            )
+        return b"".join(chunks)
 
 
-def encode_patch(old: Bits | None, new: Bits, dtype: BlockDtype, grid: Grid = ()) -> bytes:
-    """Return the patch from `old` to `new`. With `old` None it holds the full block."""
-    header = encode_patch_header(new.size, dtype, old is not None, grid)
-    return header + encode_patch_range(old, new, dtype, grid)
+def encode_patch(
+    old: Bits | None, new: Bits, dtype: BlockDtype, grid: Grid = (), stripe_count: int = STRIPE_COUNT
+) -> bytes:
+    """Return the patch from `old` to `new`, which differ only in the leading `stripe_count` stripes.
+
+    With `old` None it holds the full block.
+    """
+    encoder = PatchEncoder(new.size, dtype, grid, STRIPE_COUNT if old is None else stripe_count)
+    gather = encoder.trained.gather
+    body = encoder.encode_range(0, new.size, None if old is None else gather(old), gather(new))
+    return encoder.encode_header(old is not None) + body
 
 
 def _create_reader(patch: Buffer | BinaryIO) -> Callable[[int], bytes]:
@@ -147,20 +185,17 @@ class PatchDecoder:
         self._parameter_count = parameter_count
         self._mantissa_bits = _MANTISSA_BITS[dtype]
         self._start = 0
-        valid_headers = {
-            _HEADER.pack(_MAGIC, version, self._mantissa_bits, has_source, parameter_count): (
-                version,
-                has_source,
-            )
-            for version in (_FULL_PRECISION_FORMAT, _GRID_FORMAT)
-            for has_source in (False, True)
-        }
         header = self._read_bytes(_HEADER.size)
-        if header not in valid_headers:
+        _, version, _, has_source, stripe_count, _ = _HEADER.unpack(header.ljust(_HEADER.size))
+        expected = _HEADER.pack(
+            _MAGIC, version, self._mantissa_bits, has_source, stripe_count, parameter_count
+        )
+        if header != expected or (version, has_source, stripe_count > 0) not in _VALID_KINDS:
             raise InvalidInputError(
-                f"header is not that of patch format 1 or 2 for {parameter_count} {dtype} values"
+                f"header is not that of patch format 1, 2 or 3 for {parameter_count} {dtype} values"
             )
-        self._format_version, self._has_source = valid_headers[header]
+        self._format_version, self._has_source = version, has_source
+        self._trained = get_trained_values(parameter_count, stripe_count or STRIPE_COUNT)
 
     def decode_chunk(self, old: Bits | None, output: Bits | None = None) -> Bits:
         """Return the next chunk of the new revision, in `output` if given. `old` is that of the source."""
@@ -170,6 +205,18 @@ class PatchDecoder:
             raise InvalidInputError("patch needs a source revision, but old is None")
         output = np.empty(self._start - start, np.uint16) if output is None else output
         source = _view_source(old if self._has_source else None, output.size)
+        if self._trained.is_whole_block:
+            self._decode_frame(start, source, output)
+        else:
+            trained_source = view_read_only(self._trained.gather(source, start), np.uint16)
+            self._decode_frame(start, trained_source, trained := np.empty(trained_source.size, np.uint16))
+            output[:] = source
+            self._trained.scatter(trained, output, start)
+        if self._start == self._parameter_count and self._read_bytes(1):
+            raise InvalidInputError(f"patch continues past the block's {self._parameter_count} values")
+        return output
+
+    def _decode_frame(self, start: int, source: Bits, output: Bits) -> None:
         frame = self._read_bytes(_FRAME.size)
         size_bytes = int.from_bytes(frame, "little")
         if size_bytes > output.nbytes:
@@ -181,12 +228,9 @@ class PatchDecoder:
             output.view(np.uint8)[:] = view_bytes(body)
         elif not self._decode_body(body, source, output):
             raise InvalidInputError(f"patch chunk at {start} is malformed or has another source")
-        if self._start == self._parameter_count and self._read_bytes(1):
-            raise InvalidInputError(f"patch continues past the block's {self._parameter_count} values")
-        return output
 
     def _decode_body(self, body: bytes, source: Bits, output: Bits) -> bool:
-        if self._format_version == _GRID_FORMAT:
+        if self._format_version != _FULL_PRECISION_FORMAT:
             return _decode_segments(body, source, self._mantissa_bits, output)
         return decode_floats(pad_body(body), source, self._mantissa_bits, output)
 

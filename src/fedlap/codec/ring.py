@@ -1,4 +1,4 @@
-"""Integers modulo 2**bits: little-endian bit packing, and their addition into the stripes of a block.
+"""Integers modulo 2**bits: little-endian bit packing, and addition.
 
 Arithmetic wraps in the next wider word type. Only the low `bits` bits of a word have a meaning.
 """
@@ -21,7 +21,6 @@ from fedlap.codec.kernels import (
     view_bytes,
 )
 from fedlap.codec.sampling import gather_word_parts
-from fedlap.protocol.privacy import ROW_PARAMETERS, STRIPE_COUNT, STRIPE_WIDTH
 
 Words = NDArray[Any]
 
@@ -75,48 +74,38 @@ def _load_pair(address: int, pair: int, bits: int) -> tuple[Any, Any]:
 
 
 @compile_inline
-def _add_run(sums: Words, start: int, address: int, bits: int, sign: int) -> None:
-    factor, first = np.int16(sign), np.uint64(start)
+def _add_pairs(sums: Words, address: int, bits: int, sign: int) -> None:
+    factor = np.int16(sign)
     if bits in (16, 32):
-        for index in range(STRIPE_WIDTH):
+        for index in range(sums.size):
             word = load_uint16(address, 2 * index) if bits == 16 else load_uint32(address, 4 * index)
-            sums[first + np.uint64(index)] += factor * word
+            sums[np.uint64(index)] += factor * word
     else:
-        for pair in range(STRIPE_WIDTH // 2):
+        for pair in range(sums.size // 2):
             low, high = _load_pair(address, pair, bits)
-            sums[first + np.uint64(2 * pair)] += factor * low
-            sums[first + np.uint64(2 * pair + 1)] += factor * high
-
-
-@compile_inline
-def _add_runs(sums: Words, address: int, first_stripe: int, stripe_count: int, bits: int, sign: int) -> None:
-    for row_start in range(0, sums.size, ROW_PARAMETERS):
-        for stripe in range(first_stripe, first_stripe + stripe_count):
-            _add_run(sums, row_start + stripe % STRIPE_COUNT * STRIPE_WIDTH, address, bits, sign)
-            address += STRIPE_WIDTH * bits // 8
+            sums[np.uint64(2 * pair)] += factor * low
+            sums[np.uint64(2 * pair + 1)] += factor * high
 
 
 @compile_kernel
-def _add_rows(sums: Words, packed: Bytes, first_stripe: int, stripe_count: int, bits: int, sign: int) -> None:
+def _add_packed(sums: Words, packed: Bytes, bits: int, sign: int) -> None:
     # A constant width lets the loops vectorise.
     address = get_address(packed)
     if bits == 12:
-        _add_runs(sums, address, first_stripe, stripe_count, 12, sign)
+        _add_pairs(sums, address, 12, sign)
     elif bits == 16:
-        _add_runs(sums, address, first_stripe, stripe_count, 16, sign)
+        _add_pairs(sums, address, 16, sign)
     elif bits == 20:
-        _add_runs(sums, address, first_stripe, stripe_count, 20, sign)
+        _add_pairs(sums, address, 20, sign)
     elif bits == 24:
-        _add_runs(sums, address, first_stripe, stripe_count, 24, sign)
+        _add_pairs(sums, address, 24, sign)
     else:
-        _add_runs(sums, address, first_stripe, stripe_count, 32, sign)
+        _add_pairs(sums, address, 32, sign)
 
 
-def add_stripes(
-    sums: Words, packed: Buffer, first_stripe: int, stripe_count: int, bits: int, sign: int = 1
-) -> None:
-    """Add `sign` times the leading rows of `packed`, each of `stripe_count` runs, to the rows of `sums`."""
+def add_words(sums: Words, packed: Buffer, bits: int, sign: int = 1) -> None:
+    """Add `sign` times the leading words of `packed` to `sums`, whose size is even."""
     array = view_bytes(packed)
-    if sums.size % ROW_PARAMETERS or sums.size // STRIPE_COUNT * stripe_count * bits > 8 * array.size:
-        raise ValueError(f"{array.size} packed bytes do not cover whole rows of {sums.size} sums")
-    _add_rows(sums, array, first_stripe, stripe_count, bits, sign)
+    if sums.size % 2 or sums.size * bits > 8 * array.size:
+        raise ValueError(f"{array.size} packed bytes do not cover {sums.size} sums in pairs")
+    _add_packed(sums, array, bits, sign)

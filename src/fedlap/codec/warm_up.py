@@ -7,12 +7,11 @@ from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.grid import Segment
 from fedlap.codec.kernels import view_bytes
 from fedlap.codec.patch import apply_patch, encode_patch
-from fedlap.codec.ring import add_stripes, gather_words, pack_words
+from fedlap.codec.ring import add_words, gather_words, pack_words
 from fedlap.codec.sampling import add_samples, locate_samples
 from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
-from fedlap.protocol.privacy import ROW_PARAMETERS, STRIPE_COUNT
 
 
 def compile_kernels() -> None:
@@ -24,9 +23,9 @@ def compile_kernels() -> None:
     sums = np.zeros(GROUP_PARAMETERS, np.int64)
     fold_updates(sums, 0, [payload], fraction_bits=0)
     add_packed_sums(sums, pack_sums(sums))
-    for words in (np.zeros(ROW_PARAMETERS, np.uint16), np.zeros(ROW_PARAMETERS, np.uint32)):
+    for words in (np.zeros(2, np.uint16), np.zeros(2, np.uint32)):
         packed = pack_words(words, 12)
-        add_stripes(words, packed, 0, STRIPE_COUNT, 12)
+        add_words(words, packed, 12)
     draws = np.zeros(1, np.uint32)
     add_samples(draws, draws, gather_words(packed, locate_samples(draws, 0, 1, 1), 12))
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")

@@ -1,10 +1,12 @@
 """A job's registration with the key holders, from its submission to its end."""
 
+import asyncio
 import contextlib
 import logging
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import add_masking
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.coordinator.aggregators.pool import AggregatorPool
@@ -24,11 +26,13 @@ _ADVISORY_TIMEOUT_SECONDS = 0.2
 logger = logging.getLogger(__name__)
 
 
-async def register_job(job: JobDescriptor, key_holders: KeyHolderClient) -> JobDescriptor:
+async def register_job(
+    job: JobDescriptor, key_holders: KeyHolderClient, origin: Origin | None
+) -> JobDescriptor:
     """Return `job` with its masking parameters. Raise InvalidInputError if the policy forbids it."""
     if job.spec.secure_aggregation:
-        policy = (await key_holders.get_policy()).policy
-        job = add_masking(job, policy, await key_holders.create_key(job.job_id))
+        reply, key = await key_holders.get_policy(), await key_holders.create_key(job.job_id)
+        job = await asyncio.to_thread(add_masking, job, reply.policy, key, reply.enrolled_count, origin)
         await key_holders.register_job(encode_message(job))
     elif key_holders.is_configured:
         # Clients enforce the policy themselves, so a plain job need not wait for unreachable key holders.

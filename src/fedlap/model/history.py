@@ -11,6 +11,7 @@ from fedlap.codec.patch import apply_patch
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 SNAPSHOT_INTERVAL = 8
 """Revisions of a block per snapshot. Seven patches on a grid are about as large as one snapshot."""
@@ -25,7 +26,7 @@ class DeltaChain(NamedTuple):
     """The blobs from which a revision is rebuilt."""
 
     base_digest: str | None
-    """A raw revision. None if the first patch is a snapshot, which needs no source."""
+    """A raw revision. None if the first patch needs no source."""
     patches: tuple[PatchReference, ...]
 
     def list_digests(self) -> list[str]:
@@ -44,6 +45,11 @@ def verify_chunks(chunks: Iterable[bytes | memoryview], expected_digest: str, de
         raise IntegrityError(f"{description} has digest {digest}, expected {expected_digest}")
 
 
+def get_snapshot_source(chain: ManifestChain, block: int) -> str | None:
+    """Return the revision to which a snapshot applies: version 0's, unless all values are trained."""
+    return chain.manifests[0].blocks[block] if chain.descriptor.stripe_count < STRIPE_COUNT else None
+
+
 def find_delta_chain(
     chain: ManifestChain, block: int, version: int, has_revision: Callable[[str], bool] = lambda _: False
 ) -> DeltaChain:
@@ -58,7 +64,7 @@ def find_delta_chain(
             return DeltaChain(manifest.blocks[block], tuple(reversed(patches)))
         patches.append(PatchReference(earlier_version, manifest.change.snapshot or manifest.change.patch))
         if manifest.change.snapshot:
-            return DeltaChain(None, tuple(reversed(patches)))
+            return DeltaChain(get_snapshot_source(chain, block), tuple(reversed(patches)))
     return DeltaChain(chain.manifests[0].blocks[block], tuple(reversed(patches)))
 
 

@@ -4,12 +4,13 @@ import os
 from pathlib import Path
 from typing import Literal
 
-from fedlap.aggregation.planning import preview_masking
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.model.importer import InspectModel, WriteBlob, import_checkpoint
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
+from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.storage.toml_files import load_toml_file
 
 
@@ -45,7 +46,9 @@ def validate_job_file(path: Path, inspect_model: InspectModel | None = None) -> 
     """Check the file and read its whole model, without a cluster. Return the job with its defaults."""
     spec, _ = load_job_file(path)
     imported_model = import_job_model(path, compute_chunks_digest, inspect_model)
-    return preview_masking(create_descriptor("unsubmitted", spec, imported_model.layout))
+    job = create_descriptor("unsubmitted", spec, imported_model.layout)
+    policy = PrivacyPolicy() if spec.clients_per_round >= DEFAULT_MIN_SUM_SIZE else DEMO_POLICY
+    return add_masking(job, policy, BLANK_KEY) if spec.secure_aggregation else job
 
 
 def parse_version_reference(reference: str) -> tuple[str, int | None]:

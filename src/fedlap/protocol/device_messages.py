@@ -7,6 +7,7 @@ import msgspec
 
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds
 from fedlap.protocol.errors import ForbiddenError
+from fedlap.protocol.privacy import BudgetReport
 
 CHECK_IN_PATH = "/v1/check-in"
 UPLOAD_PATH = "/v1/uploads/{digest}"
@@ -80,6 +81,8 @@ class CheckIn(Message, frozen=True):
     """The system is suspending the client while its downloads continue. It expects to be back by then."""
     contributed_rounds: Count = 0
     """Rounds of this job for which the client delivered an update."""
+    budget: BudgetReport | None = None
+    """In a job with a guarantee."""
     pace: PaceReport | None = None
     finished_pace: PaceReport | None = None
     """The measured time of the last finished round, scaled to local_steps. Shown to the operator."""
@@ -100,7 +103,6 @@ class Assignment(Message, frozen=True):
     ticket: str
     deadline_seconds: float | None = None
     """Time from this reply until the upload must be complete. None: not yet set, so train every step."""
-    first_stripe: int = 0
     transfer_seconds: float | None = None
     """A patch download and an upload that take this long together cost the client no training time."""
 
@@ -176,8 +178,7 @@ class Ticket(Message, frozen=True):
     round: int
     client_id: Identifier
     base_digest: str = ""
-    """From the announcement, like first_stripe. Unknown once the round has closed."""
-    first_stripe: int = 0
+    """From the announcement. Unknown once the round has closed."""
 
     def encode(self) -> str:
         """Return Assignment.ticket, which is opaque to clients."""

@@ -9,7 +9,13 @@ import msgspec
 from fedlap.protocol.encoding import Identifier
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import ModelLayout
-from fedlap.protocol.privacy import Epsilon, MaskingParameters
+from fedlap.protocol.privacy import (
+    STRIPE_COUNT,
+    EpsilonSetting,
+    FormalGuarantee,
+    MaskingParameters,
+    normalise_epsilon,
+)
 
 UploadBits = Literal[2, 4, 8, 16]
 
@@ -42,8 +48,9 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     overlap: bool = True
     """Train round r on version r-2 while round r-1 is in transit. False waits for version r-1."""
     upload_bits: UploadBits | Literal["auto"] = "auto"
-    """The most bits per parameter of an update. "auto" is 4, and more in a small cohort with secure
-    aggregation. A client that would lose steps sends fewer, except for a number with plain updates."""
+    """The most bits per parameter of an update. A masked job trains as many stripes as fit, and with "auto"
+    as many as its noise justifies. A client that would lose steps sends less, except for a number with
+    plain updates, for which "auto" is 4."""
     download: Literal["patch", "raw"] = "patch"
     revision_precision: Literal["grid", "full"] = "grid"
     """With "grid", a revision's matrices are rounded to a grid. "full" takes several times the downloads."""
@@ -54,7 +61,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     learning_rate: _Rate | None = None
     """Adam step size on clients. None scales with the RMS of the model's weights."""
     server_learning_rate: _Rate | None = None
-    """Factor on the mean update. None is lower in a longer job. A descriptor holds the resolved number."""
+    """Factor on the mean update, and in a masked job on the planned rate. A descriptor holds a number."""
     min_updates: Annotated[int, msgspec.Meta(ge=2)] | None = None
     """No version is built from fewer updates. None is half of clients_per_round, and at least 2."""
     max_update_rms: _Rate | None = None
@@ -65,10 +72,10 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The job pauses when the training loss stays above its best level times this factor."""
     secure_aggregation: bool = True
     """False lets aggregators read each update, and only clients whose policy allows that take part."""
-    privacy_epsilon: Epsilon | None = None
-    """A formal guarantee per client for the whole job. Its noise costs quality, and less in large cohorts."""
+    privacy_epsilon: EpsilonSetting = None
+    """The guarantee per client. None is the limit of the key holders' policy, and inf means no noise."""
     fleet_size: Annotated[int, msgspec.Meta(ge=2)] | None = None
-    """Clients that will take part. With privacy_epsilon it limits the rounds of each, and so the noise."""
+    """Clients that will take part: more need less noise. None is the number that is enrolled."""
     update_rms: _Rate | None = None
     """RMS of a typical update, near which masked updates are clipped. None derives it for Adam."""
 
@@ -84,7 +91,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.local_steps * self.batch_size > MAX_UPDATE_WEIGHT:
             raise ValueError(f"local_steps x batch_size exceeds {MAX_UPDATE_WEIGHT}")
-        if self.privacy_epsilon is not None and not self.secure_aggregation:
+        normalise_epsilon(self, "privacy_epsilon")
+        if self.privacy_epsilon not in (None, "inf") and not self.secure_aggregation:
             raise ValueError("privacy_epsilon needs secure_aggregation = true")
         if self.fleet_size is not None and self.fleet_size < self.clients_per_round:
             raise ValueError(
@@ -102,8 +110,8 @@ class WrittenJobSpec(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=T
 class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     """The immutable definition of a job. Its digest is the parent of version 0's manifest."""
 
-    format_version: Literal[1, 2] = 1
-    """2 if a client of format 1, which sends plain updates and reads no grid patch, must not take part."""
+    format_version: Literal[1, 2, 3] = 1
+    """2 adds the grid, and 3 is a masked job. Clients of an older format must not take part."""
     job_id: Identifier
     spec: JobSpec
     layout: ModelLayout
@@ -131,9 +139,28 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
         return self.masking
 
     @property
+    def is_retired(self) -> bool:
+        """A masked job of format 2 cannot run any more. Its versions can be exported and continued."""
+        return self.masking is not None and self.format_version < 3
+
+    @property
+    def guarantee(self) -> FormalGuarantee | None:
+        return self.masking.guarantee if self.masking and not self.is_retired else None
+
+    @property
+    def stripe_count(self) -> int:
+        """The leading stripes of each block that the job trains. See codec/stripes.py."""
+        return self.masking.max_stripes if self.masking and not self.is_retired else STRIPE_COUNT
+
+    @property
     def server_learning_rate(self) -> float:
-        """The factor on the mean update, and on a client's own update in its provisional block."""
+        """The factor on the mean update."""
         return (self.spec.server_learning_rate or 1.0) * (self.masking.rate_factor if self.masking else 1.0)
+
+    @property
+    def provisional_rate(self) -> float:
+        """The factor on a client's own update in its provisional block."""
+        return min(self.server_learning_rate, 1.0) if self.masking else self.server_learning_rate
 
     def count_parameters(self, round_number: int) -> int:
         return self.layout.blocks[self.get_block(round_number)].parameter_count
@@ -154,21 +181,15 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def create_schedule(block_count: int, round_count: int, seed: int) -> tuple[int, ...]:
-    """Return a seeded shuffle per pass over the blocks, with no block twice in a row if there are two."""
-    generator = random.Random(seed)
-    schedule: list[int] = []
-    while len(schedule) < round_count:
-        order = generator.sample(range(block_count), block_count)
-        if schedule and order[0] == schedule[-1]:
-            order.reverse()
-        schedule += order
-    return tuple(schedule[:round_count])
+    """Return one seeded order of the blocks, repeated: any `block_count` consecutive rounds are a pass."""
+    order = random.Random(seed).sample(range(block_count), block_count)
+    return tuple(order[index % block_count] for index in range(round_count))
 
 
 def _choose_server_rate(spec: JobSpec, layout: ModelLayout) -> float:
     """Keep the distance from version 0, which grows with the square root of the passes, about constant."""
-    # The rule was tuned with the default learning_rate, and a guarantee's noise lowers the rate by itself.
-    if spec.learning_rate is not None or spec.privacy_epsilon is not None:
+    # The rule was tuned with the default learning_rate, and a masked job has a rate_factor of its own.
+    if spec.learning_rate is not None or spec.secure_aggregation:
         return 1.0
     pass_count = spec.rounds / len(layout.blocks)
     return min(max(_ONE_PASS_SERVER_RATE / math.sqrt(pass_count), _MIN_SERVER_RATE), 1.0)

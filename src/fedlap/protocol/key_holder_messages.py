@@ -30,6 +30,8 @@ was checked with another update, or the credential has too many; the client's ro
 class PolicyReply(Message, frozen=True):
     policy: PrivacyPolicy
     identity_keys: tuple[Key, ...]
+    enrolled_count: Count = 0
+    """Distinct clients with a credential. 0 if unknown."""
 
 
 class KeyRequest(Message, frozen=True):
@@ -92,16 +94,14 @@ class CheckReply(Message, frozen=True):
 class ReleaseRequest(Message, frozen=True):
     round: RoundReference
     contributions: tuple[Contribution, ...]
+    check_digest: Digest
+    """compute_check_digest of the masked sums. A selection whose masks have another one is refused."""
 
 
 class Release(Message, frozen=True):
     """The round's one selection. It differs from a request's if another was recorded first."""
 
     contributions: tuple[Contribution, ...]
-    train_loss: float | None = None
-    """Median over the selection. Null if fewer than the minimum sum size reported one."""
-    held_out_losses: dict[int, float] = msgspec.field(default_factory=dict)
-    """The same by evaluated version."""
 
 
 class RecordedRelease(Message, frozen=True):
@@ -109,7 +109,10 @@ class RecordedRelease(Message, frozen=True):
 
 
 class MaskSumRequest(Message, frozen=True):
-    """The words to subtract from the masked sums [start, stop): the masks' sum minus the noise."""
+    """The words to subtract from the masked sums [start, stop): the masks' sum minus the noise.
+
+    From MaskedScheme.count_released_sums on they hold no mask, and the masked sums count as zero.
+    """
 
     round: RoundReference
     start: Count

@@ -8,7 +8,6 @@ import msgspec
 from fedlap.protocol.encoding import Count, Digest, Identifier, compute_digest, decode_message
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import STRIPE_COUNT
 
 
 class Change(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -18,11 +17,11 @@ class Change(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     patch: Digest
     patch_size_bytes: Count
     master: Digest
-    """The block's float32 master copy. Only coordinators can read it."""
+    """The float32 master copy of the block's trained values. Only coordinators can read it."""
     contributors: Digest
     """The round's ContributorList. Clients cannot read it."""
     snapshot: Digest | None = None
-    """The revision as a patch without a source. Every few revisions have one, which bounds a rebuild."""
+    """Every few revisions have this patch from model.history.get_snapshot_source, which bounds a rebuild."""
 
     def list_permanent_blobs(self) -> list[str]:
         """Return the digests that are kept as long as the job. A master is kept until the next one."""
@@ -49,12 +48,13 @@ class Contribution(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     digest: Digest
     weight: int
     step_count: int
+    """For a masked update: the steps that the deadline allowed, whether or not the client had examples."""
     bits: int
     """Of each value that was sent."""
     envelope_digest: Digest | None = None
     """For a masked update: the digest of its header and envelope."""
-    first_stripe: int = 0
-    stripe_count: int = STRIPE_COUNT
+    stripe_count: int = 0
+    """For a masked update: the leading stripes that it holds."""
 
 
 class ContributorList(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,16 +1,19 @@
 """What a client demands of a job, and the masking parameters that a job's descriptor fixes."""
 
+import math
 from typing import Annotated, Literal
 
 import msgspec
 
-STRIPE_COUNT = 16
-STRIPE_WIDTH = 64
-"""Consecutive values of one stripe. A row of a block is one such run of every stripe."""
-ROW_PARAMETERS = STRIPE_COUNT * STRIPE_WIDTH
+from fedlap.protocol.encoding import Count, Message
+
+STRIPE_COUNT = 256
 PRIVACY_DELTA = 1e-6
+DEFAULT_EPSILON = 8.0
+MAX_EPSILON = 100.0
 DEMO_MIN_SUM_SIZE = 2
 DEFAULT_MIN_SUM_SIZE = 100
+MAX_REPORTED_RANGES = 32
 PLAIN_PRIVACY = "Plain updates: aggregators can read each client's update. No noise, and no formal guarantee."
 
 RingBits = Literal[12, 16, 20, 24, 32]
@@ -18,9 +21,22 @@ Key = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 """A raw 32-byte key in lowercase hexadecimal."""
 SumSize = Annotated[int, msgspec.Meta(ge=2)]
 NoiseMultiplier = Annotated[float, msgspec.Meta(ge=0, le=1e4)]
-Epsilon = Annotated[float, msgspec.Meta(ge=0.01, le=100)]
+Epsilon = Annotated[float, msgspec.Meta(ge=0.01, le=MAX_EPSILON)]
+EpsilonSetting = Annotated[float, msgspec.Meta(ge=0.01)] | Literal["inf"] | None
+"""JSON has no infinity, so normalise_epsilon turns it into the text "inf", which float() reads back."""
+RoundRanges = tuple[tuple[Count, Count], ...]
+"""A set of rounds, as sorted and disjoint ranges (first, last)."""
 _StripeCount = Annotated[int, msgspec.Meta(ge=1, le=STRIPE_COUNT)]
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
+
+
+def normalise_epsilon(settings: msgspec.Struct, name: str) -> None:
+    """Validate the EpsilonSetting `name` of `settings`, from its __post_init__."""
+    epsilon = float(getattr(settings, name) or 0.0)
+    if epsilon == math.inf:
+        msgspec.structs.force_setattr(settings, name, "inf")
+    elif not epsilon <= MAX_EPSILON:
+        raise ValueError(f"{name} must be at most {MAX_EPSILON:g}, or inf for no noise; got {epsilon:g}")
 
 
 class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -30,8 +46,25 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     min_noise: NoiseMultiplier = 0.0
     """Lowest noise multiplier of a job."""
     allow_plain_updates: bool = False
-    max_epsilon: Epsilon | None = None
-    """Limit over all jobs of one client. With a limit, jobs without a formal guarantee are refused."""
+    max_epsilon: EpsilonSetting = None
+    """Limit for a job together with the jobs that it continues. None is 8, and inf permits no noise."""
+    max_total_epsilon: EpsilonSetting = None
+    """Limit over all jobs of one client. None is max_epsilon if that is stated, and otherwise inf."""
+
+    def __post_init__(self) -> None:
+        normalise_epsilon(self, "max_epsilon")
+        normalise_epsilon(self, "max_total_epsilon")
+
+    @property
+    def total_epsilon(self) -> float:
+        return float(self.max_total_epsilon or self.max_epsilon or math.inf)
+
+    @property
+    def job_epsilon(self) -> float:
+        return min(float(self.max_epsilon or DEFAULT_EPSILON), self.total_epsilon)
+
+
+DEMO_POLICY = PrivacyPolicy(min_sum_size=DEMO_MIN_SUM_SIZE, max_epsilon="inf")
 
 
 class Enrolment(PrivacyPolicy, frozen=True, kw_only=True):
@@ -51,10 +84,30 @@ class EnvelopeKey(msgspec.Struct, frozen=True):
     """By the key holders' identity key, over the job id and public_key."""
 
 
-class FormalGuarantee(msgspec.Struct, frozen=True):
+class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
+    """Clients and key holders refuse an update that would take a client's cost in `account` past epsilon."""
+
     epsilon: Epsilon
-    max_client_rounds: Annotated[int, msgspec.Meta(ge=1)]
-    """Clients and key holders both refuse a client's further updates."""
+    account: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """The id of the first of the jobs that continue one another under a guarantee."""
+    covers_origin: bool = True
+    """False if the model was trained before `account`, so that no epsilon holds for it as a whole."""
+    noise_correlation: Annotated[float, msgspec.Meta(ge=0, le=0.99)] = 0.0
+    """The share of a pass's noise that the block's next pass cancels. See aggregation/noise.py."""
+    statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.5)] = 0.5
+    """The part of an update's cost that pays for its losses."""
+    fleet_size: Count = 0
+    inherited_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
+    mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
+    """The plan's estimates: clients, their mean cost before this job, and its growth per round."""
+
+
+class BudgetReport(Message, frozen=True):
+    """What a client tells the planner. It follows from its participation alone."""
+
+    remaining_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)]
+    charged_rounds: Annotated[RoundRanges, msgspec.Meta(max_length=MAX_REPORTED_RANGES)] = ()
+    """The latest ranges of rounds that it has paid for in this job."""
 
 
 class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
@@ -69,13 +122,14 @@ class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
     """Limit on the RMS of the levels that one client sends."""
     min_stripes: _StripeCount
     max_stripes: _StripeCount
+    """The job trains this many leading stripes. A slow client sends fewer, down to min_stripes."""
     max_stripe_updates: Annotated[int, msgspec.Meta(ge=2)]
     """A sum of more updates could wrap."""
     min_sum_size: SumSize
     noise_multiplier: NoiseMultiplier
-    """Standard deviation of the noise on a sum / the largest L2 norm of one update."""
+    """Standard deviation of the independent draws of the noise / the largest L2 norm of one update."""
     rate_factor: _Positive
-    """Factor on server_learning_rate that follows from the noise."""
+    """Factor on server_learning_rate that follows from the cohort, the noise and the trained share."""
     vector_rate_factor: _Positive = 1.0
     """A further factor for tensors of fewer than two dimensions, such as norm weights."""
     guarantee: FormalGuarantee | None = None

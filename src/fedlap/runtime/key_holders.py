@@ -84,9 +84,13 @@ class KeyHolderClient:
         return reply.release
 
     async def request_release(
-        self, reference: api.RoundReference, contributions: Iterable[Contribution], timeout_seconds: float
+        self,
+        reference: api.RoundReference,
+        contributions: Iterable[Contribution],
+        check_digest: str,
+        timeout_seconds: float,
     ) -> api.Release:
-        request = api.ReleaseRequest(reference, tuple(contributions))
+        request = api.ReleaseRequest(reference, tuple(contributions), check_digest)
         return await self._call(api.RELEASE_PATH, request, api.Release, timeout_seconds)
 
     async def fetch_mask_sum(self, request: api.MaskSumRequest, timeout_seconds: float) -> bytes:

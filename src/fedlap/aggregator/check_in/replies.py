@@ -1,6 +1,5 @@
 """The reply to any client, from one announcement. No I/O."""
 
-from fedlap.aggregation.stripes import get_first_stripe
 from fedlap.protocol.announcements import Announcement
 from fedlap.protocol.device_messages import (
     MAX_MANIFESTS_PER_REPLY,
@@ -42,13 +41,11 @@ class ReplyBuilder:
 
     def find_ticket(self, client_id: str, round_number: int) -> Ticket | None:
         """Return the terms of the client's assignment to an announced round, if it has one."""
-        if self._chain is None or (index := self._cohort_indices[round_number].get(client_id)) is None:
+        if self._chain is None or client_id not in self._cohort_indices[round_number]:
             return None
         job = self._chain.descriptor
         base_digest = self._chain.digests[job.get_base_version(round_number)]
-        return Ticket(
-            job.job_id, round_number, client_id, base_digest, get_first_stripe(job, round_number, index)
-        )
+        return Ticket(job.job_id, round_number, client_id, base_digest)
 
     def create_invitation(self, client_id: str, check_in: CheckIn, now: float) -> CheckInReply:
         announcement, chain = self.announcement, self._chain
@@ -63,7 +60,6 @@ class ReplyBuilder:
                 deadline_seconds=None
                 if item.deadline_seconds is None
                 else round(self._received_at + item.deadline_seconds - now, 3),
-                first_stripe=ticket.first_stripe,
                 transfer_seconds=item.transfer_seconds,
             )
             for item in announcement.rounds

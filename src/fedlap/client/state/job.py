@@ -233,9 +233,7 @@ class JobState:
         spec = self.chain.descriptor.spec
         self.assignments.take_round(assignment.round)
         self.pacer.record_round_start(started_at)
-        terms = UpdateTerms(
-            round=assignment.round, base_digest=assignment.base_digest, first_stripe=assignment.first_stripe
-        )
+        terms = UpdateTerms(round=assignment.round, base_digest=assignment.base_digest)
         evaluations = [report for report in self.compute.losses if report.held_out_loss is not None]
         metadata = UpdateMetadata(
             terms=terms,

@@ -6,6 +6,7 @@ import time
 
 import numpy as np
 
+from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.key_registration import register_job
@@ -16,7 +17,7 @@ from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.log import BlobLog
-from fedlap.protocol.manifest import Manifest
+from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission
 from fedlap.runtime.key_holders import KeyHolderClient
 
@@ -24,9 +25,11 @@ from fedlap.runtime.key_holders import KeyHolderClient
 async def create_job_record(
     submission: JobSubmission, state: ServiceState, blobs: LocalBlobs, key_holders: KeyHolderClient
 ) -> JobRecord:
-    origin = submission.origin
+    origin, continued = submission.origin, None
     if origin is not None and submission.model is None:
-        model = await _rebuild_model(state.get_job(origin.job_id), origin.version, blobs)
+        chain = await blobs.load_chain(state.get_job(origin.job_id))
+        model = await _rebuild_model(chain, origin.version, blobs)
+        continued = Origin(chain.descriptor, chain.latest_version)
     elif origin is None and submission.model is not None:
         model = submission.model
     else:
@@ -52,7 +55,7 @@ async def create_job_record(
         descriptor,
         lambda block: np.memmap(blobs.store.get_path(model.block_digests[block]), np.uint16, "r"),
     )
-    descriptor = await register_job(descriptor, key_holders)
+    descriptor = await register_job(descriptor, key_holders, continued)
     descriptor_digest = await blobs.write_blob(encode_message(descriptor))
     manifest = Manifest(
         job_id=submission.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests
@@ -86,9 +89,8 @@ def _check_staged_blobs(model: ImportedModel, blobs: LocalBlobs) -> list[str]:
     return [digest for digest, _ in sizes]
 
 
-async def _rebuild_model(job: JobRecord, version: int, blobs: LocalBlobs) -> ImportedModel:
+async def _rebuild_model(chain: ManifestChain, version: int, blobs: LocalBlobs) -> ImportedModel:
     """Store the blocks of an earlier job's version as blobs. Their digests stay, so clients reuse them."""
-    chain = await blobs.load_chain(job)
     require_version(chain, version)
     block_digests = chain.manifests[version].blocks
     for block, digest in enumerate(block_digests):

@@ -6,16 +6,15 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedlap.aggregation.masked import MaskedScheme
+from fedlap.aggregation.masked import MaskedScheme, UnmaskedRound
 from fedlap.aggregation.plain import PlainScheme
 from fedlap.aggregation.scheme import Sums
 from fedlap.codec.kernels import Floats
 from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import IntegrityError
-from fedlap.protocol.key_holder_messages import MaskSumRequest, Release, RoundReference
+from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.protocol.manifest import Contribution
-from fedlap.protocol.privacy import ROW_PARAMETERS
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_all
@@ -26,19 +25,19 @@ _LOCAL_RANGES_IN_FLIGHT = 6
 
 
 class RoundMean(ABC):
-    release: Release
-    """The counted updates, and in a masked job the medians of their losses."""
+    contributions: tuple[Contribution, ...] = ()
+    train_loss: float | None = None
+    held_out_loss: float | None = None
+    """In a masked job, the means from inside the sum."""
     window_size = _LOCAL_RANGES_IN_FLIGHT
     """The number of ranges that are worth computing at once."""
 
     @abstractmethod
     async def compute_range(self, start: int, stop: int) -> Floats:
-        """`start` is a multiple of MAX_RANGE_SUM_COUNT, and the range is no longer than that."""
+        """Return the trained values of one range of MAX_RANGE_SUM_COUNT parameters, by their positions."""
 
 
 class ZeroMean(RoundMean):
-    release = Release(())
-
     async def compute_range(self, start: int, stop: int) -> Floats:
         return np.zeros(stop - start, np.float32)
 
@@ -47,17 +46,17 @@ class PlainMean(RoundMean):
     """Reduces each range when it is needed."""
 
     def __init__(self, scheme: PlainScheme, attempt: SealAttempt, selection: Sequence[Contribution]) -> None:
-        self.release = Release(tuple(selection))
+        self.contributions = tuple(selection)
         self.window_size = _RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count
         self._scheme = scheme
         self._attempt = attempt
-        self._divisors = scheme.compute_divisors(selection)
+        self._total_weight = sum(contribution.weight for contribution in selection)
 
     async def compute_range(self, start: int, stop: int) -> Floats:
         sums = np.empty(stop - start, self._scheme.sum_dtype)
         await self._attempt.reduce_range(start, sums)
         await reach_step("seal.range_reduced")
-        return await asyncio.to_thread(self._scheme.finalise_mean, sums, self._divisors)
+        return await asyncio.to_thread(self._scheme.finalise_mean, sums, self._total_weight)
 
 
 async def collect_masked_sums(attempt: SealAttempt, sums: Sums) -> None:
@@ -73,39 +72,35 @@ async def collect_masked_sums(attempt: SealAttempt, sums: Sums) -> None:
 
 
 class MaskedMean(RoundMean):
-    """Subtracts the key holders' sum of masks from the collected `sums`, one range at a time."""
-
-    def __init__(
-        self,
-        scheme: MaskedScheme,
-        sums: Sums,
-        release: Release,
-        key_holders: KeyHolderClient,
-        reference: RoundReference,
-        timeout_seconds: float,
-    ) -> None:
-        self.release = release
-        self._scheme = scheme
-        self._sums = sums
-        self._key_holders = key_holders
-        self._reference = reference
-        self._timeout_seconds = timeout_seconds
-        self._divisors = scheme.compute_divisors(release.contributions)
-
-    async def verify_check_row(self) -> None:
-        """Raise IntegrityError unless the aggregators and the key holders have summed the same updates."""
-        check_row = await self._unmask_range(self._sums.size - ROW_PARAMETERS, self._sums.size)
-        self._scheme.verify_check_row(check_row, self._divisors)
+    def __init__(self, contributions: Sequence[Contribution], unmasked: UnmaskedRound) -> None:
+        self.contributions = tuple(contributions)
+        self._mean, self.train_loss, self.held_out_loss = unmasked
 
     async def compute_range(self, start: int, stop: int) -> Floats:
-        sums = await self._unmask_range(start, stop + -stop % ROW_PARAMETERS)
-        await reach_step("release.range_unmasked")
-        return (await asyncio.to_thread(self._scheme.finalise_mean, sums, self._divisors))[: stop - start]
+        return self._mean[start:stop]
 
-    async def _unmask_range(self, start: int, stop: int) -> Sums:
-        request, sums = MaskSumRequest(self._reference, start, stop), self._sums[start:stop]
-        masks = await self._key_holders.fetch_mask_sum(request, self._timeout_seconds)
-        if len(masks) != sums.nbytes:
-            raise IntegrityError(f"the key holders returned {len(masks)} bytes for [{start}, {stop})")
-        unmasked: Sums = sums - np.frombuffer(masks, sums.dtype)
-        return unmasked
+
+async def unmask_sums(
+    scheme: MaskedScheme,
+    sums: Sums,
+    contributions: Sequence[Contribution],
+    key_holders: KeyHolderClient,
+    reference: RoundReference,
+    timeout_seconds: float,
+) -> MaskedMean:
+    """Subtract the key holders' sum of masks from the collected `sums` of the released `contributions`."""
+    mask_sums, starts = np.empty_like(sums), iter(range(0, sums.size, MAX_RANGE_SUM_COUNT))
+
+    async def fetch_ranges() -> None:
+        for start in starts:
+            part = mask_sums[start : start + MAX_RANGE_SUM_COUNT]
+            request = MaskSumRequest(reference, start, start + part.size)
+            words = await key_holders.fetch_mask_sum(request, timeout_seconds)
+            if len(words) != part.nbytes:
+                raise IntegrityError(f"the key holders returned {len(words)} bytes for {part.size} sums")
+            part[:] = np.frombuffer(words, part.dtype)
+            await reach_step("release.range_unmasked")
+
+    await run_all(*(fetch_ranges() for _ in range(_LOCAL_RANGES_IN_FLIGHT)))
+    unmasked = await asyncio.to_thread(scheme.unmask_round, reference.round, contributions, sums, mask_sums)
+    return MaskedMean(contributions, unmasked)

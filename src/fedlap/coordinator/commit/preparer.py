@@ -5,12 +5,10 @@ from collections import deque
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass
 
-import numpy as np
-
-from fedlap.codec.kernels import Bits, Floats
+from fedlap.codec.stripes import get_block_values
 from fedlap.coordinator.commit.means import RoundMean
 from fedlap.coordinator.commit.source import SourceReader
-from fedlap.coordinator.commit.version_builder import BuiltRange, RevisionWriter
+from fedlap.coordinator.commit.version_builder import BuiltRange, RevisionWriter, SourceRange
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.failpoints import reach_step
@@ -29,7 +27,7 @@ class PreparedVersion:
     """Empty if the round commits its block unchanged."""
     train_loss: float | None
     held_out_losses: dict[int, float]
-    """In a masked job, the key holders' medians. These are by evaluated version."""
+    """In a masked job, the means from inside the sum. These are by evaluated version."""
 
 
 def encode_contributors(chain: ManifestChain, contributions: Iterable[Contribution]) -> bytes:
@@ -54,24 +52,23 @@ class VersionPreparer:
         self._job = job
         self._round_number = chain.latest_version + 1
         self._block = chain.descriptor.get_block(self._round_number)
-        self._parameter_count = chain.descriptor.count_parameters(self._round_number)
+        self._base_version = chain.descriptor.get_base_version(self._round_number)
+        self._trained = get_block_values(chain.descriptor, self._block)
 
     async def prepare_version(self, seal: Coroutine[None, None, RoundMean]) -> PreparedVersion:
-        initial_digest = self._chain.manifests[0].blocks[self._block]
-        digest = self._job.masters.get(self._block, initial_digest)
-        dtype = np.uint16 if digest == initial_digest else np.float32
+        initial_digest, master_digest = (
+            self._chain.manifests[0].blocks[self._block],
+            self._job.masters.get(self._block),
+        )
+        source = SourceReader(self._blobs.store, self._trained, initial_digest, master_digest)
         # This also brings the source from the disk into the page cache while the seal runs.
-        _, mean = await run_all(self._blobs.ensure_blob(digest), seal)
-        release = mean.release
-        with (
-            SourceReader(self._blobs.store, digest, dtype, self._parameter_count) as source,
-            RevisionWriter(self._blobs.store, self._chain, is_unchanged=not release.contributions) as writer,
-        ):
+        _, mean = await run_all(run_all(*map(self._blobs.ensure_blob, source.digests)), seal)
+        with source, RevisionWriter(self._blobs.store, self._chain) as writer:
             await self._write_ranges(source, mean, writer)
             master_digest, patch_digest, contributors_digest = await asyncio.gather(
                 self._blobs.finish_blob(writer.master),
                 self._blobs.finish_blob(writer.patch),
-                self._blobs.write_blob(encode_contributors(self._chain, release.contributions)),
+                self._blobs.write_blob(encode_contributors(self._chain, mean.contributions)),
             )
             snapshot_digest = await self._blobs.finish_blob(writer.snapshot) if writer.snapshot else None
         change = Change(
@@ -98,9 +95,9 @@ class VersionPreparer:
             manifest_bytes,
             manifest_digest,
             change,
-            release.contributions,
-            release.train_loss,
-            release.held_out_losses,
+            mean.contributions,
+            mean.train_loss,
+            {} if mean.held_out_loss is None else {self._base_version: mean.held_out_loss},
         )
 
     async def _write_ranges(self, source: SourceReader, mean: RoundMean, writer: RevisionWriter) -> None:
@@ -111,15 +108,15 @@ class VersionPreparer:
             while len(tasks) > kept_count:
                 await asyncio.to_thread(writer.append_range, await tasks.popleft())
 
-        async def build_range(start: int, range_source: Floats | Bits) -> BuiltRange:
-            range_mean = await mean.compute_range(start, start + range_source.size)
-            return await asyncio.to_thread(writer.build_range, start, range_source, range_mean)
+        async def build_range(part: SourceRange) -> BuiltRange:
+            range_mean = await mean.compute_range(*map(self._trained.count_before, (part.start, part.stop)))
+            return await asyncio.to_thread(writer.build_range, part, range_mean)
 
         try:
-            for start in range(0, self._parameter_count, MAX_RANGE_SUM_COUNT):
-                count = min(self._parameter_count - start, MAX_RANGE_SUM_COUNT)
-                range_source = await asyncio.to_thread(source.read_range, count)
-                tasks.append(asyncio.create_task(build_range(start, range_source)))
+            for start in range(0, self._trained.parameter_count, MAX_RANGE_SUM_COUNT):
+                stop = min(start + MAX_RANGE_SUM_COUNT, self._trained.parameter_count)
+                part = await asyncio.to_thread(source.read_range, start, stop)
+                tasks.append(asyncio.create_task(build_range(part)))
                 await append_ranges(mean.window_size - 1)
             await append_ranges(0)
         finally:

@@ -15,11 +15,12 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 
 from fedlap.aggregation.masked import MaskedScheme
+from fedlap.aggregation.masked_format import compute_check_digest
 from fedlap.aggregation.plain import PlainScheme
 from fedlap.coordinator.aggregators.monitor import AggregatorMonitor
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import AggregatorError, SealAttempt
-from fedlap.coordinator.commit.means import MaskedMean, PlainMean, RoundMean, ZeroMean, collect_masked_sums
+from fedlap.coordinator.commit.means import PlainMean, RoundMean, ZeroMean, collect_masked_sums, unmask_sums
 from fedlap.coordinator.commit.preparer import PreparedVersion, VersionPreparer, encode_contributors
 from fedlap.coordinator.commit.selection import SealError, assign_contributions, select_contributions
 from fedlap.coordinator.state.local_blobs import LocalBlobs
@@ -169,16 +170,17 @@ class Sealer:
         sums = np.empty(scheme.count_sums(job.count_parameters(reference.round)), scheme.sum_dtype)
         await collect_masked_sums(attempt, sums)
         await reach_step("release.sums_collected")
-        release = release or await key_holders.request_release(reference, selection, timeout_seconds)
+        check_digest = compute_check_digest(sums, job.get_masking().ring_bits)
+        release = release or await key_holders.request_release(
+            reference, selection, check_digest, timeout_seconds
+        )
         await reach_step("release.recorded")
         if set(release.contributions) != set(selection):
             raise SealError("seal_failed", "the key holders had already released another selection")
-        mean = MaskedMean(scheme, sums, release, key_holders, reference, timeout_seconds)
         try:
-            await mean.verify_check_row()
+            return await unmask_sums(scheme, sums, selection, key_holders, reference, timeout_seconds)
         except IntegrityError as error:
             raise _IncompleteReleaseError("seal_failed", str(error)) from error
-        return mean
 
     def _require_updates(self, missing_ids: set[str]) -> None:
         if missing_ids:

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Collection, Iterable, Mapping
 
-from fedlap.aggregation.stripes import find_stripe_shortage, limit_selection
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.manifest import Contribution
@@ -27,12 +26,11 @@ def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -
     if job.masking is not None:
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
         selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
+        selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
     if len(selection) < job.min_updates:
         raise SealError(
             "below_min_updates", f"{len(selection)} updates are fewer than min_updates = {job.min_updates}"
         )
-    if job.masking is not None:
-        selection = _select_releasable(job, selection)
     return sorted(selection, key=lambda contribution: contribution.client_id)
 
 
@@ -53,24 +51,11 @@ def assign_contributions(
     return parts, missing_ids
 
 
-def _select_releasable(job: JobDescriptor, candidates: list[Contribution]) -> list[Contribution]:
-    """A sum's size is relative to its largest step_count, so leaving out the largest can raise it."""
-    shortages = []
-    while len(candidates) >= job.min_updates:
-        selection = limit_selection(job, candidates)
-        if (shortage := find_stripe_shortage(job, selection)) is None:
-            return selection
-        shortages.append(shortage)
-        max_step_count = max(item.step_count for item in candidates)
-        candidates = [item for item in candidates if item.step_count < max_step_count]
-    raise SealError("below_min_updates", f"only {shortages[0]}")
+def _rank_contribution(item: Contribution) -> tuple[int, int, int, str, str]:
+    return item.step_count, item.bits, item.stripe_count, item.digest, item.client_id
 
 
 def _keep_best(
     contributions: Iterable[Contribution], get_key: Callable[[Contribution], str]
 ) -> list[Contribution]:
-    ranked = sorted(
-        contributions,
-        key=lambda item: (item.step_count, item.bits * item.stripe_count, item.digest, item.client_id),
-    )
-    return list({get_key(contribution): contribution for contribution in ranked}.values())
+    return list({get_key(item): item for item in sorted(contributions, key=_rank_contribution)}.values())

@@ -1,39 +1,69 @@
 """Reads the block that a round changes, range by range. Calls block."""
 
+import contextlib
 import hashlib
-from typing import Self
+from typing import Any, BinaryIO, Self
 
 import numpy as np
+from numpy.typing import DTypeLike, NDArray
 
-from fedlap.codec.kernels import Bits, Floats
+from fedlap.codec.stripes import TrainedValues
+from fedlap.coordinator.commit.version_builder import SourceRange
 from fedlap.protocol.errors import IntegrityError
 from fedlap.storage.blobs import BlobStore
 
 
-class SourceReader:
+class _BlobReader:
     """Hashes what it returns, so that the bytes in use are the bytes that are verified."""
 
-    def __init__(
-        self, store: BlobStore, digest: str, dtype: type[np.uint16 | np.float32], value_count: int
-    ) -> None:
+    def __init__(self, file: BinaryIO, digest: str, dtype: DTypeLike) -> None:
+        self._file = file
         self._digest = digest
         self._dtype = dtype
-        self._remaining_count = value_count
         self._hash = hashlib.sha256()
-        self._file = store.get_path(digest).open("rb")
+
+    def read_values(self, value_count: int, is_last: bool) -> NDArray[Any]:
+        values = np.fromfile(self._file, self._dtype, value_count)
+        self._hash.update(values.data)
+        if values.size < value_count or (is_last and self._hash.hexdigest() != self._digest):
+            raise IntegrityError(f"blob {self._digest} does not match its digest")
+        return values
+
+
+class SourceReader:
+    """Reads version 0's block and the master copy, as far as the next revision depends on each."""
+
+    def __init__(
+        self, store: BlobStore, trained: TrainedValues, initial_digest: str, master_digest: str | None
+    ) -> None:
+        self._store = store
+        self._trained = trained
+        self._initial_digest = None if master_digest and trained.is_whole_block else initial_digest
+        self._master_digest = master_digest
+        self.digests = list(filter(None, (self._initial_digest, master_digest)))
+        """The blobs that must exist on entering the context."""
 
     def __enter__(self) -> Self:
+        with contextlib.ExitStack() as stack:
+            self._initial, self._master = (
+                _BlobReader(stack.enter_context(self._store.get_path(digest).open("rb")), digest, dtype)
+                if digest
+                else None
+                for digest, dtype in ((self._initial_digest, np.uint16), (self._master_digest, np.float32))
+            )
+            self._stack = stack.pop_all()
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self._file.close()
+        self._stack.close()
 
-    def read_range(self, value_count: int) -> Floats | Bits:
-        """Return the next `value_count` values, and the last ones only if all matched the digest."""
-        size_bytes = value_count * np.dtype(self._dtype).itemsize
-        data = self._file.read(size_bytes)
-        self._hash.update(data)
-        self._remaining_count -= value_count
-        if len(data) < size_bytes or (not self._remaining_count and self._hash.hexdigest() != self._digest):
-            raise IntegrityError(f"blob {self._digest} does not match its digest")
-        return np.frombuffer(data, self._dtype)  # type: ignore[return-value]
+    def read_range(self, start: int, stop: int) -> SourceRange:
+        """Return the next range, and the last one only if all matched their digests."""
+        trained, is_last = self._trained, stop == self._trained.parameter_count
+        trained_count = trained.count_before(stop) - trained.count_before(start)
+        return SourceRange(
+            start,
+            stop,
+            self._initial.read_values(stop - start, is_last) if self._initial else None,
+            self._master.read_values(trained_count, is_last) if self._master else None,
+        )

@@ -65,7 +65,7 @@ class CatchUpBudget:
 
 def get_round_limit(job: JobDescriptor) -> float:
     """Return the most updates that one client may contribute."""
-    return job.masking.guarantee.max_client_rounds if job.masking and job.masking.guarantee else math.inf
+    return math.inf
 
 
 def count_required_clients(cohort_size: int) -> int:

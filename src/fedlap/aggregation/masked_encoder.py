@@ -1,0 +1,117 @@
+"""A client's half of the masked scheme: clip, round, and add a one-time mask."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedlap.aggregation import masked_format as layout
+from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
+from fedlap.aggregation.keystream import derive_seed, generate_normals, generate_words
+from fedlap.aggregation.noise import compute_max_norm
+from fedlap.aggregation.range_check import BLINDING_DEVIATION
+from fedlap.aggregation.scheme import Sums, UpdateEncoder, UpdateMetadata
+from fedlap.aggregation.statistics import encode_losses
+from fedlap.codec.kernels import Floats
+from fedlap.codec.ring import get_word_dtype, pack_words
+from fedlap.codec.stripes import get_trained_values
+from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.job import JobDescriptor
+
+# Unbiased rounding adds at most this to the mean square of the levels.
+_ROUNDING_VARIANCE = 0.25
+_RETRY_SHRINKAGE = 0.98
+# An infinite factor would turn zeros into NaN, whose squares as integers wrap the norm.
+_MAX_LEVELS_PER_UNIT = float(np.finfo(np.float32).max)
+
+
+def _get_word_index(chunk_index: int) -> int:
+    return layout.FIRST_VALUE_WORD + chunk_index * UPDATE_CHUNK_PARAMETERS
+
+
+class MaskedEncoder(UpdateEncoder):
+    """Chunks are in upload order. Only encode_update guarantees the limit on the norm."""
+
+    def __init__(
+        self, job: JobDescriptor, descriptor_digest: str, metadata: UpdateMetadata, secret: bytes
+    ) -> None:
+        masking, terms, local_steps = job.get_masking(), metadata.terms, job.spec.local_steps
+        self._masking = masking
+        step_share = min((metadata.allowed_step_count or local_steps) / local_steps, 1.0)
+        self.header = header = layout.MaskedHeader(
+            ring_bits=masking.ring_bits,
+            stripe_count=metadata.width,
+            parameter_count=job.count_parameters(terms.round),
+            time_share=max(round(layout.FULL_TIME_SHARE * step_share), 1),
+            round=terms.round,
+            base_digest=terms.base_digest,
+        )
+        header.check_limits(job, terms.round)
+        self._max_norm = compute_max_norm(masking, header.parameter_count, header.stripe_count)
+        self.levels_per_unit = 0.0
+        self._square_sum = 0
+        # The key holders get the mask's seed alone, so they cannot remove the blinding.
+        self._mask_seed, self._rounding_seed, blinding_seed = (
+            derive_seed(secret, purpose) for purpose in (b"mask", b"rounding", b"blinding")
+        )
+        content = EnvelopeContent(self._mask_seed.hex(), metadata.credential)
+        envelope = seal_envelope(content, masking.envelope_key.public_key, descriptor_digest, header.encode())
+        blinding = generate_normals(blinding_seed, 0, layout.BLINDING_WORD_COUNT)
+        leading_levels = (
+            np.rint(BLINDING_DEVIATION * masking.clip_level * blinding).astype(np.int64),
+            np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
+            encode_losses(masking, (metadata.train_loss, metadata.held_out_loss)),
+        )
+        self.prefix = header.encode() + envelope + self._mask_levels(np.concatenate(leading_levels), 0)
+        self.size_bytes = header.size_bytes
+
+    def set_norm(self, norm: float) -> None:
+        """Choose levels_per_unit for sent values of the L2 norm `norm`.
+
+        Noise does not shrink with an update, so under a guarantee a small one is also scaled up.
+        """
+        masking = self._masking
+        target_norm = self._max_norm * math.sqrt(max(1 - _ROUNDING_VARIANCE / masking.clip_level**2, 0))
+        limit = _MAX_LEVELS_PER_UNIT if masking.guarantee else min(1 / masking.scale, _MAX_LEVELS_PER_UNIT)
+        self.levels_per_unit = min(limit, target_norm / norm) if norm else 0.0
+
+    def get_chunk_offset(self, index: int) -> int:
+        sum_index = layout.FIRST_VALUE_SUM + index * UPDATE_CHUNK_PARAMETERS
+        return layout.get_sum_offset(sum_index, self.header.ring_bits)
+
+    def round_chunk(self, index: int, values: Floats) -> NDArray[np.int32]:
+        levels = values * np.float32(self.levels_per_unit)
+        draws = generate_words(self._rounding_seed, _get_word_index(index), levels.size, "<u2")
+        levels += (draws + np.float32(0.5)) * np.float32(2**-16)
+        limit = self._masking.max_level
+        return np.asarray(np.floor(levels, out=levels).clip(-limit, limit, out=levels), np.int32)
+
+    def encode_chunk(self, index: int, values: Floats) -> bytes:
+        levels = self.round_chunk(index, values)
+        self._square_sum += int(np.einsum("i,i", levels, levels, dtype=np.int64))
+        return self._mask_levels(levels, _get_word_index(index))
+
+    def encode_update(self, delta: Floats) -> bytearray:
+        """Scale `delta` down until the norm of its rounded levels is within the limit."""
+        trained = get_trained_values(self.header.parameter_count, self._masking.max_stripes)
+        if delta.size != trained.count:
+            raise InvalidInputError(
+                f"delta has {delta.size} values, expected the {trained.count} trained ones"
+            )
+        values = trained.arrange_for_upload(delta, self.header.stripe_count)
+        if not math.isfinite(norm := math.sqrt(np.einsum("i,i", values, values, dtype=np.float64))):
+            raise InvalidInputError("delta must have finite values")
+        self.set_norm(norm)
+        while True:
+            self._square_sum = 0
+            payload = super().encode_update(values)
+            if self._square_sum <= self._max_norm**2:
+                return payload
+            self.levels_per_unit *= _RETRY_SHRINKAGE
+
+    def _mask_levels(self, levels: Sums, word_index: int) -> bytes:
+        ring_bits = self.header.ring_bits
+        words = generate_words(self._mask_seed, word_index, levels.size, get_word_dtype(ring_bits))
+        words += levels.astype(words.dtype)
+        return pack_words(words, ring_bits)

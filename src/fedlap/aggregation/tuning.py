@@ -1,0 +1,74 @@
+"""What a masked job trains and how fast, as rules that were fitted to measurements. See docs/quality.md."""
+
+import math
+from statistics import fmean
+
+from fedlap.aggregation.noise import list_version_variances
+from fedlap.protocol.job import JobDescriptor
+
+# The weight of the last version's noise, against the mean over the versions that clients train on.
+_FINAL_VERSION_WEIGHT = 0.75
+# The relative noise at which the best step is 1 / sqrt(2) of the step without noise.
+_TOLERATED_NOISE = 4.5
+# A value may move this many times the mean update, to make up for those that are not trained.
+_PREFERRED_SERVER_RATE = 4.0
+_MAX_SERVER_RATE = 24.0
+_MIN_TRAINED_SHARE = 1 / 64
+_MAX_NOISY_SHARE = 1 / 32
+# A smaller cohort's mean is mostly its own sampling noise.
+_FULL_COHORT_SIZE = 16
+# Noise on a vector's values, each of which scales a whole column, counts this many times.
+_VECTOR_NOISE_FACTOR = 10.0
+# Of the angle that encodes a loss: about 0.06 nats.
+_TARGET_STATISTICS_ERROR = 0.025
+_STATISTICS_SHARE_RANGE = (0.01, 0.2)
+
+
+def estimate_noise_variance(job: JobDescriptor, correlation: float) -> float:
+    """Return the variance of the noise that harms the job, in units of one draw's."""
+    variances = list_version_variances(correlation, -(-job.spec.rounds // len(job.layout.blocks)))
+    return _FINAL_VERSION_WEIGHT * variances[-1] + (1 - _FINAL_VERSION_WEIGHT) * fmean(variances)
+
+
+def estimate_relative_noise(job: JobDescriptor, noise_multiplier: float, correlation: float) -> float:
+    """Return the job's total noise on the mean over an update's RMS, if every value were trained."""
+    parameter_count = max(block.parameter_count for block in job.layout.blocks)
+    variance = parameter_count * estimate_noise_variance(job, correlation)
+    return noise_multiplier * math.sqrt(variance) / job.spec.clients_per_round
+
+
+def choose_block_rate(job: JobDescriptor, relative_noise: float) -> float:
+    """Return the server rate times the trained share, which decides both the gain and the noise's harm."""
+    cohort_rate = min(math.sqrt(job.spec.clients_per_round / _FULL_COHORT_SIZE), 1.0)
+    return cohort_rate / math.hypot(1, relative_noise / _TOLERATED_NOISE)
+
+
+def choose_trained_share(job: JobDescriptor, relative_noise: float) -> float:
+    """Return the least share of a block's values that learns about as much as all would."""
+    small_cohort_share = 0.0 if relative_noise else _FULL_COHORT_SIZE / 2 / job.spec.clients_per_round
+    share = choose_block_rate(job, relative_noise) / _PREFERRED_SERVER_RATE
+    return min(
+        max(share, small_cohort_share, _MIN_TRAINED_SHARE), _MAX_NOISY_SHARE if relative_noise else 1.0
+    )
+
+
+def choose_server_rate(job: JobDescriptor, relative_noise: float, trained_share: float) -> float:
+    return min(choose_block_rate(job, relative_noise) / trained_share, _MAX_SERVER_RATE)
+
+
+def choose_vector_rate_factor(job: JobDescriptor, relative_noise: float) -> float:
+    """In a model without matrices, the vectors are the weights."""
+    if not any(len(tensor.shape) > 1 for block in job.layout.blocks for tensor in block.tensors):
+        return 1.0
+    vector_rate = choose_block_rate(job, _VECTOR_NOISE_FACTOR * relative_noise)
+    return vector_rate / choose_block_rate(job, relative_noise)
+
+
+def choose_statistics_share(job: JobDescriptor, noise_multiplier: float) -> float:
+    share = 2 * (noise_multiplier / job.spec.clients_per_round / _TARGET_STATISTICS_ERROR) ** 2
+    return min(max(share, _STATISTICS_SHARE_RANGE[0]), _STATISTICS_SHARE_RANGE[1])
+
+
+def estimate_gain_share(relative_noise: float) -> float:
+    """Return the expected share of the loss improvement that the job would reach without noise."""
+    return 1 / math.sqrt(1 + relative_noise / (4 * _TOLERATED_NOISE))

@@ -1,0 +1,98 @@
+"""The noise that the key holders add and the cost that clients are charged describe one mechanism."""
+
+import itertools
+import math
+
+import numpy as np
+import pytest
+from prv_accountant import GaussianMechanism, PRVAccountant
+
+from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM, count_summed_words
+from fedlap.aggregation.noise import (
+    compute_max_norm,
+    generate_noise,
+    list_draw_weights,
+    list_version_variances,
+)
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
+from fedlap.protocol.privacy import PRIVACY_DELTA, PrivacyPolicy
+
+BLOCK_COUNT, PARAMETER_COUNT = 3, 200_000
+
+
+def create_job(rounds):
+    block = BlockLayout("block", PARAMETER_COUNT, (TensorLayout("weight", (1, PARAMETER_COUNT)),))
+    spec = JobSpec(rounds=rounds, clients_per_round=2000, upload_bits=8)
+    job = create_descriptor("job", spec, ModelLayout("model", "bfloat16", 0.02, (block,) * BLOCK_COUNT))
+    job = add_masking(job, PrivacyPolicy(), BLANK_KEY, enrolled_count=20_000)
+    assert job.guarantee.epsilon == 8 and job.guarantee.noise_correlation > 0.5
+    return job
+
+
+def charge_rounds(job, round_numbers):
+    charged, cost = (), 0.0
+    for number in round_numbers:
+        cost += compute_round_cost(job, charged, number)
+        charged = add_round(charged, number)
+    return cost
+
+
+@pytest.mark.parametrize("rounds", [29, 30])
+def test_cost_is_the_sensitivity_of_the_inverse_of_the_draw_weights(rounds):
+    job, inverse = create_job(rounds), np.zeros((rounds, rounds))
+    for number in range(1, rounds + 1):
+        for other, weight in list_draw_weights(job, number).items():
+            inverse[number - 1, other - 1] = weight
+    strategy, generator = np.linalg.inv(inverse), np.random.default_rng(0)
+    assert strategy.min() > -1e-12, "the worst case must be that every update points the same way"
+    for size in range(1, 40):
+        numbers = generator.integers(1, rounds + 1, size).tolist()  # In any order, with repetitions.
+        sensitivity = np.square(strategy @ np.isin(np.arange(1, rounds + 1), numbers)).sum()
+        assert charge_rounds(job, numbers) == pytest.approx(sensitivity / job.masking.noise_multiplier**2)
+
+
+def test_drawn_noise_needs_no_more_than_the_charged_cost():
+    """Takes the covariance from the samples, and so nothing from the formulas that produce them."""
+    job = create_job(30)
+    masking, numbers = job.masking, range(1, 31, BLOCK_COUNT)
+    stop = count_summed_words(PARAMETER_COUNT, masking.max_stripes)
+    noise = np.array([generate_noise(job, b"secret", number, 0, stop) for number in numbers])
+    assert not noise[:, :FIRST_STATISTICS_SUM].any()
+    precision = np.linalg.inv(np.cov(noise[:, FIRST_VALUE_SUM:]))
+    statistics = [
+        generate_noise(job, b"%d" % key, 4, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM) for key in range(200)
+    ]
+    statistics_cost = 32 * masking.max_level**2 / np.var(statistics)
+    square_norm = compute_max_norm(masking, PARAMETER_COUNT, masking.max_stripes) ** 2
+    for passes in ([0], [9], [0, 9], [3, 4, 5], range(10)):
+        sent = np.isin(np.arange(10), passes)
+        measured = square_norm * sent @ precision @ sent + sent.sum() * statistics_cost
+        assert measured == pytest.approx(charge_rounds(job, [numbers[index] for index in passes]), rel=0.03)
+    variances = noise[:, FIRST_VALUE_SUM:].cumsum(axis=0).var(axis=1)
+    expected = np.array(list_version_variances(job.guarantee.noise_correlation, 10))
+    assert variances / variances[-1] == pytest.approx(expected / expected[-1], rel=0.03)
+    assert expected[-1] < 3
+
+
+def test_noise_depends_on_the_secret_and_not_on_the_requested_ranges():
+    job, bounds = create_job(30), [0, 70, 128, 1000, 50_002]
+    whole = generate_noise(job, b"secret", 7, 0, bounds[-1])
+    parts = [generate_noise(job, b"secret", 7, *part) for part in itertools.pairwise(bounds)]
+    assert np.array_equal(np.concatenate(parts), whole)
+    for other in (
+        generate_noise(job, b"other", 7, 0, bounds[-1]),
+        generate_noise(job, b"secret", 8, 0, bounds[-1]),
+    ):
+        assert abs(np.corrcoef(whole, other)[0, 1]) < 0.03
+
+
+@pytest.mark.parametrize("epsilon", [1.0, 8.0])
+def test_a_spent_budget_has_the_epsilon_that_a_library_computes(epsilon):
+    costs = compute_max_cost(epsilon) * np.array([0.1, 0.3, 0.6])
+    mechanisms = [GaussianMechanism(1 / math.sqrt(cost)) for cost in costs]
+    accountant = PRVAccountant(mechanisms, eps_error=0.01, delta_error=1e-9, max_self_compositions=[1] * 3)
+    lower, _, upper = accountant.compute_epsilon(PRIVACY_DELTA, [1] * 3)
+    assert lower <= epsilon <= upper < epsilon + 0.03
