@@ -8,7 +8,7 @@ from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.range_check import MaskSample, sample_mask
 from fedlap.key_holder.ledger import MAX_ENVELOPES_PER_CREDENTIAL, CheckedEnvelope
 from fedlap.key_holder.mask_sums import Mask
-from fedlap.key_holder.state import JobRecord
+from fedlap.key_holder.state import JobKeyRecord
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.job import JobDescriptor
@@ -28,7 +28,7 @@ class EnvelopeChecker:
     """Serves one round. A call takes under a millisecond, and no result depends on the hints."""
 
     def __init__(
-        self, reference: RoundReference, job: JobRecord, descriptor: JobDescriptor, verifier: TokenVerifier
+        self, reference: RoundReference, job: JobKeyRecord, descriptor: JobDescriptor, verifier: TokenVerifier
     ) -> None:
         self._reference = reference
         self._private_key = job.private_key
@@ -42,8 +42,7 @@ class EnvelopeChecker:
         self._load_envelope(hint)
         if (opened := self._opened.get(hint)) is None:
             return None
-        seed, header = bytes.fromhex(opened.content.mask_seed), opened.header
-        return Mask(seed, header.first_stripe, header.stripe_count, opened.digest)
+        return Mask(bytes.fromhex(opened.content.mask_seed), opened.header.sum_count, opened.digest)
 
     def check_envelope(self, query: RangeQuery) -> CheckedEnvelope | None:
         """None stands for an invalid envelope. A verdict must stay secret until a RoundLedger admits it."""
@@ -58,9 +57,6 @@ class EnvelopeChecker:
             subject=subject,
             header=opened.header,
             mask_seed=bytes.fromhex(opened.content.mask_seed),
-            train_loss=opened.content.train_loss,
-            held_out_loss=opened.content.held_out_loss,
-            held_out_version=opened.content.held_out_version,
         )
 
     def _load_envelope(self, hint: UploadHint) -> _OpenedEnvelope | None:

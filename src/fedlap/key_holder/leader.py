@@ -19,7 +19,7 @@ from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.rounds import RoundCache
-from fedlap.key_holder.state import JobRecord
+from fedlap.key_holder.state import JobKeyRecord
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import compute_digest, decode_message
@@ -121,7 +121,7 @@ class KeyHolderLeader:
             if (job := self.store.state.jobs.get(request.job_id)) is None:
                 private_key = X25519PrivateKey.generate().private_bytes_raw().hex()
                 envelope_key = certify_envelope_key(self._identity_key, request.job_id, private_key)
-                job = JobRecord(job_id=request.job_id, private_key=private_key, envelope_key=envelope_key)
+                job = JobKeyRecord(job_id=request.job_id, private_key=private_key, envelope_key=envelope_key)
             await self.store.write_state(self.store.state.put_job(job))
             return job.envelope_key
 
@@ -185,7 +185,9 @@ class KeyHolderLeader:
         async with self._lock:
             job = await self._get_job(request.round)
             if number > job.released_round:
-                job = await self.store.record_release(job, number, request.contributions)
+                job = await self.store.record_release(
+                    job, number, request.contributions, request.check_digest
+                )
             return (await self.store.load_released_round(job, number)).release
 
     async def read_mask_sum(self, request: api.MaskSumRequest) -> Words:
@@ -198,7 +200,7 @@ class KeyHolderLeader:
         if not request.start < request.stop <= min(sum_count, request.start + api.MAX_MASK_SUM_COUNT):
             raise InvalidInputError(f"[{request.start}, {request.stop}) is not a range of {sum_count} sums")
         return await self._cache.read_sums(
-            job, released.masks, released.divisors, request.start, request.stop
+            job, released.masks, released.released_count, request.start, request.stop
         )
 
     async def _map_in_turn(
@@ -213,7 +215,7 @@ class KeyHolderLeader:
         return results
 
     def _get_checker(
-        self, reference: api.RoundReference, job: JobRecord, descriptor: JobDescriptor
+        self, reference: api.RoundReference, job: JobKeyRecord, descriptor: JobDescriptor
     ) -> EnvelopeChecker:
         if reference not in self._checkers:
             self._checkers[reference] = EnvelopeChecker(reference, job, descriptor, self._verifier)
@@ -226,7 +228,7 @@ class KeyHolderLeader:
                 job = await self.store.open_round(job, reference.round)
                 await self._cache.queue_masks(job, reference.round, masks)
 
-    async def _get_job(self, reference: api.RoundReference) -> JobRecord:
+    async def _get_job(self, reference: api.RoundReference) -> JobKeyRecord:
         if (job := self.store.state.find_job(reference.descriptor_digest)) is None:
             # A successor may know the job.
             await self._leadership.confirm()

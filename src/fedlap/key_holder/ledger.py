@@ -1,15 +1,16 @@
 """The key holders' decisions on one round: the verdict on each envelope, and on a selection. No I/O."""
 
 import hmac
-import statistics
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.masked_format import MaskedHeader
-from fedlap.aggregation.stripes import find_stripe_shortage, limit_selection
+from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, MaskedHeader, compute_check_digest
+from fedlap.codec.ring import get_word_dtype
+from fedlap.key_holder.mask_sums import Mask, add_masks
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CheckResult, Release, Verdict
@@ -27,9 +28,14 @@ class CheckedEnvelope(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """Of the credential."""
     header: MaskedHeader
     mask_seed: bytes
-    train_loss: float | None = None
-    held_out_loss: float | None = None
-    held_out_version: int = 0
+
+
+def list_masks(envelopes: Iterable[CheckedEnvelope]) -> list[Mask]:
+    return [
+        Mask(item.mask_seed, item.header.sum_count, item.envelope_digest)
+        for item in envelopes
+        if item.verdict == "accepted"
+    ]
 
 
 class RoundLedger:
@@ -48,7 +54,7 @@ class RoundLedger:
             self.envelope_counts[envelope.subject] += 1
 
     def admit_envelope(
-        self, envelope: CheckedEnvelope | None, has_budget: Callable[[str], bool]
+        self, envelope: CheckedEnvelope | None, charge_round: Callable[[str], bool]
     ) -> CheckResult:
         """Record `envelope` if it is new. The result may be sent once the new envelopes are durable."""
         if envelope is None:
@@ -57,7 +63,7 @@ class RoundLedger:
             envelope_count = self.envelope_counts[envelope.subject]
             if envelope_count >= MAX_ENVELOPES_PER_CREDENTIAL:
                 return CheckResult("repeated")
-            if not envelope_count and not has_budget(envelope.subject):
+            if not envelope_count and not charge_round(envelope.subject):
                 return CheckResult("budget")
             self.add_envelopes([envelope])
         recorded = self.envelopes[envelope.envelope_digest]
@@ -77,39 +83,28 @@ class RoundLedger:
             if item != replace(
                 item,
                 digest=envelope.update_digest,
-                first_stripe=header.first_stripe,
                 stripe_count=header.stripe_count,
-                step_count=header.step_count,
+                step_count=header.count_allowed_steps(self._descriptor),
             ):
                 raise ConflictError(f"update {item.digest} differs from its envelope")
             envelopes.append(envelope)
         return envelopes
 
-    def create_release(self, contributions: Sequence[Contribution]) -> Release:
+    def create_release(self, contributions: Sequence[Contribution], check_digest: str) -> Release:
         """Raise ConflictError unless the sum of `contributions` may be released."""
         envelopes = self.get_envelopes(contributions)
         if len({envelope.subject for envelope in envelopes}) < len(envelopes):
             raise ConflictError("the selection has two updates of one credential")
         if len({envelope.header.base_digest for envelope in envelopes}) > 1:
             raise ConflictError("the selection has updates of different bases")
-        if shortage := find_stripe_shortage(self._descriptor, contributions):
-            raise ConflictError(f"only {shortage}")
-        if len(limit_selection(self._descriptor, contributions)) < len(contributions):
+        masking = self._descriptor.get_masking()
+        if not masking.min_sum_size <= len(envelopes) <= masking.max_stripe_updates:
             raise ConflictError(
-                "the selection exceeds max_stripe_updates, or has an update in no released sum"
+                f"the selection has {len(envelopes)} updates, "
+                f"expected {masking.min_sum_size} to {masking.max_stripe_updates}"
             )
-        held_out_losses = defaultdict(list)
-        for envelope in envelopes:
-            held_out_losses[envelope.held_out_version].append(envelope.held_out_loss)
-        medians = {version: self._compute_median(losses) for version, losses in held_out_losses.items()}
-        return Release(
-            tuple(contributions),
-            self._compute_median([envelope.train_loss for envelope in envelopes]),
-            {version: median for version, median in medians.items() if median is not None},
-        )
-
-    def _compute_median(self, losses: Sequence[float | None]) -> float | None:
-        masking, reported = self._descriptor.get_masking(), [loss for loss in losses if loss is not None]
-        if masking.guarantee is not None or len(reported) < masking.min_sum_size:
-            return None
-        return statistics.median_low(reported)
+        check_sums = np.zeros(FIRST_STATISTICS_SUM, get_word_dtype(masking.ring_bits))
+        add_masks(check_sums, 0, list_masks(envelopes))
+        if compute_check_digest(check_sums, masking.ring_bits) != check_digest:
+            raise ConflictError("check_digest shows that the masked sums are not those of the selection")
+        return Release(tuple(contributions))

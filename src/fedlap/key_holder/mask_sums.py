@@ -1,78 +1,87 @@
 """A round's sum of masks minus its noise, which the key holders' leader builds while the uploads arrive."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
-from fedlap.aggregation.keystream import generate_noise, generate_words
-from fedlap.aggregation.masked import compute_noise_deviation
-from fedlap.aggregation.masked_format import count_rows, get_word_index
-from fedlap.codec.ring import Words, add_stripes, get_word_dtype
+from fedlap.aggregation.keystream import generate_words
+from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, count_summed_words
+from fedlap.aggregation.noise import generate_noise
+from fedlap.codec.ring import Words, add_words, get_word_dtype
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import ROW_PARAMETERS, STRIPE_COUNT, STRIPE_WIDTH
 
-# A segment stays in the processor's last cache while many masks are added. Smaller ones cost more calls.
-SEGMENT_ROWS = 2048
+# A segment stays in the processor's cache while many masks are added. Smaller ones cost more calls.
+SEGMENT_SIZE = 2**19
 
 
 class Mask(NamedTuple):
     seed: bytes
-    first_stripe: int
-    stripe_count: int
+    sum_count: int
     envelope_digest: str
     """Distinguishes the masks of clients that chose the same seed."""
 
 
-class MaskSegment:
-    """The sums of SEGMENT_ROWS rows from `first_row`. The methods block and are thread-safe."""
+def add_masks(sums: Words, start: int, masks: Iterable[Mask], sign: int = 1) -> None:
+    """Add `sign` times each of `masks` to `sums`, which begin at the sum `start`."""
+    for seed, sum_count, _ in masks:
+        if (count := min(sum_count - start, sums.size)) > 0:
+            words = generate_words(seed, BLINDING_WORD_COUNT + start, count, sums.dtype)
+            add_words(sums[:count], words.view(np.uint8), 8 * sums.itemsize, sign)
 
-    def __init__(self, job: JobDescriptor, round_number: int, noise_seed: bytes, first_row: int) -> None:
-        masking, parameter_count = job.get_masking(), job.count_parameters(round_number)
-        self._first_row = first_row
-        self._parameter_row_count = min(count_rows(parameter_count) - first_row, SEGMENT_ROWS)
-        self._ring_bits = masking.ring_bits
-        self._noise_seed = noise_seed
-        self._noise_deviation = compute_noise_deviation(masking, parameter_count)
+
+class MaskSegment:
+    """Up to SEGMENT_SIZE sums from `start`. The methods block and are thread-safe."""
+
+    def __init__(self, job: JobDescriptor, round_number: int, noise_secret: bytes, start: int) -> None:
+        self._job = job
+        self._round_number = round_number
+        self._noise_secret = noise_secret
+        self._start = start
+        self._size = min(_count_sums(job, round_number) - start, SEGMENT_SIZE)
         self._sums: Words | None = None
+        self._noise: Words | None = None
         self._masks: frozenset[Mask] = frozenset()
         self._lock = threading.Lock()
 
     def add_masks(self, masks: frozenset[Mask]) -> None:
         with self._lock:
             self._set_masks(self._masks | masks)
+            self._get_noise()
 
-    def read_sums(self, masks: frozenset[Mask], divisors: Sequence[int]) -> Words:
-        """Return the sum of exactly `masks`, with zeros in each stripe whose divisor is 0."""
-        stripe_masks = np.where(divisors, 2**self._ring_bits - 1, 0).astype(get_word_dtype(self._ring_bits))
+    def read_sums(self, masks: frozenset[Mask], released_count: int) -> Words:
+        """Return the sum of exactly `masks` minus the noise. From `released_count` on it holds no mask."""
         with self._lock:
-            rows = self._set_masks(masks).reshape(-1, ROW_PARAMETERS)
-            return np.ravel(rows & np.repeat(stripe_masks, STRIPE_WIDTH))
+            words = -self._get_noise()
+            if (count := released_count - self._start) > 0:
+                words[:count] += self._set_masks(masks)[:count]
+        words &= 2 ** self._job.get_masking().ring_bits - 1
+        return words
 
     def _set_masks(self, masks: frozenset[Mask]) -> Words:
         # An error leaves the segment empty: a partial sum must never be served.
         sums, self._sums, old_masks, self._masks = self._sums, None, self._masks, frozenset()
         if sums is None:
-            sums = self._create_sums()
-        for sign, changed_masks in ((-1, old_masks - masks), (1, masks - old_masks)):
-            for seed, first_stripe, stripe_count, _ in changed_masks:
-                start = get_word_index(self._first_row, stripe_count)
-                words = generate_words(seed, start, sums.size // STRIPE_COUNT * stripe_count, sums.dtype)
-                add_stripes(sums, words.view(np.uint8), first_stripe, stripe_count, 8 * sums.itemsize, sign)
+            # np.zeros would fault twice per page, because an addition reads before it writes.
+            sums = np.full(self._size, 0, get_word_dtype(self._job.get_masking().ring_bits))
+        add_masks(sums, self._start, old_masks - masks, -1)
+        add_masks(sums, self._start, masks - old_masks)
         self._sums, self._masks = sums, masks
         return sums
 
-    def _create_sums(self) -> Words:
-        row_count = min(self._parameter_row_count + 1, SEGMENT_ROWS)
-        # np.zeros would fault twice per page, because an addition reads before it writes.
-        sums = np.full(row_count * ROW_PARAMETERS, 0, get_word_dtype(self._ring_bits))
-        if self._noise_deviation:
-            start, count = self._first_row * ROW_PARAMETERS, self._parameter_row_count * ROW_PARAMETERS
-            sums[:count] = -generate_noise(self._noise_seed, start, count, self._noise_deviation)
-        return sums
+    def _get_noise(self) -> Words:
+        if self._noise is None:
+            start, stop = self._start, self._start + self._size
+            noise = generate_noise(self._job, self._noise_secret, self._round_number, start, stop)
+            self._noise = noise.astype(get_word_dtype(self._job.get_masking().ring_bits))
+        return self._noise
 
 
-def create_segments(job: JobDescriptor, round_number: int, noise_seed: bytes) -> list[MaskSegment]:
-    first_rows = range(0, count_rows(job.count_parameters(round_number)) + 1, SEGMENT_ROWS)
-    return [MaskSegment(job, round_number, noise_seed, first_row) for first_row in first_rows]
+def _count_sums(job: JobDescriptor, round_number: int) -> int:
+    return count_summed_words(job.count_parameters(round_number), job.stripe_count)
+
+
+def create_segments(job: JobDescriptor, round_number: int, noise_secret: bytes) -> list[MaskSegment]:
+    starts = range(0, _count_sums(job, round_number), SEGMENT_SIZE)
+    return [MaskSegment(job, round_number, noise_secret, start) for start in starts]

@@ -1,31 +1,21 @@
 """The sums that the leader builds ahead of a release, from the hints and from the record."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from fedlap.codec.ring import Words
-from fedlap.key_holder.ledger import CheckedEnvelope
-from fedlap.key_holder.mask_sums import SEGMENT_ROWS, Mask, MaskSegment, create_segments
-from fedlap.key_holder.state import JobRecord, KeyHolderState
+from fedlap.key_holder.ledger import CheckedEnvelope, list_masks
+from fedlap.key_holder.mask_sums import SEGMENT_SIZE, Mask, MaskSegment, create_segments
+from fedlap.key_holder.state import JobKeyRecord, KeyHolderState
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import ROW_PARAMETERS
 
-_SEGMENT_SIZE = SEGMENT_ROWS * ROW_PARAMETERS
 # Masks per pass of the background work, which a release may have to wait for.
 _MAX_PASS_MASKS = 64
-
-
-def list_masks(envelopes: Iterable[CheckedEnvelope]) -> list[Mask]:
-    return [
-        Mask(item.mask_seed, item.header.first_stripe, item.header.stripe_count, item.envelope_digest)
-        for item in envelopes
-        if item.verdict == "accepted"
-    ]
 
 
 @dataclass
@@ -49,9 +39,9 @@ class RoundCache:
         self._executor = executor
         self._descriptors: dict[str, JobDescriptor] = {}
         self._rounds: dict[bytes, _RoundSums] = {}
-        """By noise seed."""
+        """By tag key."""
 
-    async def load_descriptor(self, job: JobRecord) -> JobDescriptor:
+    async def load_descriptor(self, job: JobKeyRecord) -> JobDescriptor:
         digest = job.descriptor_digest or ""
         if digest not in self._descriptors:
             self._descriptors[digest] = decode_message(await self._read_blob(digest), JobDescriptor)
@@ -60,13 +50,13 @@ class RoundCache:
     async def load_batch(self, digest: str) -> tuple[CheckedEnvelope, ...]:
         return decode_message(await self._read_blob(digest), tuple[CheckedEnvelope, ...])
 
-    async def queue_masks(self, job: JobRecord, round_number: int, masks: Iterable[Mask]) -> None:
+    async def queue_masks(self, job: JobKeyRecord, round_number: int, masks: Iterable[Mask]) -> None:
         (await self._load_round(job, round_number)).queue_masks(masks)
 
     async def add_pending_masks(self, state: KeyHolderState) -> bool:
         """Follow `state` by one pass over the oldest round that lacks masks. Return whether there was one."""
         digests = {job.descriptor_digest for job in state.jobs.values()}
-        seeds = state.list_noise_seeds()
+        seeds = state.list_tag_keys()
         self._descriptors = {digest: item for digest, item in self._descriptors.items() if digest in digests}
         self._rounds = {seed: sums for seed, sums in self._rounds.items() if seed in seeds}
         for job in state.jobs.values():
@@ -85,21 +75,21 @@ class RoundCache:
         return False
 
     async def read_sums(
-        self, job: JobRecord, masks: frozenset[Mask], divisors: Sequence[int], start: int, stop: int
+        self, job: JobKeyRecord, masks: frozenset[Mask], released_count: int, start: int, stop: int
     ) -> Words:
         """Return the sums [start, stop) of exactly `masks` in the job's released round."""
         segments = (await self._load_round(job, job.released_round)).segments
         run = asyncio.get_running_loop().run_in_executor
         parts = await asyncio.gather(
             *(
-                run(self._executor, segment.read_sums, masks, divisors)
-                for segment in segments[start // _SEGMENT_SIZE : -(-stop // _SEGMENT_SIZE)]
+                run(self._executor, segment.read_sums, masks, released_count)
+                for segment in segments[start // SEGMENT_SIZE : -(-stop // SEGMENT_SIZE)]
             )
         )
-        return np.concatenate(parts)[start % _SEGMENT_SIZE :][: stop - start]
+        return np.concatenate(parts)[start % SEGMENT_SIZE :][: stop - start]
 
-    async def _load_round(self, job: JobRecord, round_number: int) -> _RoundSums:
-        descriptor, seed = await self.load_descriptor(job), job.rounds[round_number].noise_seed
+    async def _load_round(self, job: JobKeyRecord, round_number: int) -> _RoundSums:
+        descriptor, seed = await self.load_descriptor(job), job.rounds[round_number].tag_key
         if seed not in self._rounds:
-            self._rounds[seed] = _RoundSums(create_segments(descriptor, round_number, seed))
+            self._rounds[seed] = _RoundSums(create_segments(descriptor, round_number, job.noise_secret))
         return self._rounds[seed]

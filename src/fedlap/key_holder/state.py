@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from fedlap.aggregation.keystream import derive_seed
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.privacy import EnvelopeKey
@@ -14,7 +15,6 @@ MAX_JOBS = 256
 
 
 class RoundRecord(msgspec.Struct, frozen=True, kw_only=True):
-    noise_seed: bytes
     tag_key: bytes
     batches: tuple[str, ...] = ()
     """Blobs that each hold a tuple of CheckedEnvelope."""
@@ -22,7 +22,7 @@ class RoundRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The blob of the round's one Release."""
 
 
-class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
+class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The key exists nowhere else, so key holders that lose this record can release nothing of its job."""
 
     job_id: str
@@ -36,16 +36,21 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     round_counts: str | None = None
     """With a formal guarantee: the blob that counts each credential's rounds before those in `rounds`."""
 
+    @property
+    def noise_secret(self) -> bytes:
+        """Every replica and every copy of the record derives the same one, and no other descriptor does."""
+        return derive_seed(bytes.fromhex(self.private_key), f"noise {self.descriptor_digest}".encode())
+
     def list_blobs(self) -> list[str | None]:
         round_blobs = (
             digest for record in self.rounds.values() for digest in (*record.batches, record.release)
         )
         return [self.descriptor_digest, self.round_counts, *round_blobs]
 
-    def replace_round(self, round_number: int, record: RoundRecord) -> "JobRecord":
+    def replace_round(self, round_number: int, record: RoundRecord) -> "JobKeyRecord":
         return replace(self, rounds=self.rounds | {round_number: record})
 
-    def record_release(self, round_number: int, release: str) -> "JobRecord":
+    def record_release(self, round_number: int, release: str) -> "JobKeyRecord":
         if round_number <= self.released_round:
             raise ConflictError(f"round {self.released_round} of job {self.job_id} is already released")
         rounds = {number: record for number, record in self.rounds.items() if number > round_number}
@@ -55,14 +60,14 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
-    jobs: dict[str, JobRecord] = msgspec.field(default_factory=dict)
+    jobs: dict[str, JobKeyRecord] = msgspec.field(default_factory=dict)
     """By job id, oldest first."""
     revocations: tuple[str, ...] = ()
 
-    def find_job(self, descriptor_digest: str) -> JobRecord | None:
+    def find_job(self, descriptor_digest: str) -> JobKeyRecord | None:
         return next((job for job in self.jobs.values() if job.descriptor_digest == descriptor_digest), None)
 
-    def put_job(self, job: JobRecord) -> "KeyHolderState":
+    def put_job(self, job: JobKeyRecord) -> "KeyHolderState":
         """Add or replace `job`. Beyond MAX_JOBS, the oldest job that never received an update is deleted."""
         jobs = self.jobs | {job.job_id: job}
         if len(jobs) > MAX_JOBS:
@@ -77,9 +82,9 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
             self, jobs={key: job for key, job in self.jobs.items() if job.envelope_key not in keys}
         )
 
-    def list_noise_seeds(self) -> set[bytes]:
-        """A seed identifies its round in caches."""
-        return {record.noise_seed for job in self.jobs.values() for record in job.rounds.values()}
+    def list_tag_keys(self) -> set[bytes]:
+        """A tag key identifies its round in caches."""
+        return {record.tag_key for job in self.jobs.values() for record in job.rounds.values()}
 
     def list_blobs(self) -> set[str]:
         return {digest for job in self.jobs.values() for digest in job.list_blobs() if digest}

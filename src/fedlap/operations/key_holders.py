@@ -21,7 +21,7 @@ from fedlap.operations.provisioning import (
     write_cluster,
 )
 from fedlap.protocol.errors import ConflictError, InvalidInputError
-from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, DEMO_MIN_SUM_SIZE, PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
@@ -64,9 +64,7 @@ def plan_key_holders(
     peers = parse_peers("key_holder", addresses or "1", base_port, other_peers)
     is_local = all(is_loopback_host(peer.host) for peer in (*peers, *other_peers))
     is_demo = is_local and not (cluster and cluster.public_url)
-    policy = options.apply_to(
-        PrivacyPolicy(min_sum_size=DEMO_MIN_SUM_SIZE if is_demo else DEFAULT_MIN_SUM_SIZE)
-    )
+    policy = options.apply_to(DEMO_POLICY if is_demo else PrivacyPolicy())
     return Topology(coordinators=tuple(peers), aggregators=(), key_holder_policy=policy)
 
 
