@@ -104,16 +104,14 @@ async def measure_rounds(directory: Path, parameter_count: int, block_count: int
         await learner.load_model(job, [download.source_digest] * block_count)
         for number, block in enumerate(job.schedule, 1):
             terms = UpdateTerms(round=number, base_digest="0" * 64)
-            metadata = UpdateMetadata(terms=terms, width=0, step_count=0, weight=0)
+            metadata = UpdateMetadata(terms=terms, width=scheme.widths[0], step_count=1, weight=1)
             plan = RoundPlan(number, block, 0, "0" * 64, 0, lambda n: n < 1, scheme, metadata)
             with recorder.measure_step("compute path: check the block, write the provisional block"):
                 result = await learner.train_round(plan)
             with recorder.measure_step("beside it: check all other blocks"):
                 assert not await result.find_corrupt_blocks()
             with recorder.measure_step("beside it: mask, hash and store an update"):
-                update = PendingUpdate(
-                    "costs", number, block, "", await result.encode_update(scheme.widths[0])
-                )
+                update = PendingUpdate("costs", number, block, "", await result.encode_update(metadata))
                 await store.delete_update(await store.save_update(update))
             with recorder.measure_step("beside it: store, apply, verify and sync a patch"):
                 sink = await store.open_download(download)

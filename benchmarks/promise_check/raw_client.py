@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload, record_errors
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata, UpdateTerms
-from fedlap.client.compute.learner import MemoryPayload
+from fedlap.client.compute.payload import MemoryPayload
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.simulation.fleet import misbehaviour

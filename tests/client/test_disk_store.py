@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedlap.client.compute.learner import MemoryPayload
+from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.interfaces import Download, PendingUpdate
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.codec.patch import encode_patch

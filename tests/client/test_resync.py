@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from fedlap.client import events
-from fedlap.client.compute.learner import MemoryPayload
+from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.trainer import RoundResult
 from fedlap.protocol.encoding import compute_digest
 from tests.client.job import TinyJob

@@ -8,11 +8,11 @@ from typing import Any
 from fedlap.client.access import TokenSource
 from fedlap.client.events import Observer
 from fedlap.client.executor import Executor
-from fedlap.client.interfaces import Availability, Learner, ModelStore, PendingUpdate, is_record_store
+from fedlap.client.interfaces import Availability, Learner, ModelStore, PendingUpdate
 from fedlap.client.state import operations as ops
 from fedlap.client.state.machine import ClientMachine
 from fedlap.protocol.device_messages import UploadReply
-from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.privacy import Enrolment
 from fedlap.transport.http_client import HttpClient
 
@@ -35,8 +35,6 @@ class Client:
         suspension_seconds: float = 0.0,
     ) -> None:
         """`privacy` is that of the access profile. `http` takes its token from `tokens`, if given."""
-        if privacy and privacy.max_epsilon is not None and not is_record_store(store):
-            raise InvalidInputError("a policy with max_epsilon needs a store that implements RecordStore")
         self._identity = (client_id, coordinator_urls, privacy)
         self._suspension_seconds = suspension_seconds
         self._store = store

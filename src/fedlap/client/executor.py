@@ -7,13 +7,15 @@ import time
 from collections.abc import Callable
 
 import aiohttp
+import numpy as np
 
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.client.access import TokenSource
+from fedlap.client.compute.payload import encode_payload
 from fedlap.client.download.request import DownloadAttempt
 from fedlap.client.events import CheckInAnswered, Observer
-from fedlap.client.interfaces import ClientRecord, Learner, ModelStore, RoundPlan, StoredJob, is_record_store
+from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, StoredJob, UpdatePayload
 from fedlap.client.state import operations as ops
 from fedlap.client.state.links import ConnectionTuner
 from fedlap.client.state.pacing import StepProgress
@@ -99,11 +101,9 @@ class Executor:
         store = self._store
         match operation:
             case ops.LoadState():
-                job = await store.load_job()
-                return job, await store.load_record() if is_record_store(store) else ClientRecord()
+                return await store.load_job(), await store.load_record()
             case ops.SaveRecord():
-                if is_record_store(store):
-                    await store.save_record(operation.record)
+                await store.save_record(operation.record)
             case ops.OpenChain(descriptor_digest=digest):
                 if digest not in store.get_blob_digests() or not await store.verify_blob(digest):
                     return None
@@ -162,12 +162,21 @@ class Executor:
             *(item.round, item.block, item.base_version, item.base_digest),
             *(operation.seed, should_continue, operation.scheme, operation.metadata),
         )
-        return await self._learner.train_round(plan), progress
+        result = await self._learner.train_round(plan)
+        step_seconds = progress.step_seconds if progress.step_count else operation.padding_step_seconds
+        while operation.padding_step_seconds is not None and step_seconds and progress.should_continue:
+            await asyncio.sleep(step_seconds)
+            should_continue(progress.step_count + 1)
+        return result, progress
 
     async def _encode_update(self, operation: ops.EncodeUpdate) -> object:
-        result, payload = operation.result, None
-        if operation.metadata is not None:
-            payload = await result.encode_update(operation.metadata.width)
+        result = operation.result
+        payload: UpdatePayload | None = None
+        if operation.metadata is not None and operation.zero_count:
+            zeros = np.zeros(operation.zero_count, np.float32)
+            payload = await encode_payload(operation.scheme, operation.metadata, zeros)
+        elif operation.metadata is not None:
+            payload = await result.encode_update(operation.metadata)
             if isinstance(operation.scheme, MaskedScheme):
                 # A Learner that ignores RoundPlan.scheme must not get a readable update sent.
                 MaskedHeader.parse(await payload.read(0, HEADER_SIZE_BYTES))

@@ -4,9 +4,10 @@ DiskStore and TrainerLearner are the shipped implementations. An emulated fleet 
 needs no thread per client.
 """
 
+import sys
 from collections.abc import Callable, Collection, Sequence, Set
 from dataclasses import dataclass
-from typing import Literal, Protocol, TypeGuard
+from typing import Literal, Protocol
 
 import msgspec
 
@@ -16,6 +17,10 @@ from fedlap.protocol.encoding import Count, Digest, Message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.privacy import RoundRanges
+
+UNKNOWN_COST = sys.float_info.max
+"""The spent_cost of a ledger that was lost. It leaves no budget in any job."""
 
 DownloadKind = Literal["blob", "patch", "jump", "full", "raw"]
 
@@ -98,14 +103,48 @@ class StoredJob:
     contributed_rounds: int = 0
 
 
+class JobCharges(Message, frozen=True):
+    """What the client has spent in one job with a guarantee. aggregation/accounting.py defines the cost."""
+
+    account: str
+    cost: float = 0.0
+    rounds: RoundRanges = ()
+    """The rounds for which it has created an update."""
+
+
+class PrivacyLedger(Message, frozen=True):
+    spent_cost: float = 0.0
+    """In all jobs, including those of release 0.2.0, which `jobs` lacks."""
+    jobs: dict[Digest, JobCharges] = msgspec.field(default_factory=dict)
+    """By descriptor digest."""
+
+
+class ClientRecord(Message, frozen=True):
+    """What a client must remember across restarts, apart from its model."""
+
+    position: RecordPosition | None = None
+    """That of the latest accepted check-in reply."""
+    ledger: PrivacyLedger = PrivacyLedger()
+    descriptor_digest: Digest | None = None
+    """The job of stale_blocks."""
+    stale_blocks: frozenset[Count] = frozenset()
+    """Blocks that must be downloaded in full before the next round."""
+
+
 class ModelStore(Protocol):
-    """Verified blobs by digest (revisions, assets, the descriptor), one job record and pending updates."""
+    """Verified blobs by digest (revisions, assets, the descriptor), two records and pending updates."""
 
     async def load_job(self) -> StoredJob | None:
         """Return the record of the last save_job. Called once, before every other method."""
 
     async def save_job(self, job: StoredJob) -> None:
         """Replace the job record atomically and durably. This installs job.installed_version."""
+
+    async def load_record(self) -> ClientRecord:
+        """Return the argument of the last save_record, or ClientRecord() if there was none."""
+
+    async def save_record(self, record: ClientRecord) -> None:
+        """Replace the record atomically and durably, in the order of the calls."""
 
     async def create_chain(self, descriptor_digest: str) -> ManifestChain:
         """Return an empty chain for a descriptor that is in the store. The client appends to it."""
@@ -131,39 +170,6 @@ class ModelStore(Protocol):
     async def delete_update(self, update: PendingUpdate) -> None: ...
 
 
-class PrivacyLedger(Message, frozen=True):
-    """What the client has spent in all jobs with a formal guarantee."""
-
-    spent_cost: float = 0.0
-    update_counts: dict[Digest, Count] = msgspec.field(default_factory=dict)
-    """By descriptor digest."""
-
-
-class ClientRecord(Message, frozen=True):
-    """What a client must remember across restarts, apart from its model."""
-
-    position: RecordPosition | None = None
-    """That of the latest accepted check-in reply."""
-    ledger: PrivacyLedger = PrivacyLedger()
-    descriptor_digest: Digest | None = None
-    """The job of stale_blocks."""
-    stale_blocks: frozenset[Count] = frozenset()
-    """Blocks that must be downloaded in full before the next round."""
-
-
-class RecordStore(Protocol):
-    """Further methods of a ModelStore. Without them the record lasts only as long as the process."""
-
-    async def load_record(self) -> ClientRecord: ...
-
-    async def save_record(self, record: ClientRecord) -> None:
-        """Replace the record atomically and durably, in the order of the calls."""
-
-
-def is_record_store(store: object) -> TypeGuard[RecordStore]:
-    return hasattr(store, "save_record")
-
-
 @dataclass(frozen=True, slots=True)
 class RoundPlan:
     round: int
@@ -176,7 +182,7 @@ class RoundPlan:
     step, from any thread, and stops when it returns False. It also measures the pace."""
     scheme: AggregationScheme
     metadata: UpdateMetadata
-    """For scheme.create_encoder, once width, step_count, weight and train_loss are replaced."""
+    """As far as it is known before the round. TrainedRound.encode_update gets the final one."""
 
 
 class TrainedRound(Protocol):
@@ -194,13 +200,13 @@ class TrainedRound(Protocol):
 
     @property
     def is_finite(self) -> bool:
-        """False if the loss or the change is not finite. The client then sends no update."""
+        """False if the loss or the change is not finite. encode_update is then not called."""
 
     async def find_corrupt_blocks(self) -> Collection[int]:
         """Return the blocks whose tensors, when the round ended, differed from what was written."""
 
-    async def encode_update(self, width: int, /) -> UpdatePayload:
-        """Encode with RoundPlan.scheme and a new secret. In a plain job `width` is the bits per value."""
+    async def encode_update(self, metadata: UpdateMetadata, /) -> UpdatePayload:
+        """Encode the trained values with RoundPlan.scheme, `metadata` and a new secret."""
 
 
 class Learner(Protocol):

@@ -1,9 +1,7 @@
 """Runs a blocking Trainer on a worker thread, behind the Learner interface."""
 
 import asyncio
-import dataclasses
 import math
-import secrets
 import threading
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,29 +11,29 @@ from typing import Any, Self, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from fedlap.aggregation.scheme import UpdateMetadata
+from fedlap.client.compute.payload import MemoryPayload, encode_payload
 from fedlap.client.compute.tensor_check import ModelCheck, compute_checksums, compute_fingerprint
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import BlockBits, Trainer
 from fedlap.codec.floats import add_scaled_delta
-from fedlap.protocol.encoding import compute_digest
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 
 ResultT = TypeVar("ResultT")
 
+_CHUNK_PARAMETERS = 2**20
 
-@dataclass(frozen=True)
-class MemoryPayload:
-    data: bytes | bytearray
-    digest: str
 
-    @property
-    def size_bytes(self) -> int:
-        return len(self.data)
-
-    async def read(self, offset: int, length: int) -> memoryview:
-        return memoryview(self.data)[offset : offset + length]
+def _compute_provisional_scale(job: JobDescriptor, delta: NDArray[np.float32]) -> float:
+    """In a masked job the provisional block moves by at most the clipped update, and at most by `delta`."""
+    if job.masking is None:
+        return job.provisional_rate
+    norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
+    max_norm = job.masking.clip_level * job.masking.scale * math.sqrt(delta.size)
+    return job.provisional_rate * (max_norm / norm if norm > max_norm else 1.0)
 
 
 @dataclass(frozen=True)
@@ -51,22 +49,8 @@ class _TrainedRound:
     async def find_corrupt_blocks(self) -> Collection[int]:
         return await asyncio.wrap_future(self.corrupt_blocks)
 
-    async def encode_update(self, width: int) -> MemoryPayload:
-        metadata = dataclasses.replace(
-            self.plan.metadata,
-            width=width,
-            step_count=self.step_count,
-            weight=self.weight,
-            train_loss=self.train_loss,
-        )
-
-        def create_payload() -> MemoryPayload:
-            # A secret that the service cannot derive keeps it from removing the mask or the rounding noise.
-            encoder = self.plan.scheme.create_encoder(metadata, secrets.token_bytes(32))
-            data = encoder.encode_update(self.delta)
-            return MemoryPayload(data, compute_digest(data))
-
-        return await asyncio.to_thread(create_payload)
+    async def encode_update(self, metadata: UpdateMetadata) -> MemoryPayload:
+        return await encode_payload(self.plan.scheme, metadata, self.delta)
 
 
 class TrainerLearner:
@@ -146,10 +130,15 @@ class TrainerLearner:
             step_count += 1
         result = self._trainer.finish_round()
         delta = np.ascontiguousarray(result.delta, np.float32).reshape(-1)
-        if delta.size != (expected_size := self._job.layout.blocks[plan.block].parameter_count):
+        trained = get_block_values(self._job, plan.block)
+        expected_size = trained.count if result.is_trained_only else trained.parameter_count
+        if delta.size != expected_size:
             raise InvalidInputError(f"finish_round returned {delta.size} values, expected {expected_size}")
+        delta = delta if result.is_trained_only else trained.gather(delta)
         # The minimum and the maximum propagate NaN, and need no temporary array.
-        is_finite = all(map(math.isfinite, (result.train_loss or 0.0, delta.min(), delta.max())))
+        is_finite = all(
+            map(math.isfinite, (result.train_loss or 0.0, delta.min(initial=0), delta.max(initial=0)))
+        )
 
         self._finish_check()
         self._check = ModelCheck(self._trainer.read_block, self._fingerprints)
@@ -161,11 +150,13 @@ class TrainerLearner:
 
     def _write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         self._check_block(block)
-        dtype, scale = self._job.layout.dtype, self._job.server_learning_rate
-        provisional, part = np.empty(delta.size, np.uint16), slice(0, 0)
-        for bits in self._trainer.read_block(block):
-            part = slice(part.stop, part.stop + bits.size)
-            add_scaled_delta(bits, delta[part], scale, dtype, provisional[part])
+        trained, scale = get_block_values(self._job, block), _compute_provisional_scale(self._job, delta)
+        provisional = np.concatenate(list(self._trainer.read_block(block)), axis=None)
+        for start in range(0, provisional.size, _CHUNK_PARAMETERS):
+            chunk = provisional[start : start + _CHUNK_PARAMETERS]
+            bits, position = trained.gather(chunk, start), trained.count_before(start)
+            add_scaled_delta(bits, delta[position:][: bits.size], scale, self._job.layout.dtype, bits)
+            trained.scatter(bits, chunk, start)
         self._trainer.write_block(block, provisional)
         self._fingerprints[block] = compute_fingerprint(self._trainer.read_block(block))
 

@@ -1,7 +1,7 @@
 """The client's open rounds: their deadlines, and which of them it may still train."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from fedlap.client.state.pacing import Pacer
 from fedlap.protocol.device_messages import Assignment
@@ -43,12 +43,15 @@ class Assignments:
     def get_transfer_seconds(self, round_number: int) -> float | None:
         return assignment.transfer_seconds if (assignment := self.by_round.get(round_number)) else None
 
-    def find_next(self, pacer: Pacer, latest_version: int, now: float) -> Assignment | None:
-        """Return the oldest untrained assignment with a known base in which at least one step fits."""
+    def find_next(
+        self, pacer: Pacer, latest_version: int, can_afford: Callable[[int], bool], now: float
+    ) -> Assignment | None:
+        """Return the oldest untrained, affordable assignment with a known base in which a step fits."""
         for number, assignment in self.by_round.items():
             if (
                 number not in self._taken_rounds
                 and assignment.base_version <= latest_version
+                and can_afford(number)
                 and pacer.can_fit_step(assignment.block, self._deadlines[number] - now)
             ):
                 return assignment

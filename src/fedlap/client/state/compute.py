@@ -17,7 +17,13 @@ from fedlap.client.state.operations import (
     WriteBlock,
 )
 from fedlap.client.trainer import ModelLoadError
-from fedlap.protocol.device_messages import MAX_REFUSAL_LENGTH, Assignment, JobRefusal, LossReport
+from fedlap.protocol.device_messages import (
+    MAX_LOSS_REPORTS,
+    MAX_REFUSAL_LENGTH,
+    Assignment,
+    JobRefusal,
+    LossReport,
+)
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.runtime.retry import Backoff
@@ -27,7 +33,6 @@ logger = logging.getLogger(__name__)
 _EVALUATION_TIME_SHARE = 0.01
 """Share of the training time by which held-out evaluation may delay rounds. Idle time is free."""
 _RELOAD_RANGE_SECONDS = (60.0, 3600.0)
-_MAX_LOSS_REPORTS = 4
 
 
 class ComputePath:
@@ -37,6 +42,9 @@ class ComputePath:
         """None while the learner has no model."""
         self.load_error: JobRefusal | None = None
         self.losses: list[LossReport] = []
+        """For the next check-in, which the operator can read."""
+        self.held_out_loss: float | None = None
+        """The latest one. Every masked update carries it, because a sum shows only what many report."""
         self.step_count = 0
         """Finished steps of the running round."""
         self._chain = chain
@@ -67,7 +75,7 @@ class ComputePath:
             self._preparing_round, self._round_started_at = assignment.round, now
         self.operation = self._choose_correction(version, assignment.round)
         if self.operation is None and assignment.round == 1:
-            # The loss of version 0 is the baseline by which the service detects a ruined job.
+            # The loss of version 0 is the baseline by which the service detects a diverged job.
             self.operation, self._preparing_round = self._choose_evaluation(0), None
         if self.operation is None and self.example_count:
             identity = (assignment.round, assignment.block, version, assignment.base_digest)
@@ -157,9 +165,8 @@ class ComputePath:
         return WriteBlock(blocks[0], digests[blocks[0]], version)
 
     def _choose_evaluation(self, version: int) -> Operation | None:
-        masking = self._chain.descriptor.masking
-        if not self.example_count or version <= self._evaluated_version or (masking and masking.guarantee):
-            return None  # Under a formal guarantee no loss is reported.
+        if not self.example_count or version <= self._evaluated_version:
+            return None
         self._evaluated_version = version
         return EvaluateModel(version)
 
@@ -176,7 +183,8 @@ class ComputePath:
                 self.record_checksum(block, digest)
                 self._report_event(BlockCorrected(block, version, digest))
             case EvaluateModel(version=version):
-                if (loss := drop_non_finite(result)) is not None:
+                self.held_out_loss = result
+                if (loss := _drop_non_finite(result)) is not None:
                     self._add_loss(LossReport(version, held_out_loss=loss))
                 self._evaluation_budget_seconds -= duration_seconds if is_round_ready else 0.0
             case TrainRound(assignment=assignment):
@@ -189,14 +197,17 @@ class ComputePath:
         if result.step_count == 0:
             self.operation = CountExamples()
             return
-        train_loss = drop_non_finite(result.train_loss) if result.is_finite else None
+        train_loss = _drop_non_finite(result.train_loss) if result.is_finite else None
         self._add_loss(LossReport(assignment.round, train_loss, is_diverged=not result.is_finite))
         if result.is_finite and self._chain.descriptor.spec.overlap and not self.is_tainted(assignment.round):
             self._provisional_rounds[assignment.block] = assignment.round
 
     def _add_loss(self, report: LossReport) -> None:
-        self.losses = [*self.losses, report][-_MAX_LOSS_REPORTS:]
+        """Losses of a masked job travel in the sum, but without noise a round that diverged has no update."""
+        job = self._chain.descriptor
+        if job.masking is None or (report.is_diverged and job.guarantee is None):
+            self.losses = [*self.losses, report][-MAX_LOSS_REPORTS:]
 
 
-def drop_non_finite(loss: float | None) -> float | None:
+def _drop_non_finite(loss: float | None) -> float | None:
     return loss if loss is not None and math.isfinite(loss) else None

@@ -15,12 +15,13 @@ from fedlap.client import events
 from fedlap.client.interfaces import PendingUpdate, StoredJob, TrainedRound
 from fedlap.client.state import operations as ops
 from fedlap.client.state.assignments import Assignments
-from fedlap.client.state.compute import ComputePath, drop_non_finite
+from fedlap.client.state.compute import ComputePath
 from fedlap.client.state.model_sync import ModelSync, SyncTarget
-from fedlap.client.state.pacing import Pacer
+from fedlap.client.state.pacing import Pacer, StepProgress
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.client.state.uploads import Delivery, Upload, advance_uploads
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.device_messages import Assignment, CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import IntegrityError
 
@@ -28,6 +29,12 @@ logger = logging.getLogger(__name__)
 
 _KEY_HOLDER_REASONS = ("envelope", "repeated", "budget")
 """Reasons for "invalid" that do not depend on the client's model."""
+
+
+def _find_defect(result: TrainedRound) -> events.DiscardReason | None:
+    if result.step_count == 0 or result.weight == 0:
+        return "no_examples"
+    return None if result.is_finite else "diverged"
 
 
 class JobState:
@@ -143,7 +150,7 @@ class JobState:
                 self._start_resync("checksum")
             if isinstance(operation, ops.TrainRound) and is_intact:
                 self.pacer.record_round_end(operation.assignment.round, ended.result[1], now)
-                self._encode_update(operation, ended.result[0], now)
+                self._encode_update(operation, ended.result[0], ended.result[1], now)
             elif isinstance(operation, ops.TrainRound):
                 self.assignments.release_round(operation.assignment.round)
         else:
@@ -211,11 +218,11 @@ class JobState:
         )
 
     def find_assignment(self, now: float) -> Assignment | None:
-        return self.assignments.find_next(self.pacer, self.chain.latest_version, now)
+        return self.assignments.find_next(self.pacer, self.chain.latest_version, self.privacy.can_afford, now)
 
     def _find_ready_assignment(self, snapshot: ops.Snapshot) -> Assignment | None:
         assignment = self.find_assignment(snapshot.now)
-        if assignment is None or self.privacy.find_exhaustion():
+        if assignment is None:
             return None
         return assignment if self.sync.is_usable(assignment.base_version, snapshot.blob_digests) else None
 
@@ -234,18 +241,19 @@ class JobState:
         self.assignments.take_round(assignment.round)
         self.pacer.record_round_start(started_at)
         terms = UpdateTerms(round=assignment.round, base_digest=assignment.base_digest)
-        evaluations = [report for report in self.compute.losses if report.held_out_loss is not None]
         metadata = UpdateMetadata(
             terms=terms,
             width=self.scheme.widths[0],
             step_count=0,
             weight=0,
             credential=self.privacy.credential,
-            held_out_loss=evaluations[-1].held_out_loss if evaluations else None,
-            held_out_version=evaluations[-1].round if evaluations else 0,
+            held_out_loss=self.compute.held_out_loss,
         )
         seed = hashlib.sha256(f"{spec.seed}/{self._client_id}/{assignment.round}".encode()).digest()[:4]
-        return ops.TrainRound(assignment, int.from_bytes(seed), spec.local_steps, self.scheme, metadata)
+        padding_seconds = self.pacer.step_seconds if self.chain.descriptor.guarantee else None
+        return ops.TrainRound(
+            assignment, int.from_bytes(seed), spec.local_steps, self.scheme, metadata, padding_seconds
+        )
 
     # Uploads
 
@@ -266,27 +274,31 @@ class JobState:
             return "corrupt_model"
         if round_number <= self.announced_version:
             return "round_closed"
-        if result.step_count == 0 or result.weight == 0:
-            return "no_examples"
-        return None if result.is_finite else "diverged"
+        # Under a guarantee the absence of an update must not depend on the client's examples.
+        return None if self.chain.descriptor.guarantee else _find_defect(result)
 
-    def _encode_update(self, training: ops.TrainRound, result: TrainedRound, now: float) -> None:
-        assignment, metadata = training.assignment, None
+    def _encode_update(
+        self, training: ops.TrainRound, result: TrainedRound, progress: StepProgress, now: float
+    ) -> None:
+        assignment, encoding = training.assignment, ops.EncodeUpdate(result, self.scheme, None)
         if self._find_discard_reason(assignment.round, result) is None:
-            self.privacy.charge_update()
-            remaining_seconds = self.assignments.get_deadline(assignment.round) - now
-            metadata = dataclasses.replace(
+            self.privacy.charge_round(assignment.round)
+            encoding.metadata = dataclasses.replace(
                 training.metadata,
                 width=self.pacer.choose_width(
                     assignment.block,
-                    remaining_seconds,
+                    self.assignments.get_deadline(assignment.round) - now,
                     self.assignments.get_transfer_seconds(assignment.round),
                 ),
                 step_count=result.step_count,
                 weight=result.weight,
-                train_loss=drop_non_finite(result.train_loss),
+                allowed_step_count=None if progress.should_continue else max(progress.step_count, 1),
+                train_loss={None: result.train_loss, "diverged": math.inf}.get(
+                    defect := _find_defect(result)
+                ),
             )
-        encoding = ops.EncodeUpdate(result, self.scheme, metadata)
+            if defect is not None:
+                encoding.zero_count = get_block_values(self.chain.descriptor, assignment.block).count
         self._uploads.append(Upload(assignment.round, encoding, assignment, now))
 
     def _handle_upload(self, upload: Upload, ended: ops.Ended, servers: ServerDirectory, now: float) -> None:

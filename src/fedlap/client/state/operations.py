@@ -144,6 +144,9 @@ class TrainRound(Operation):
     local_steps: int
     scheme: AggregationScheme
     metadata: UpdateMetadata
+    padding_step_seconds: float | None = None
+    """Unless None, steps for which the examples do not suffice are spent idle, so that no time shows their
+    number. Each lasts as long as the round's real steps, or this long if it had none."""
 
 
 class EncodeUpdate(Operation):
@@ -152,6 +155,8 @@ class EncodeUpdate(Operation):
     result: TrainedRound
     scheme: AggregationScheme
     metadata: UpdateMetadata | None
+    zero_count: int = 0
+    """Above 0, the update consists of this many zeros in place of `result`."""
 
 
 class Ended(NamedTuple):

@@ -83,8 +83,8 @@ class Pacer:
         self.pace: PaceReport | None = None
         self.finished_pace: PaceReport | None = None
         self._expected_steps = job.spec.local_steps
-        """Fewer than local_steps if the last round exhausted the client's examples."""
-        self._step_seconds = 0.0
+        """Fewer than local_steps if the last round of a plain job exhausted the client's examples."""
+        self.step_seconds = 0.0
         self._finish_seconds = 0.0
         self._encode_seconds = (0.0, 0.0)
         self._started_at = 0.0
@@ -102,7 +102,7 @@ class Pacer:
     def record_round_end(self, round_number: int, progress: StepProgress, now: float) -> None:
         if progress.step_count > 0:
             self._finish_seconds = now - progress.last_step_at
-            is_exhausted = progress.should_continue
+            is_exhausted = progress.should_continue and self._job.masking is None
             self._expected_steps = progress.step_count if is_exhausted else self._job.spec.local_steps
             self._project_pace(round_number, progress)
             self.finished_pace = self.pace
@@ -114,7 +114,7 @@ class Pacer:
     def reset_estimates(self) -> None:
         """Forget the estimates that only a trained round can correct."""
         self.upload_rate = RateEstimator()
-        self._step_seconds = self._finish_seconds = 0.0
+        self.step_seconds = self._finish_seconds = 0.0
         self.record_encoding(0.0)
 
     def compute_stop_time(self, block: int, deadline: float, transfer_seconds: float | None) -> float:
@@ -128,7 +128,7 @@ class Pacer:
         return deadline - self._finish_seconds - self._estimate_delivery_seconds(block, width)
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
-        step_seconds = _add_jitter(self._step_seconds, self._job.spec.local_steps)
+        step_seconds = _add_jitter(self.step_seconds, self._job.spec.local_steps)
         return step_seconds <= self.compute_stop_time(block, remaining_seconds, None)
 
     def choose_width(self, block: int, remaining_seconds: float, transfer_seconds: float | None) -> int:
@@ -149,8 +149,8 @@ class Pacer:
         return self._scheme.widths[-1]
 
     def _project_pace(self, round_number: int, progress: StepProgress) -> None:
-        self._step_seconds = progress.step_seconds
-        remaining_seconds = self._step_seconds * max(self._expected_steps - progress.step_count, 0)
+        self.step_seconds = progress.step_seconds
+        remaining_seconds = self.step_seconds * max(self._expected_steps - progress.step_count, 0)
         train_seconds = progress.last_step_at - self._started_at + remaining_seconds + self._finish_seconds
         self.pace = PaceReport(round_number, min(max(train_seconds, 1e-6), 1e7))
 

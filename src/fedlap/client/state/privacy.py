@@ -1,15 +1,18 @@
 """The client's own judgement of a job: its policy, and the privacy budget over all jobs."""
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.policy import find_policy_violation, get_round_cost
-from fedlap.client.interfaces import PrivacyLedger
+import math
+
+from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.policy import find_policy_violation
+from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.privacy import Enrolment
+from fedlap.protocol.privacy import MAX_REPORTED_RANGES, BudgetReport, Enrolment
 
 
 class PrivacyAccount:
     def __init__(self, chain: ManifestChain, enrolment: Enrolment | None, ledger: PrivacyLedger) -> None:
-        job = chain.descriptor
+        self._job = job = chain.descriptor
+        self._descriptor_digest = digest = chain.descriptor_digest
         self.ledger = ledger
         self.credential = enrolment.credential if enrolment else ""
         self.violation: str | None = (
@@ -17,24 +20,45 @@ class PrivacyAccount:
         )
         if enrolment is not None:
             self.violation = find_policy_violation(job, enrolment, enrolment.identity_keys)
-        self._descriptor_digest = chain.descriptor_digest
-        self._guarantee = job.masking.guarantee if job.masking else None
-        self._round_cost = get_round_cost(job)
-        max_epsilon = enrolment.max_epsilon if enrolment else None
-        self._max_cost = None if max_epsilon is None else compute_max_cost(max_epsilon)
+        self._charges: JobCharges | None = None
+        """None unless the job has a budget."""
+        self._remaining_cost = math.inf
+        self._limit_name = ""
+        if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
+            return
+        self._charges = ledger.jobs.get(digest, JobCharges(guarantee.account))
+        account_cost = sum(item.cost for item in ledger.jobs.values() if item.account == guarantee.account)
+        self._remaining_cost, self._limit_name = min(
+            (compute_max_cost(guarantee.epsilon) - account_cost, "the job's privacy_epsilon"),
+            (compute_max_cost(enrolment.total_epsilon) - ledger.spent_cost, "the policy's max_total_epsilon"),
+        )
+        if ledger.spent_cost >= UNKNOWN_COST:
+            self._remaining_cost, self._limit_name = 0.0, "a budget whose record.json was unreadable"
+
+    def can_afford(self, round_number: int) -> bool:
+        if self._charges is None:
+            return True
+        cost = compute_round_cost(self._job, self._charges.rounds, round_number)
+        return cost <= max(self._remaining_cost, 0.0)
 
     def find_exhaustion(self) -> str | None:
-        """Return why the client may send no further update in this job."""
-        if self._guarantee is None:
+        """Return why the client can afford no further round of this job, not even one of a new block."""
+        if self._charges is None or compute_round_cost(self._job, (), 1) <= self._remaining_cost:
             return None
-        if self.ledger.update_counts.get(self._descriptor_digest, 0) >= self._guarantee.max_client_rounds:
-            return f"the client has sent the job's limit of {self._guarantee.max_client_rounds} updates"
-        if self._max_cost is not None and self.ledger.spent_cost + self._round_cost > self._max_cost:
-            return "another update would exceed the policy's max_epsilon"
-        return None
+        return f"another update would exceed {self._limit_name}"
 
-    def charge_update(self) -> None:
-        if self._guarantee is not None:
-            counts, digest = self.ledger.update_counts, self._descriptor_digest
-            counts = counts | {digest: counts.get(digest, 0) + 1}
-            self.ledger = PrivacyLedger(self.ledger.spent_cost + self._round_cost, counts)
+    def charge_round(self, round_number: int) -> None:
+        if (charges := self._charges) is None:
+            return
+        cost = compute_round_cost(self._job, charges.rounds, round_number)
+        self._remaining_cost -= cost
+        self._charges = JobCharges(
+            charges.account, charges.cost + cost, add_round(charges.rounds, round_number)
+        )
+        jobs = self.ledger.jobs | {self._descriptor_digest: self._charges}
+        self.ledger = PrivacyLedger(self.ledger.spent_cost + cost, jobs)
+
+    def create_report(self) -> BudgetReport | None:
+        if self._charges is None:
+            return None
+        return BudgetReport(max(self._remaining_cost, 0.0), self._charges.rounds[-MAX_REPORTED_RANGES:])

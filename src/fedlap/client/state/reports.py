@@ -9,7 +9,9 @@ def _find_refusal(job: JobState, is_participating: bool, now: float) -> JobRefus
     reason = job.privacy.violation
     if reason is None and (exhaustion := job.privacy.find_exhaustion()):
         # The last update is delivered first. Without another round, the client may see the job's end.
-        is_due = not is_participating or (job.find_assignment(now) and not job.has_undelivered_updates)
+        is_assigned = not all(map(job.privacy.can_afford, job.assignments.by_round))
+        has_work = job.has_undelivered_updates or job.find_assignment(now)
+        is_due = not is_participating or (is_assigned and not has_work)
         reason = exhaustion if is_due else None
     return JobRefusal("policy", reason) if reason else job.compute.load_error
 
@@ -18,10 +20,6 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
     chain, pacer, refusal = job.chain, job.pacer, _find_refusal(job, is_invited, snapshot.now)
     missing_bytes = job.count_pending_bytes(snapshot) if chain.manifests else None
     pending_bytes = missing_bytes if job.compute.example_count else None
-    # In a masked job losses travel in the envelope, but a round that diverged has no update.
-    losses = (
-        report for report in job.compute.losses if chain.descriptor.masking is None or report.is_diverged
-    )
     return CheckIn(
         job_id=chain.descriptor.job_id,
         manifest_version=chain.latest_version,
@@ -31,11 +29,12 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
         refusal=refusal,
         is_invited=is_invited,
         contributed_rounds=job.contributed_rounds,
+        budget=job.privacy.create_report(),
         pace=pacer.pace,
         finished_pace=pacer.finished_pace,
         upload_bytes_per_second=pacer.upload_rate.bytes_per_second,
         download_bytes_per_second=pacer.download_rate.bytes_per_second,
-        losses=tuple(losses) if is_invited else (),
+        losses=tuple(job.compute.losses) if is_invited else (),
     )
 
 

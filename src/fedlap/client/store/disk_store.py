@@ -15,7 +15,6 @@ import asyncio
 import contextlib
 import logging
 import shutil
-import sys
 from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -24,7 +23,14 @@ from typing import Any, Literal, Self, TypeVar
 import msgspec
 import numpy as np
 
-from fedlap.client.interfaces import ClientRecord, Download, PendingUpdate, PrivacyLedger, StoredJob
+from fedlap.client.interfaces import (
+    UNKNOWN_COST,
+    ClientRecord,
+    Download,
+    PendingUpdate,
+    PrivacyLedger,
+    StoredJob,
+)
 from fedlap.client.store.disk_updates import UpdateDirectory
 from fedlap.client.trainer import BlockBits
 from fedlap.codec.patch import iterate_patch
@@ -59,11 +65,12 @@ class _JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 class _RecordFile(msgspec.Struct, frozen=True):
     record: ClientRecord
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """2 adds PrivacyLedger.jobs, which a client of format 1 would drop."""
 
 
 class DiskStore:
-    """Implements ModelStore and RecordStore. As a context manager it locks the directory."""
+    """Implements ModelStore. As a context manager it locks the directory."""
 
     def __init__(self, directory: Path) -> None:
         self.blobs = BlobStore(directory / "blobs")
@@ -105,8 +112,8 @@ class DiskStore:
         except FileNotFoundError:
             return ClientRecord()
         except InvalidInputError as error:
-            logger.error("%s is unreadable, so the policy's max_epsilon counts as spent: %s", path, error)
-            return ClientRecord(ledger=PrivacyLedger(spent_cost=sys.float_info.max))
+            logger.error("%s is unreadable, so every privacy budget counts as spent: %s", path, error)
+            return ClientRecord(ledger=PrivacyLedger(spent_cost=UNKNOWN_COST))
 
     async def save_record(self, record: ClientRecord) -> None:
         data = encode_message(_RecordFile(record))

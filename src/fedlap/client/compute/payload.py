@@ -1,0 +1,33 @@
+"""An update that is encoded in memory."""
+
+import asyncio
+import secrets
+from dataclasses import dataclass
+
+from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
+from fedlap.codec.kernels import Floats
+from fedlap.protocol.encoding import compute_digest
+
+
+@dataclass(frozen=True)
+class MemoryPayload:
+    data: bytes | bytearray
+    digest: str
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.data)
+
+    async def read(self, offset: int, length: int) -> memoryview:
+        return memoryview(self.data)[offset : offset + length]
+
+
+async def encode_payload(scheme: AggregationScheme, metadata: UpdateMetadata, delta: Floats) -> MemoryPayload:
+    """`delta` holds the job's trained values, in block order."""
+
+    def create_payload() -> MemoryPayload:
+        # A secret that the service cannot derive keeps it from removing the mask or the rounding noise.
+        data = scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(delta)
+        return MemoryPayload(data, compute_digest(data))
+
+    return await asyncio.to_thread(create_payload)
