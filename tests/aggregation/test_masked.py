@@ -1,94 +1,137 @@
 """The masked scheme from a client's update to the mean, with this test in the key holders' role."""
 
+import math
 import zlib
 
 import numpy as np
 import pytest
-from fedlap.aggregation.stripes import list_stripes
 from msgspec.structs import replace
 
-from fedlap.aggregation import create_scheme
-from fedlap.aggregation.keystream import generate_noise, generate_words, sample_words
-from fedlap.aggregation.masked import compute_max_norm
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, PREFIX_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.range_check import RangeSampler, create_range_query, is_in_range
-from fedlap.codec.ring import add_stripes, centre_words, gather_words, pack_words
+from fedlap.aggregation.keystream import generate_normals, generate_words, sample_words
+from fedlap.aggregation.masked_format import (
+    BLINDING_WORD_COUNT,
+    FIRST_STATISTICS_SUM,
+    FIRST_VALUE_SUM,
+    PREFIX_SIZE_BYTES,
+    MaskedHeader,
+)
+from fedlap.aggregation.noise import compute_max_norm, generate_noise
+from fedlap.aggregation.range_check import RangeSampler, sample_mask
+from fedlap.aggregation.statistics import DIVERGED_LOSS, decode_losses, encode_losses, estimate_loss_error
+from fedlap.codec.ring import centre_words, gather_words, pack_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
-from fedlap.protocol.privacy import ROW_PARAMETERS, STRIPE_COUNT, STRIPE_WIDTH
-from tests.support.masking import UPDATE_RMS, MaskedJob
+from fedlap.protocol.privacy import PrivacyPolicy
+from tests.support.masking import UPDATE_RMS, MaskedJob, create_range_query
+
+PRODUCTION = {
+    "policy": PrivacyPolicy(),
+    "clients_per_round": 2000,
+    "rounds": 300,
+    "block_count": 30,
+    "fleet_size": 20_000,
+}
 
 
 def create_deltas(count, size, rms=UPDATE_RMS):
     return (np.random.default_rng(1).standard_normal((count, size)) * rms).astype(np.float32)
 
 
-def unmask_sums(job, payloads, masked_payloads=None):
-    """Fold `payloads` chunk by chunk, and subtract the masks of `masked_payloads`."""
+def fold_payloads(job, payloads):
     sums = np.zeros(job.scheme.count_sums(job.parameter_count), job.scheme.sum_dtype)
     for start in range(0, sums.size, UPDATE_CHUNK_PARAMETERS):
         job.scheme.fold_updates(sums[start : start + UPDATE_CHUNK_PARAMETERS], start, payloads)
-    for payload in masked_payloads or payloads:
-        header, seed = MaskedHeader.parse(payload), bytes.fromhex(job.open_envelope(payload).mask_seed)
-        mask = generate_words(seed, BLINDING_WORD_COUNT, sums.size, sums.dtype)
-        add_stripes(
-            sums, mask.view(np.uint8), header.first_stripe, header.stripe_count, 8 * sums.itemsize, -1
-        )
     return sums
 
 
-def create_job_with_ring(ring_bits, parameter_count):
-    job = MaskedJob(parameter_count, clients_per_round=16)
-    job.masking = replace(job.masking, ring_bits=ring_bits)
-    job.descriptor = replace(job.descriptor, masking=job.masking)
-    job.scheme = create_scheme(job.descriptor, job.digest)
-    return job
+def sum_masks(job, payloads):
+    sums = fold_payloads(job, [])
+    for payload in payloads:
+        count, seed = (
+            MaskedHeader.parse(payload).sum_count,
+            bytes.fromhex(job.open_envelope(payload).mask_seed),
+        )
+        sums[:count] += generate_words(seed, BLINDING_WORD_COUNT, count, sums.dtype)
+    return sums
+
+
+def read_levels(job, payload):
+    levels = centre_words(fold_payloads(job, [payload]) - sum_masks(job, [payload]), job.masking.ring_bits)
+    return levels[FIRST_VALUE_SUM:].astype(float)
+
+
+def release_round(job, updates, round_number=1):
+    payloads, contributions = zip(*updates, strict=True)
+    masks = sum_masks(job, payloads)
+    masks[job.scheme.count_released_sums(round_number, contributions) :] = 0
+    masks -= generate_noise(job.descriptor, b"secret", round_number, 0, masks.size).astype(masks.dtype)
+    return job.scheme.unmask_round(round_number, contributions, fold_payloads(job, payloads), masks)
 
 
 @pytest.mark.parametrize("ring_bits", [12, 16, 20, 24, 32])
-@pytest.mark.parametrize("parameter_count", [100, 65_536, 70_001])
+@pytest.mark.parametrize("parameter_count", [100, 65_536, 270_001])
 def test_mean_of_each_stripe_is_that_of_its_senders(ring_bits, parameter_count):
-    job = create_job_with_ring(ring_bits, parameter_count)
-    deltas = create_deltas(16, parameter_count)
-    widths = job.scheme.widths
-    updates = [job.encode_update(delta, i, width=widths[i % len(widths)]) for i, delta in enumerate(deltas)]
-    payloads, contributions = zip(*updates, strict=True)
-    sums, divisors = unmask_sums(job, payloads), job.scheme.compute_divisors(contributions)
-    job.scheme.verify_check_row(sums[-ROW_PARAMETERS:], divisors)
-    stripes = np.arange(parameter_count) // STRIPE_WIDTH % STRIPE_COUNT
-    is_sent = np.array(
-        [np.isin(stripes, list_stripes(c.first_stripe, c.stripe_count)) for c in contributions]
+    job = MaskedJob(parameter_count, clients_per_round=16, upload_bits=4)
+    job.set_descriptor(replace(job.descriptor, masking=replace(job.masking, ring_bits=ring_bits)))
+    deltas, widths = create_deltas(16, parameter_count), np.resize(job.scheme.widths, 16)
+    updates = [job.encode_update(delta, i, width=int(widths[i])) for i, delta in enumerate(deltas)]
+    runs = job.trained.list_indices(0, parameter_count) // 64
+    is_sent = (159 * runs + runs // 256) % 256 < widths[:, None]
+    expected = np.mean([job.trained.gather(delta) for delta in deltas], 0, where=is_sent)
+    assert np.sqrt(np.mean((release_round(job, updates).mean - expected) ** 2)) < 0.35 * job.masking.scale
+
+
+def test_stripe_below_the_minimum_sum_size_gets_its_noise_and_no_update():
+    job = MaskedJob(2**15, PrivacyPolicy(), clients_per_round=100, upload_bits=4)
+    ones, zeros, (widest, *_, narrowest) = (
+        np.ones(2**15, np.float32),
+        np.zeros(2**15, np.float32),
+        job.scheme.widths,
     )
-    error = job.scheme.finalise_mean(sums, divisors)[:parameter_count] - np.mean(deltas, 0, where=is_sent)
-    assert np.sqrt(np.mean(error**2)) < 0.5 * job.masking.scale / np.sqrt(min(divisors))
+    means = [
+        release_round(
+            job, [job.encode_update(delta, i, width=widest if i else narrowest) for i in range(100)]
+        ).mean
+        for delta in (ones, zeros)
+    ]
+    signal = job.trained.arrange_for_upload(means[0] - means[1], widest)
+    released, withheld = np.split(signal, [job.trained.count_words(narrowest)])
+    assert released == pytest.approx(job.masking.clip_level * job.masking.scale, rel=0.1)
+    assert not withheld.any() and np.count_nonzero(means[1]) > 0.99 * means[1].size
 
 
-def test_check_row_detects_the_mask_of_another_envelope_of_the_same_client():
+def test_check_words_detect_the_mask_of_another_envelope_of_the_same_client():
     job = MaskedJob(clients_per_round=2)
     deltas = create_deltas(2, job.parameter_count)
     payloads, contributions = zip(
         *(job.encode_update(delta, i) for i, delta in enumerate(deltas)), strict=True
     )
-    sums = unmask_sums(job, payloads, [payloads[0], job.encode_update(deltas[1], 1)[0]])
+    masks = sum_masks(job, [payloads[0], job.encode_update(deltas[1], 1)[0]])
     with pytest.raises(IntegrityError):
-        job.scheme.verify_check_row(sums[-ROW_PARAMETERS:], job.scheme.compute_divisors(contributions))
+        job.scheme.unmask_round(1, contributions, fold_payloads(job, payloads), masks)
 
 
-@pytest.mark.parametrize("rms_factor", [1.24, 1.25, 100, 1e30])
-def test_norm_is_bounded_after_rounding_and_the_direction_is_kept(rms_factor):
-    job = MaskedJob(2048, clients_per_round=2)
+@pytest.mark.parametrize(
+    ("rms_factor", "epsilon"), [(1.24, None), (1.25, None), (100, None), (1e30, None), (1e-20, 8), (1e30, 8)]
+)
+def test_norm_is_bounded_after_rounding_and_the_direction_is_kept(rms_factor, epsilon):
+    job = MaskedJob(2048, clients_per_round=2, privacy_epsilon=epsilon)
     delta = create_deltas(1, job.parameter_count, rms_factor * UPDATE_RMS)[0]
+    values = job.trained.arrange_for_upload(job.trained.gather(delta), job.masking.max_stripes).astype(float)
     for _ in range(20):
-        sums = unmask_sums(job, [job.encode_update(delta)[0]])
-        levels = centre_words(sums, job.masking.ring_bits)[: delta.size].astype(float)
-        assert np.linalg.norm(levels) <= compute_max_norm(job.masking, delta.size, STRIPE_COUNT)
-        assert np.corrcoef(levels, delta)[0, 1] > 0.98
+        levels = read_levels(job, job.encode_update(delta)[0])
+        assert (
+            0.9
+            < np.linalg.norm(levels) / compute_max_norm(job.masking, delta.size, job.masking.max_stripes)
+            <= 1
+        )
+        assert np.corrcoef(levels, values)[0, 1] > 0.98
 
 
 def test_rounding_is_unbiased_for_values_far_below_one_level():
     job = MaskedJob(2**18, clients_per_round=2)
-    sums = unmask_sums(job, [job.encode_update(np.full(2**18, -0.05 * job.masking.scale, np.float32))[0]])
-    assert centre_words(sums, job.masking.ring_bits)[: 2**18].mean() == pytest.approx(-0.05, abs=0.003)
+    payload, _ = job.encode_update(np.full(2**18, -0.05 * job.masking.scale, np.float32))
+    assert read_levels(job, payload).mean() == pytest.approx(-0.05, abs=0.003)
 
 
 def test_update_of_zeros_is_incompressible_and_never_repeats():
@@ -99,8 +142,8 @@ def test_update_of_zeros_is_incompressible_and_never_repeats():
 
 def test_envelope_opens_only_with_its_header_and_job():
     job = MaskedJob()
-    payload, _ = job.encode_update(np.zeros(job.parameter_count, np.float32), credential="c", train_loss=2.0)
-    assert (job.open_envelope(payload).credential, job.open_envelope(payload).train_loss) == ("c", 2.0)
+    payload, _ = job.encode_update(np.zeros(job.parameter_count, np.float32), credential="c")
+    assert job.open_envelope(payload).credential == "c"
     with pytest.raises(InvalidInputError):
         MaskedJob(seed=2).open_envelope(payload)
     for offset in range(64):
@@ -108,24 +151,55 @@ def test_envelope_opens_only_with_its_header_and_job():
             job.open_envelope(payload[:offset] + bytes([payload[offset] ^ 1]) + payload[offset + 1 :])
 
 
-def test_losses_are_withheld_under_a_formal_guarantee():
-    job = MaskedJob(privacy_epsilon=8)
-    payload, _ = job.encode_update(np.zeros(job.parameter_count, np.float32), train_loss=2.0)
-    assert job.open_envelope(payload).train_loss is None
+def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
+    job, zeros = MaskedJob(**PRODUCTION), np.zeros(70_000, np.float32)
+    first, second = (
+        job.encode_update(zeros, step_count=count, weight=count, train_loss=loss, held_out_loss=loss)[0]
+        for count, loss in ((3, None), (17, 2.0))
+    )
+    assert first[:64] == second[:64]
+    assert replace(job.open_envelope(first), mask_seed="") == replace(job.open_envelope(second), mask_seed="")
+
+
+def test_losses_without_noise_are_precise_and_need_two_clients():
+    job, zeros = MaskedJob(100, clients_per_round=4), np.zeros(100, np.float32)
+    for loss in (0.02, 2.3, 11.0):
+        updates = [
+            job.encode_update(zeros, i, train_loss=loss, held_out_loss=None if i else 1.0) for i in range(4)
+        ]
+        assert release_round(job, updates)[1:] == (pytest.approx(loss, rel=0.02, abs=0.005), None)
+
+
+@pytest.mark.parametrize("loss", [None, 1.0, 2.3, 5.0, math.inf, math.nan])
+def test_losses_under_the_default_noise_have_the_stated_error(loss):
+    job = MaskedJob(10**8, **PRODUCTION)
+    levels = encode_losses(job.masking, (loss, None))
+    assert np.linalg.norm(encode_losses(job.masking, (loss, loss))) <= job.masking.max_level * math.sqrt(32)
+    noises = [
+        generate_noise(job.descriptor, b"secret", number, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM)
+        for number in range(1, 301)
+    ]
+    losses = [decode_losses(job.masking, 2000 * levels + noise, 2000)[0] for noise in noises]
+    if loss is None or not math.isfinite(loss):
+        assert set(losses) == {loss and DIVERGED_LOSS}
+    else:
+        assert np.mean(losses) == pytest.approx(loss, rel=0.02)
+        assert np.std(losses) == pytest.approx(estimate_loss_error(job.descriptor, loss), rel=0.15)
+        assert np.std(losses) < 0.06 * loss
+
+
+def test_words_that_cancel_in_the_range_check_move_a_loss_no_further_than_the_noise_can():
+    masking = MaskedJob(10**8, **PRODUCTION).masking
+    levels = 2000 * encode_losses(masking, (2.3, None))
+    levels[[0, 1]] -= 2 ** (masking.ring_bits - 1)
+    assert decode_losses(masking, levels, 2000)[0] == pytest.approx(2.3, abs=0.2)
 
 
 @pytest.mark.parametrize(
     ("offset", "value", "reason"),
     [
-        *[
-            (0, 0, "format"),
-            (5, 12, "format"),
-            (6, 3, "format"),
-            (7, 3, "size"),
-            (7, 17, "size"),
-            (8, 0, "size"),
-        ],
-        *[(12, 0, "weight"), (12, 21, "weight"), (16, 2, "base"), (20, 1, "format"), (30, 0, "base")],
+        *[(0, 0, "format"), (5, 32, "format"), (6, 3, "size"), (7, 1, "size"), (8, 0, "size")],
+        *[(12, 0, "weight"), (12, 17, "weight"), (16, 2, "base"), (20, 1, "format"), (30, 0, "base")],
     ],
 )
 def test_validator_names_the_reason(offset, value, reason):
@@ -142,36 +216,40 @@ def test_validator_names_the_reason(offset, value, reason):
 def check_range(job, payload):
     seed = bytes.fromhex(job.open_envelope(payload).mask_seed)
     query = create_range_query(payload, "0" * 64)
-    return is_in_range(query, MaskedHeader.parse(payload), seed, job.masking.clip_level)
+    return sample_mask(MaskedHeader.parse(payload), query.seed, seed).is_in_range(
+        query, job.masking.clip_level
+    )
 
 
-def add_levels(job, payload, levels):
+def add_levels(job, payload, levels, first_sum=FIRST_VALUE_SUM):
     """Return `payload` with `levels` added to its first values, as a client that skips the clipping can."""
     bits, packed = job.masking.ring_bits, bytes(payload[PREFIX_SIZE_BYTES:])
     words = gather_words(packed, np.arange(8 * len(packed) // bits), bits).astype(job.scheme.sum_dtype)
-    words[BLINDING_WORD_COUNT:][: levels.size] += levels.astype(words.dtype)
+    words[BLINDING_WORD_COUNT + first_sum :][: levels.size] += levels.astype(words.dtype)
     return payload[:PREFIX_SIZE_BYTES] + pack_words(words, bits)
 
 
 @pytest.mark.parametrize(
-    "settings", [{"clients_per_round": 4}, {}, {"clients_per_round": 2000}, {"privacy_epsilon": 8}], ids=str
+    "settings", [{"clients_per_round": 4}, {}, {"clients_per_round": 2000}, PRODUCTION], ids=str
 )
 def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
     job = MaskedJob(2**16, **settings)
     generator, masking = np.random.default_rng(2), job.masking
     for delta in create_deltas(20, 2**16, 10 * UPDATE_RMS):
-        assert check_range(job, job.encode_update(delta)[0])
+        assert check_range(job, job.encode_update(delta, train_loss=1.0, held_out_loss=9.0)[0])
     payload, _ = job.encode_update(np.zeros(2**16, np.float32))
-    value_count, half_ring = 2**16 * masking.max_stripes // STRIPE_COUNT, 2 ** (masking.ring_bits - 1)
+    value_count, half_ring = job.trained.count, 2 ** (masking.ring_bits - 1)
     random_levels = generator.integers(0, 2 * half_ring, value_count)
     for levels in (
         random_levels,
         random_levels * (generator.random(value_count) < 0.02),
         np.full(value_count, half_ring),
         np.full(value_count, int(8 * masking.clip_level)),
-        np.arange(value_count + 1) == value_count,  # The first word of the check row.
     ):
         assert not check_range(job, add_levels(job, payload, levels))
+    assert not check_range(job, add_levels(job, payload, np.ones(1), first_sum=0))
+    statistics = generator.integers(0, 2 * half_ring, FIRST_VALUE_SUM - FIRST_STATISTICS_SUM)
+    assert not check_range(job, add_levels(job, payload, statistics, FIRST_STATISTICS_SUM))
 
 
 @pytest.mark.parametrize("settings", [{"clients_per_round": 4}, {"privacy_epsilon": 8}, {}], ids=str)
@@ -189,7 +267,7 @@ def test_range_query_is_the_same_however_the_payload_is_split(settings, monkeypa
 def test_harm_in_one_part_of_an_update_reaches_every_sum():
     job = MaskedJob(2**18)
     payload, _ = job.encode_update(np.zeros(2**18, np.float32))
-    indices = np.arange(2**18 * job.masking.max_stripes // STRIPE_COUNT)
+    indices = np.arange(job.trained.count)
     levels = np.random.default_rng(1).integers(0, 2**job.masking.ring_bits, indices.size)
     for is_harmful in (indices < indices.size // 64, indices // 3 % 32 == 0):
         assert not check_range(job, add_levels(job, payload, levels * is_harmful))
@@ -197,9 +275,13 @@ def test_harm_in_one_part_of_an_update_reaches_every_sum():
 
 def test_one_unsampled_value_cannot_move_the_mean_beyond_the_value_limit():
     job = MaskedJob()
-    sums = np.full(ROW_PARAMETERS, 2**15 - 1, np.uint16)
-    limit = job.masking.max_level * job.masking.scale
-    assert job.scheme.finalise_mean(sums, [10] * STRIPE_COUNT).max() == pytest.approx(limit)
+    payloads, contributions = zip(
+        *(job.encode_update(np.zeros(70_000, np.float32), i) for i in range(2)), strict=True
+    )
+    sums = fold_payloads(job, payloads)
+    sums[FIRST_VALUE_SUM] += 2 ** (job.masking.ring_bits - 1) - 1
+    mean = job.scheme.unmask_round(1, contributions, sums, sum_masks(job, payloads)).mean
+    assert mean.max() == pytest.approx(job.masking.max_level * job.masking.scale)
 
 
 def test_keystream_is_the_same_however_it_is_read():
@@ -214,8 +296,8 @@ def test_keystream_is_the_same_however_it_is_read():
 
 
 def test_noise_is_gaussian_and_independent_of_the_range():
-    noise = generate_noise(bytes(16), 0, 10**6, 1000.0)
-    assert np.array_equal(generate_noise(bytes(16), 500, 100, 1000.0), noise[500:600])
+    noise = 1000 * generate_normals(bytes(16), 0, 10**6)
+    assert np.array_equal(1000 * generate_normals(bytes(16), 500, 100), noise[500:600])
     assert noise.std() == pytest.approx(1000, rel=0.005)
     assert np.mean(np.abs(noise) > 3000) == pytest.approx(0.0027, rel=0.1)
     assert abs(np.corrcoef(noise[::2], noise[1::2])[0, 1]) < 0.005

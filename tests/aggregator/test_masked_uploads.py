@@ -6,15 +6,15 @@ import os
 import numpy as np
 import pytest
 
-from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES
+from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, compute_check_digest
 from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.spool import Spool
+from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
-from fedlap.protocol.privacy import ROW_PARAMETERS
 from fedlap.runtime.key_holders import KeyHolderClient
 from tests.coordinator.fleet import run_tasks
 from tests.support.aggregators import list_spool_files, run_aggregators, start_stalled_upload
@@ -63,16 +63,16 @@ async def test_the_unmasked_sum_is_the_mean_of_the_selection_whichever_aggregato
     seal = await leader.freeze_round(1)
     seal.holders = {leader.urls[0]: [], leader.urls[1]: contributions}
     await leader.select_updates(seal)
-    np.testing.assert_array_equal(await leader.reduce_sums(seal, 5 * ROW_PARAMETERS), sums)
+    np.testing.assert_array_equal(await leader.reduce_sums(seal, 5120), sums)
 
     key_holders, reference = leader.node.key_holders, RoundReference(leader.chain.descriptor_digest, 1)
-    await key_holders.request_release(reference, contributions, 60)
-    sums -= np.frombuffer(
+    check_digest = compute_check_digest(sums, leader.job.masking.ring_bits)
+    await key_holders.request_release(reference, contributions, check_digest, 60)
+    masks = np.frombuffer(
         await key_holders.fetch_mask_sum(MaskSumRequest(reference, 0, sums.size), 60), sums.dtype
     )
-    divisors = leader.scheme.compute_divisors(contributions)
-    leader.scheme.verify_check_row(sums[-ROW_PARAMETERS:], divisors)
-    assert np.std(leader.scheme.finalise_mean(sums, divisors)[:PARAMETER_COUNT] - DELTA) < 5e-5
+    mean = leader.scheme.unmask_round(1, contributions, sums, masks).mean
+    assert np.std(mean - get_block_values(leader.job, 0).gather(DELTA)) < 5e-5
 
 
 async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(leader, monkeypatch):
@@ -87,9 +87,8 @@ async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(
         await leader.send_upload(
             "client-2", 1, leader.create_masked_payload("client-2", 1, DELTA, credential="")
         ),
-        await leader.send_upload("client-3", 1, honest),
     ]
-    assert [reply.reason for reply in replies] == [None, "values", "repeated", "envelope", "format"]
+    assert [reply.reason for reply in replies] == [None, "values", "repeated", "envelope"]
     assert await list_offered_ids(leader) == ["client-0"]
 
 

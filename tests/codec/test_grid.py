@@ -11,11 +11,10 @@ from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.grid import Segment, add_grid, get_block_grid, round_to_revision, slice_grid
 from fedlap.codec.patch import (
     PATCH_CHUNK_PARAMETERS,
+    PatchEncoder,
     apply_patch,
     compute_max_patch_size,
     encode_patch,
-    encode_patch_header,
-    encode_patch_range,
 )
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -134,13 +133,12 @@ def test_segments_cross_chunks_and_ranges():
         Segment(split + 575, count, QUANTUM / 2),
     )
     old, new, _ = create_revisions(count, grid)
+    encoder = PatchEncoder(count, "bfloat16", grid)
     parts = [
-        encode_patch_range(old[start:stop], new[start:stop], "bfloat16", slice_grid(grid, start, stop))
+        encoder.encode_range(start, stop, old[start:stop], new[start:stop])
         for start, stop in ((0, split), (split, count))
     ]
-    assert assert_round_trip(old, new, "bfloat16", grid) == encode_patch_header(
-        count, "bfloat16", True, grid
-    ) + b"".join(parts)
+    assert assert_round_trip(old, new, "bfloat16", grid) == encoder.encode_header(True) + b"".join(parts)
 
 
 def compute_entropy(values):

@@ -9,11 +9,10 @@ from hypothesis.extra.numpy import arrays
 
 from fedlap.codec.patch import (
     PATCH_CHUNK_PARAMETERS,
+    PatchEncoder,
     apply_patch,
     compute_max_patch_size,
     encode_patch,
-    encode_patch_header,
-    encode_patch_range,
     iterate_patch,
 )
 from fedlap.protocol.errors import InvalidInputError
@@ -38,7 +37,7 @@ def assert_round_trip(old, new, dtype):
 
 
 def frame_body(body, count, dtype="bfloat16", has_source=True):
-    return encode_patch_header(count, dtype, has_source) + struct.pack("<I", len(body)) + body
+    return PatchEncoder(count, dtype).encode_header(has_source) + struct.pack("<I", len(body)) + body
 
 
 @pytest.mark.parametrize("dtype", DTYPES)
@@ -64,9 +63,12 @@ def test_any_block_round_trips_and_matches_the_documented_format(data, count, dt
 def test_ranges_and_streaming_agree_at_chunk_boundaries(excess):
     old, new = create_revisions(2 * PATCH_CHUNK_PARAMETERS + excess)
     patch = assert_round_trip(old, new, "bfloat16")
-    ranges = (slice(PATCH_CHUNK_PARAMETERS), slice(PATCH_CHUNK_PARAMETERS, None))
-    parts = [encode_patch_range(old[part], new[part], "bfloat16") for part in ranges]
-    assert patch == encode_patch_header(new.size, "bfloat16", has_source=True) + b"".join(parts)
+    encoder, ranges = (
+        PatchEncoder(new.size, "bfloat16"),
+        ((0, PATCH_CHUNK_PARAMETERS), (PATCH_CHUNK_PARAMETERS, new.size)),
+    )
+    parts = [encoder.encode_range(start, stop, old[start:stop], new[start:stop]) for start, stop in ranges]
+    assert patch == encoder.encode_header(has_source=True) + b"".join(parts)
     chunks = list(iterate_patch(old, io.BytesIO(patch), new.size, "bfloat16"))
     assert np.array_equal(np.concatenate(chunks), new)
 
@@ -116,11 +118,11 @@ class EndlessFile(io.BytesIO):
 def test_patch_that_expands_past_the_block_is_refused_after_a_bounded_read():
     count = PATCH_CHUNK_PARAMETERS
     zeros = np.zeros(count, np.uint16)
-    frame = encode_patch_range(None, zeros, "bfloat16")
-    header = encode_patch_header(count, "bfloat16", has_source=False)
+    frame = PatchEncoder(count, "bfloat16").encode_range(0, count, None, zeros)
+    header = PatchEncoder(count, "bfloat16").encode_header(has_source=False)
     for patch in (
         header + frame * 10_000,
-        encode_patch_header(2**31 - 1, "bfloat16", has_source=False) + frame * 10_000,
+        PatchEncoder(2**31 - 1, "bfloat16").encode_header(has_source=False) + frame * 10_000,
         header + struct.pack("<I", 2**32 - 1),
         header + struct.pack("<I", 2 * count + 1),
     ):

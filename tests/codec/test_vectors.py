@@ -12,7 +12,7 @@ from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.grid import Segment, round_to_revision
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, UpdateValidator, encode_header
-from fedlap.coordinator.commit.version_builder import RevisionWriter
+from fedlap.coordinator.commit.version_builder import RevisionWriter, SourceRange
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.manifest import ManifestChain
@@ -87,7 +87,9 @@ def test_a_job_of_format_1_continues_with_the_same_bytes(tmp_path):
     vector, change = UPDATES["fold"], load_chain(2).manifests[1].change
     mean = np.frombuffer(bytes.fromhex(vector["mean"]), np.float32)
     with RevisionWriter(BlobStore(tmp_path), load_chain(1)) as writer:
-        writer.append_range(writer.build_range(0, parse_bits(vector["old"]), mean))
+        writer.append_range(
+            writer.build_range(SourceRange(0, mean.size, parse_bits(vector["old"]), None), mean)
+        )
         assert (writer.patch.finish(), writer.master.finish()) == (change.patch, change.master)
 
 

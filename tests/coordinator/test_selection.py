@@ -54,19 +54,17 @@ def test_clients_with_one_credential_count_once():
     assert (len(selection), len(shared_ids & {item.client_id for item in selection})) == (9, 1)
 
 
-def test_too_few_updates_or_stripes_keep_the_round_open():
-    narrow = [create_contribution(f"client-{index}", stripe_count=4) for index in range(9)]
-    for job, contributions, message in (
-        (PLAIN_JOB, narrow[:1], "1 updates are fewer than min_updates"),
-        (MASKED_JOB, narrow, "only 4 of 16 stripes"),
-    ):
-        with pytest.raises(SealError, match=message) as error:
-            select_contributions(job, [create_reply(*contributions)])
-        assert error.value.reason_code == "below_min_updates"
+def test_too_few_updates_keep_the_round_open():
+    job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=100).descriptor
+    contributions = [create_contribution(f"client-{index}", stripe_count=4) for index in range(99)]
+    with pytest.raises(SealError, match="99 updates are fewer than min_updates") as error:
+        select_contributions(job, [create_reply(*contributions)])
+    assert error.value.reason_code == "below_min_updates"
 
 
-def test_one_client_with_more_steps_than_all_others_does_not_keep_the_round_open():
-    job = MaskedJob(policy=PrivacyPolicy(min_sum_size=100), clients_per_round=120).descriptor
-    contributions = [create_contribution(f"client-{index:03}", 10) for index in range(120)]
-    reply = create_reply(*contributions, create_contribution("outlier", 20))
-    assert select_contributions(job, [reply]) == contributions
+def test_a_sum_counts_clients_whatever_their_steps_and_never_wraps():
+    job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=100).descriptor
+    contributions = [create_contribution(f"client-{index:03}", 1 if index else 20) for index in range(140)]
+    assert select_contributions(job, [create_reply(*contributions[:100])]) == contributions[:100]
+    selection = select_contributions(job, [create_reply(*contributions)])
+    assert len(selection) == job.masking.max_stripe_updates and contributions[0] in selection

@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from fedlap.codec.stripes import get_trained_values
 from fedlap.coordinator.commit.source import SourceReader
 from fedlap.protocol.errors import IntegrityError
 from fedlap.storage.blobs import BlobStore
@@ -13,10 +14,10 @@ def test_the_last_range_is_returned_only_if_all_bytes_match_the_digest(tmp_path,
     store = BlobStore(tmp_path)
     digest = store.write_blob(VALUES.tobytes())
     store.get_path(digest).write_bytes(content)
-    with SourceReader(store, digest, np.float32, VALUES.size) as source:
-        first_range = source.read_range(6)
+    with SourceReader(store, get_trained_values(VALUES.size, 256), "0" * 64, digest) as source:
+        first_range = source.read_range(0, 6).master
         if content == VALUES.tobytes():
-            assert [*first_range, *source.read_range(4)] == list(VALUES)
+            assert [*first_range, *source.read_range(6, 10).master] == list(VALUES)
         else:
             with pytest.raises(IntegrityError):
-                source.read_range(4)
+                source.read_range(6, 10)

@@ -2,8 +2,9 @@ import numpy as np
 import pytest
 
 from fedlap.codec.floats import convert_to_float32
-from fedlap.codec.patch import apply_patch
-from fedlap.coordinator.commit.version_builder import RevisionWriter
+from fedlap.codec.stripes import get_block_values
+from fedlap.model.history import SNAPSHOT_INTERVAL, find_delta_chain, rebuild_revision
+from fedlap.protocol.privacy import DEMO_POLICY
 from tests.support.checkpoints import create_checkpoint
 from tests.support.imported_job import ImportedJob
 
@@ -19,14 +20,27 @@ def job(tmp_path):
     )
 
 
-def test_a_round_without_contributors_does_not_round_version_0(job):
-    block = job.get_next_block()
-    bits, digest = job.blocks[block], job.chain.manifests[0].blocks[block]
-    with RevisionWriter(job.store, job.chain, is_unchanged=True) as writer:
-        writer.append_range(writer.build_range(0, bits, np.zeros(bits.size, np.float32)))
-        assert writer.block_digest == writer.master.finish() == digest
-        patch = job.store.read_blob(writer.patch.finish())
-    assert np.array_equal(apply_patch(bits, patch, bits.size, "bfloat16"), bits)
+def test_a_masked_job_stores_and_changes_only_its_trained_values_however_long_it_runs(tmp_path):
+    checkpoint = create_checkpoint(tmp_path / "source", layer_count=2)
+    job = ImportedJob(checkpoint, tmp_path, DEMO_POLICY, rounds=40, upload_bits=2, revision_precision="grid")
+    initial, trained = job.blocks[0], get_block_values(job.descriptor, 0)
+    for _ in range(40):
+        job.append_version(0.001)
+    assert np.array_equal(np.flatnonzero(job.blocks[0] != initial), trained.list_indices(0, initial.size))
+    changes = [change for _, change in job.chain.list_changes(0, 0, 40)]
+    sizes = [
+        len(job.store.read_blob(digest))
+        for item in changes
+        for digest in (item.patch, item.snapshot)
+        if digest
+    ]
+    assert len(sizes) > len(changes) and max(sizes) < 2 * trained.count < initial.size
+    assert len(find_delta_chain(job.chain, 0, 40).patches) < SNAPSHOT_INTERVAL
+    assert np.array_equal(rebuild_revision(job.chain, 0, 40, job.store.read_blob), job.blocks[0])
+    continued = ImportedJob(
+        job.export_version(40, tmp_path / "export"), tmp_path / "next", revision_precision="grid"
+    )
+    assert continued.descriptor.dithers
 
 
 def test_steps_far_below_the_quantum_accumulate_in_the_master(job):

@@ -12,7 +12,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from aiohttp import web
-from fedlap.aggregation.stripes import get_first_stripe
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.partial_sums import add_encoded_sums, generate_pad
@@ -21,6 +20,7 @@ from fedlap.aggregator.server import run_aggregator
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.patch import encode_patch
+from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import UpdateHeader, encode_update, parse_header
 from fedlap.coordinator.key_registration import register_job
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
@@ -258,14 +258,14 @@ class ScriptedLeader:
         terms = UpdateTerms(
             round=round_number,
             base_digest=self.get_base_digest(round_number),
-            first_stripe=get_first_stripe(self.job, round_number, self.cohort_ids.index(client_id)),
         )
         defaults = {
             "width": self.scheme.widths[0],
             "credential": create_access_profile(self.directory, "device", client_id).privacy.credential,
         }
         metadata = UpdateMetadata(terms=terms, step_count=1, weight=1, **defaults | fields)
-        return bytes(self.scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(delta))
+        values = get_block_values(self.job, self.job.get_block(round_number)).gather(delta)
+        return bytes(self.scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(values))
 
     def compute_expected_mean(self, payloads: Sequence[bytes]) -> np.ndarray:
         sums = np.zeros(len(self.blocks[0]), np.int64)

@@ -4,8 +4,10 @@ from pathlib import Path
 
 import numpy as np
 
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.codec.grid import add_grid
-from fedlap.coordinator.commit.version_builder import RevisionWriter
+from fedlap.codec.stripes import get_block_values
+from fedlap.coordinator.commit.version_builder import RevisionWriter, SourceRange
 from fedlap.model.exporter import stage_export, write_export
 from fedlap.model.importer import import_checkpoint
 from fedlap.protocol.encoding import compute_digest, encode_message
@@ -16,7 +18,8 @@ from fedlap.training.inspection import inspect_model
 
 
 class ImportedJob:
-    def __init__(self, checkpoint: Path, directory: Path, **settings) -> None:
+    def __init__(self, checkpoint: Path, directory: Path, policy=None, **settings) -> None:
+        """With a `policy` the job is masked, and trains the stripes that the planner chooses."""
         self.store = BlobStore(directory / "blobs", is_durable=False)
         model = import_checkpoint(checkpoint, self.store.write_chunks, inspect_model)
         defaults = {"rounds": 30, "clients_per_round": 2, "max_length": 64, "revision_precision": "full"}
@@ -24,8 +27,10 @@ class ImportedJob:
         self.blocks = [
             np.frombuffer(self.store.read_blob(digest), np.uint16) for digest in model.block_digests
         ]
-        self._masters = {}
+        self._initial_blocks, self._masters = list(self.blocks), {}
         self.descriptor = add_grid(create_descriptor("job", spec, model.layout), self.blocks.__getitem__)
+        if policy is not None:
+            self.descriptor = add_masking(self.descriptor, policy, BLANK_KEY)
         self.chain = ManifestChain(encode_message(self.descriptor))
         self._append_manifest(None)
         self.asset_directory = directory / "assets"
@@ -38,9 +43,11 @@ class ImportedJob:
 
     def append_version(self, delta: np.ndarray | float) -> None:
         block = self.get_next_block()
-        source = self._masters.get(block, self.blocks[block])
+        trained, initial_bits = get_block_values(self.descriptor, block), self._initial_blocks[block].copy()
+        source = SourceRange(0, initial_bits.size, initial_bits, self._masters.get(block))
+        mean = trained.gather(np.full(initial_bits.size, delta, np.float32))
         with RevisionWriter(self.store, self.chain) as writer:
-            built = writer.build_range(0, source, np.full(source.size, delta, np.float32))
+            built = writer.build_range(source, mean)
             writer.append_range(built)
             change = Change(
                 block=block,

@@ -3,63 +3,80 @@
 import secrets
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from fedlap.aggregation.stripes import get_first_stripe
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
 from fedlap.aggregation.planning import add_masking
+from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY
 
 IDENTITY_KEY = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
 IDENTITY_KEYS = (IDENTITY_KEY.public_key().public_bytes_raw().hex(),)
 ENVELOPE_PRIVATE_KEY = "42" * 32
 BASE_DIGEST = "ab" * 32
 UPDATE_RMS = 1e-3
-DEMO_POLICY = PrivacyPolicy(min_sum_size=2)
+
+
+def create_range_query(payload, update_digest):
+    sampler = RangeSampler(secrets.token_bytes(32))
+    sampler.feed(payload)
+    return sampler.create_query(update_digest)
 
 
 class MaskedJob:
     def __init__(
-        self, parameter_count=70_000, policy=DEMO_POLICY, envelope_key=None, job_id="job", **settings
+        self,
+        parameter_count=70_000,
+        policy=DEMO_POLICY,
+        envelope_key=None,
+        job_id="job",
+        origin=None,
+        block_count=2,
+        **settings,
     ):
+        """`origin` is a budget.Origin."""
         settings = {"rounds": 4, "clients_per_round": 40, "update_rms": UPDATE_RMS} | settings
         blocks = tuple(
-            BlockLayout(name, parameter_count, (TensorLayout(name, (parameter_count,)),)) for name in "ab"
+            BlockLayout(name, parameter_count, (TensorLayout(name, (parameter_count,)),))
+            for name in map(str, range(block_count))
         )
         plain_job = create_descriptor(
             job_id,
             JobSpec(secure_aggregation=True, **settings),
             ModelLayout("test", "bfloat16", 0.02, blocks),
+            origin and f"{origin.job.job_id}@{origin.round_count}",
         )
         envelope_key = envelope_key or certify_envelope_key(IDENTITY_KEY, job_id, ENVELOPE_PRIVATE_KEY)
-        self.descriptor = add_masking(plain_job, policy, envelope_key)
-        self.masking = self.descriptor.masking
         self.parameter_count = parameter_count
-        self.digest = compute_digest(encode_message(self.descriptor))
-        self.scheme = create_scheme(self.descriptor, self.digest)
+        self.set_descriptor(add_masking(plain_job, policy, envelope_key, origin=origin))
+
+    def set_descriptor(self, descriptor):
+        self.descriptor, self.masking = descriptor, descriptor.masking
+        self.digest = compute_digest(encode_message(descriptor))
+        self.scheme = create_scheme(descriptor, self.digest)
+        self.trained = get_block_values(descriptor, 0)
 
     def create_metadata(self, index=0, round_number=1, base_digest=BASE_DIGEST, **fields):
-        terms = UpdateTerms(
-            round=round_number,
-            base_digest=base_digest,
-            first_stripe=get_first_stripe(self.descriptor, round_number, index),
-        )
         defaults = {
             "width": self.scheme.widths[0],
             "step_count": self.descriptor.spec.local_steps,
             "weight": 1,
         }
-        return UpdateMetadata(terms=terms, **defaults | fields)
+        return UpdateMetadata(
+            terms=UpdateTerms(round=round_number, base_digest=base_digest), **defaults | fields
+        )
 
     def encode_update(self, delta, index=0, **fields):
-        """Return the payload of the client at `index` of the cohort, and its Contribution."""
+        """Return the payload of client `index` for a whole block's `delta`, and its Contribution."""
         metadata = self.create_metadata(index, **fields)
-        payload = self.scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(delta)
+        encoder = self.scheme.create_encoder(metadata, secrets.token_bytes(32))
+        payload = encoder.encode_update(self.trained.gather(delta))
         validator = self.scheme.create_validator(metadata.terms, len(payload))
         validator.feed(payload)
         return payload, validator.create_contribution(f"client-{index}", compute_digest(payload))
