@@ -63,9 +63,9 @@ def update_json(path, **fields):
 
 @pytest.mark.parametrize("family", sorted(CONFIGS.keys() - {"bert"}))
 def test_every_parameter_of_the_text_layers_trains(tmp_path, monkeypatch, family):
-    monkeypatch.setattr(stored_model, "MIN_STREAMED_ELEMENTS", 2048)
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 2048)
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
-    model = save_model(tmp_path / "source", family, save_original_format=family != "mixtral")
+    model = save_model(tmp_path / "source", family)
     job = ImportedJob(tmp_path / "source", tmp_path)
     trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
     job.load_trainer(trainer)
@@ -105,7 +105,6 @@ def add_layer_tensor(directory):
         ("llama", {"intermediate_size": 48}, "has shape"),
         ("llama", {"num_hidden_layers": 4}, "lacks 9 tensors"),
         ("llama", {"model_type": "t5"}, "not a decoder-only"),
-        ("mixtral", {}, "converts tensor .*experts"),
         ("bert", {}, "not causal"),
     ],
 )

@@ -14,13 +14,14 @@ from fedlap.training.examples import Example
 from fedlap.training.stored_model import StoredModel, map_tensors
 from fedlap.training.streaming import weights
 from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.working_copy import WorkingCopy
 from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.imported_job import ImportedJob
 
 
 @pytest.fixture(autouse=True)
 def stream_small_tensors(monkeypatch):
-    monkeypatch.setattr(stored_model, "MIN_STREAMED_ELEMENTS", 1)
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
     monkeypatch.setattr(weights, "_TILE_BYTES", 2048)
 
@@ -50,7 +51,7 @@ def create_batch():
 def test_the_loss_and_gradient_are_those_of_transformers(
     tmp_path, monkeypatch, family, dtype, tolerance, budget_bytes
 ):
-    monkeypatch.setattr(stored_model, "PASS_BUDGET_BYTES", budget_bytes)
+    monkeypatch.setattr(stored_model, "ACTIVATION_BUDGET_BYTES", budget_bytes)
     source, batch = create_checkpoint(tmp_path, family), create_batch()
     reference = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=dtype)
     expected_losses = []
@@ -64,15 +65,12 @@ def test_the_loss_and_gradient_are_those_of_transformers(
     model = load_stored_model(source, dtype)
 
     for _ in range(2):  # The second pass prefetches.
-        values = {
-            name: parameter.detach().float().clone().requires_grad_()
-            for name, parameter in parameters.items()
-        }
-        assert model.accumulate_gradients(batch, values) == pytest.approx(expected_losses, rel=tolerance)
-        gradient, expected = (
-            torch.cat([item.grad.flatten() for item in items.values()]) for items in (values, parameters)
-        )
-        assert (gradient - expected).norm() < tolerance * expected.norm()
+        working_copy = WorkingCopy({name: item.numel() for name, item in parameters.items()}, 256)
+        model.add_stored_values(working_copy, 1)
+        losses = model.accumulate_gradients(batch, working_copy)
+        assert losses == pytest.approx(expected_losses, rel=tolerance)
+        expected = torch.cat([item.grad.flatten() for item in parameters.values()])
+        assert (working_copy.gradient - expected).norm() < tolerance * expected.norm()
     assert isinstance(model.module.get_output_embeddings().weight, weights.StreamedWeight)
 
 
@@ -97,8 +95,8 @@ def test_a_tensor_that_changes_on_disk_stops_the_step_that_reads_it(tmp_path, is
 
 def test_a_streamed_round_equals_a_resident_round_and_copies_written_blocks(tmp_path, monkeypatch):
     job, deltas = ImportedJob(create_checkpoint(tmp_path / "source", dtype="float16"), tmp_path), []
-    for min_elements in (1, 2**30):
-        monkeypatch.setattr(stored_model, "MIN_STREAMED_ELEMENTS", min_elements)
+    for resident_bytes in (0, 2**30):
+        monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", resident_bytes)
         trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
         job.load_trainer(trainer)
         trainer.write_block(2, bits := job.blocks[0].copy())

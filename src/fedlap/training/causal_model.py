@@ -26,9 +26,11 @@ _TOKENIZER_PROBE = "The ferry leaves at nine"
 def choose_compute_dtype(block_dtype: BlockDtype) -> torch.dtype:
     """Return bfloat16 if it holds the blocks exactly and the CPU multiplies it natively, else float32.
 
-    Emulated bfloat16 is several times slower than float32, and float16 gradients underflow.
+    Emulated bfloat16 is several times slower than float32, and float16 gradients underflow. Only oneDNN has
+    fast bfloat16 products in every layout of the backward pass, and builds such as macOS's lack it.
     """
-    is_native = any(map(torch.cpu.get_capabilities().get, _BFLOAT16_CAPABILITIES))
+    has_onednn = torch.backends.mkldnn.is_available() and torch.backends.mkldnn.enabled
+    is_native = has_onednn and any(map(torch.cpu.get_capabilities().get, _BFLOAT16_CAPABILITIES))
     return torch.bfloat16 if block_dtype == "bfloat16" and is_native else torch.float32
 
 

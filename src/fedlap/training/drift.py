@@ -33,7 +33,7 @@ class Baseline:
 
 def _compute_log_probabilities(model: Any, example: Example) -> torch.Tensor:
     with torch.no_grad():
-        return compute_target_logits(model, [example], {})[0].log_softmax(1)
+        return compute_target_logits(model, [example])[0].log_softmax(1)
 
 
 def _merge_other_tokens(log_probabilities: torch.Tensor, token_ids: torch.Tensor) -> torch.Tensor:

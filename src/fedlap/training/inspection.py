@@ -12,6 +12,7 @@ from fedlap.model.checkpoint import GENERATION_CONFIG_FILE_NAME
 from fedlap.model.importer import Inspection
 from fedlap.model.tensor_file import StoredTensor
 from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.training.causal_model import (
     describe_error,
     list_eos_token_ids,
@@ -20,9 +21,15 @@ from fedlap.training.causal_model import (
 )
 from fedlap.training.chat_formats import Chat
 from fedlap.training.examples import Example, ExampleEncoder
-from fedlap.training.stored_model import StoredModel, TensorNames, map_tensors, resolve_tensor_names
+from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
+from fedlap.training.streaming.weights import StreamedWeight
+from fedlap.training.tensor_names import TensorNames, resolve_tensor_names
+from fedlap.training.working_copy import WorkingCopy
 
 _TRIAL_LENGTH = 16
+# Both gradients are float32 sums in different orders.
+_GRADIENT_TOLERANCE = 0.01
+_MAX_COMPARED_VALUES = 2**24
 _TRIAL_CHAT = Chat(
     1, None, [{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "Hi"}], [1]
 )
@@ -34,12 +41,12 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         directory = Path(name)
         for file_name, content in assets.items():
             (directory / file_name).write_bytes(content)
-        names = resolve_tensor_names(directory, [tensor.name for tensor in tensors])
+        names = resolve_tensor_names(directory, {tensor.name: tensor.shape for tensor in tensors})
         layers = _group_layer_tensors(names, tensors)
         encoder = load_encoder(directory, _TRIAL_LENGTH)
-        model = StoredModel(directory, torch.float32, map_tensors(tensors))
+        model = StoredModel(directory, torch.float32, mapped_tensors := map_tensors(tensors))
         try:
-            _run_trial(model, encoder, layers)
+            _run_trial(model, _create_trial_example(model, encoder), layers, mapped_tensors)
         except FedlapError:
             raise
         except Exception as error:  # A model can fail in any way.
@@ -63,9 +70,9 @@ def _group_layer_tensors(names: TensorNames, tensors: Sequence[StoredTensor]) ->
                 "save the model with save_pretrained(directory, save_original_format=False)"
             )
     layers: dict[int, list[str]] = {}
-    for stored_name, name in sorted(names.parameters.items()):
+    for name, parts in sorted(names.parts.items()):
         if (index := names.find_layer(name)) is not None:
-            layers.setdefault(index, []).append(stored_name)
+            layers.setdefault(index, []).extend(parts)
     if not layers:
         raise InvalidInputError(f"the checkpoint has no tensor of the model's layers {names.layer_stack}")
     prefixes = tuple(
@@ -80,8 +87,8 @@ def _group_layer_tensors(names: TensorNames, tensors: Sequence[StoredTensor]) ->
     return layers
 
 
-def _run_trial(model: StoredModel, encoder: ExampleEncoder, layers: dict[int, list[str]]) -> None:
-    """Backpropagate through every layer, on a batch of an example and a padded prefix of it."""
+def _create_trial_example(model: StoredModel, encoder: ExampleEncoder) -> Example:
+    """Return an example whose targets are in its first half."""
     examples = list(encoder.encode_chats([_TRIAL_CHAT]))
     if not examples:
         raise InvalidInputError("; ".join(encoder.skipped_replies.list_causes()))
@@ -91,22 +98,86 @@ def _run_trial(model: StoredModel, encoder: ExampleEncoder, layers: dict[int, li
         raise InvalidInputError(
             f"the tokenizer produces id {token_id}, but the model has {row_count} embeddings"
         )
-    targets = torch.arange(1, len(token_ids) // 2 + 1)
-    batch = [Example(token_ids, targets), Example(token_ids[: len(targets) + 1], targets)]
-    values = {name: model.get_parameter(name).clone().requires_grad_() for name in layers[min(layers)]}
-    unused_layers = set(layers)
-    for index in layers:
-        layer = model.module.get_submodule(f"{model.names.layer_stack}.{index}")
-        layer.register_forward_hook(lambda *_, index=index: unused_layers.discard(index))
+    return Example(token_ids, torch.arange(1, len(token_ids) // 2 + 1))
 
-    loss, prefix_loss = model.accumulate_gradients(batch, values)
 
-    gradients = [value.grad for value in values.values() if value.grad is not None]
-    if unused_layers:
-        raise InvalidInputError(f"text does not pass through {model.names.layer_stack}.{min(unused_layers)}")
-    if not math.isfinite(loss) or not gradients or not all(item.isfinite().all() for item in gradients):
+def _run_trial(
+    model: StoredModel, example: Example, layers: dict[int, list[str]], tensors: Mapping[str, TensorData]
+) -> None:
+    """Compare a step on all layers, padded and with every layer recomputed, with a plain backward pass."""
+    class_name = type(model.module).__name__
+    element_counts = {name: math.prod(tensors[name].shape) for layer in layers.values() for name in layer}
+    stripe_count = STRIPE_COUNT * _MAX_COMPARED_VALUES // sum(element_counts.values())
+    working_copy = WorkingCopy(element_counts, min(max(stripe_count, 1), STRIPE_COUNT))
+    _require_stored_values(model, tensors)
+    expected_loss = _run_reference_pass(model, example, working_copy, layers)
+    _require_stored_values(model, tensors)
+    expected_gradient = working_copy.gradient.clone()
+    if not (math.isfinite(expected_loss) and expected_gradient.isfinite().all() and expected_gradient.any()):
         raise InvalidInputError("a trial training step gave no finite loss and gradient")
+    working_copy.gradient.zero_()
+    model.add_stored_values(working_copy, 1)
+    prefix = Example(example.token_ids[: len(example.target_positions) + 1], example.target_positions)
+
+    loss, prefix_loss = model.accumulate_gradients([example, prefix], working_copy, memory_factor=0)
+
     if not math.isclose(loss, prefix_loss, rel_tol=1e-4, abs_tol=1e-4):
+        raise InvalidInputError(f"{class_name} is not causal: its predictions see later tokens")
+    if not math.isclose(loss, expected_loss, rel_tol=1e-4, abs_tol=1e-4):
         raise InvalidInputError(
-            f"{type(model.module).__name__} is not causal: its predictions see later tokens"
+            f"the trial loss is {loss:.5g}, but {class_name} alone gives {expected_loss:.5g}"
         )
+    errors = working_copy.gradient / 2 - expected_gradient
+    # A gradient that is zero in theory, such as a key bias's, consists of rounding errors.
+    min_error = 1e-4 * expected_gradient.norm()
+    for name, count in element_counts.items():
+        positions = working_copy.locate_range(name, 0, count)
+        if (
+            not errors[positions].norm()
+            <= _GRADIENT_TOLERANCE * expected_gradient[positions].norm() + min_error
+        ):
+            raise InvalidInputError(
+                f"the trial gradient of tensor {name} differs from that of {class_name} alone"
+            )
+
+
+def _run_reference_pass(
+    model: StoredModel, example: Example, working_copy: WorkingCopy, layers: dict[int, list[str]]
+) -> float:
+    """Return the summed loss of an ordinary call of the model, and add its gradient to `working_copy`."""
+    stack, unused_layers = model.names.layer_stack, set(layers)
+    for index in layers:
+        layer = model.module.get_submodule(f"{stack}.{index}")
+        layer.register_forward_hook(lambda *_, index=index: unused_layers.discard(index))
+    parameters = {
+        name: model.get_parameter(parts[0])
+        for name, parts in model.names.parts.items()
+        if parts[0] in working_copy.tensor_starts
+    }
+    for name in parameters:
+        if other_names := (model.tied_names[name] - {name}) & model.names.parts.keys():
+            raise InvalidInputError(
+                f"the model ties {name} to {min(other_names)}, but the checkpoint stores both; "
+                "save it with save_pretrained()"
+            )
+    with model.collect_gradients(working_copy, parameters):
+        logits = model.module(input_ids=example.token_ids[None, :-1], use_cache=False).logits[0]
+        targets = example.target_positions
+        loss = torch.nn.functional.cross_entropy(
+            logits[targets - 1], example.token_ids[targets], reduction="sum"
+        )
+        if unused_layers:
+            raise InvalidInputError(f"text does not pass through {stack}.{min(unused_layers)}")
+        loss.backward()
+    return loss.item()
+
+
+def _require_stored_values(model: StoredModel, tensors: Mapping[str, TensorData]) -> None:
+    """Refuse a model that has changed a resident parameter. A streamed one refuses the operation itself."""
+    for name, parts in model.names.parts.items():
+        module_name, _, attribute = name.rpartition(".")
+        parameter = getattr(model.module.get_submodule(module_name), attribute)
+        if not isinstance(parameter, StreamedWeight):
+            values = torch.cat([tensors[part].copy_values().flatten() for part in parts]).to(parameter.dtype)
+            if not torch.allclose(parameter.flatten(), values, rtol=0, atol=0, equal_nan=True):
+                raise InvalidInputError(f"the model changes its own tensor {parts[0]}")

@@ -1,8 +1,9 @@
 """Cross-entropy of the targets of padded batches, and its gradient."""
 
+import contextlib
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import torch
@@ -13,7 +14,10 @@ from fedlap.training.examples import Example
 MAX_PASS_TOKENS = 512
 # A pass costs about this many tokens on top of its own, because it reads every weight.
 _PASS_OVERHEAD_TOKENS = 48
-_LOGIT_CHUNK_ELEMENTS = 2**21
+# The output layer is read once per chunk of logits, so a chunk has a minimum size too.
+MAX_LOGIT_BYTES = 2**26
+MIN_LOGIT_ROWS = 8
+_SOFTMAX_ELEMENTS = 2**21
 _SORTED_EXAMPLE_COUNT = 256
 
 
@@ -33,52 +37,99 @@ def group_examples(examples: Sequence[Example]) -> Iterator[list[int]]:
         yield group
 
 
-def compute_target_logits(
-    model: Any, examples: Sequence[Example], substitutes: Mapping[str, torch.Tensor]
-) -> torch.Tensor:
-    """Return (1, target, token) logits. Only positions that predict a target pass the output layer."""
+@contextlib.contextmanager
+def _reuse_decoder_output(model: Any) -> Iterator[None]:
+    """Make further calls of `model` repeat only the output layer and what follows, such as soft-capping."""
+    output_layer, outputs = model.get_output_embeddings(), []
+    decoder = model.get_decoder()
+    while output_layer in decoder.modules():
+        decoder = max(decoder.children(), key=lambda child: len(list(child.modules())))
+    forward = decoder.forward
+
+    def run_once(*args: Any, **kwargs: Any) -> Any:
+        if not outputs:
+            outputs.append(forward(*args, **kwargs))
+        return outputs[0]
+
+    with replace_forward(decoder, run_once):
+        yield
+
+
+@contextlib.contextmanager
+def replace_forward(module: torch.nn.Module, forward: Callable[..., Any]) -> Iterator[None]:
+    module.forward = forward
+    try:
+        yield
+    finally:
+        del module.forward
+
+
+def iterate_target_logits(model: Any, examples: Sequence[Example], chunk_rows: int) -> Iterator[torch.Tensor]:
+    """Yield the (1, target, token) logits of `chunk_rows` targets at a time, from one pass over the layers.
+
+    The caller backpropagates each chunk that requires a gradient. The layers' backward pass follows the last.
+    """
     # Padding follows an example's last token, so causal attention needs no mask.
     input_ids = torch.nn.utils.rnn.pad_sequence([example.token_ids[:-1] for example in examples], True)
     rows = torch.cat([torch.full_like(example.target_positions, i) for i, example in enumerate(examples)])
     columns = torch.cat([example.target_positions for example in examples]) - 1
+    states: list[torch.Tensor] = []
+    chunks: list[Any] = []
 
     def select_positions(_: torch.nn.Module, inputs: tuple[torch.Tensor, ...]) -> torch.Tensor:
-        return inputs[0][rows, columns][None]
+        positions = slice(len(chunks) * chunk_rows, (len(chunks) + 1) * chunk_rows)
+        states.append(inputs[0][rows[positions], columns[positions]][None])
+        chunks.append(states[-1].detach().requires_grad_(states[-1].requires_grad))
+        return chunks[-1]
 
-    with model.get_output_embeddings().register_forward_pre_hook(select_positions):
-        arguments = {"input_ids": input_ids, "use_cache": False}
-        output = torch.func.functional_call(model, dict(substitutes), kwargs=arguments, tie_weights=False)
-    logits: torch.Tensor = output.logits
+    with (
+        model.get_output_embeddings().register_forward_pre_hook(select_positions),
+        _reuse_decoder_output(model),
+    ):
+        for _ in range(0, len(rows), chunk_rows):
+            yield model(input_ids=input_ids, use_cache=False).logits
+    if states[0].requires_grad:
+        torch.autograd.backward(states, [chunk.grad for chunk in chunks])
+
+
+def compute_target_logits(model: Any, examples: Sequence[Example]) -> torch.Tensor:
+    """Return the (1, target, token) logits of a frozen model."""
+    (logits,) = iterate_target_logits(model, examples, sum(len(item.target_positions) for item in examples))
     return logits
 
 
 def compute_loss_sums(
-    model: Any, examples: Sequence[Example], substitutes: Mapping[str, torch.Tensor] | None = None
+    model: Any, examples: Sequence[Example], max_logit_bytes: float = MAX_LOGIT_BYTES
 ) -> list[float]:
-    """Return each example's summed cross-entropy, from one pass.
+    """Return each example's summed cross-entropy, from one pass, and backpropagate their total.
 
-    With `substitutes` in place of parameters, also backpropagate the total to them.
+    Only parameters that require a gradient get one. The backward pass ends at the first of them.
     """
-    with torch.set_grad_enabled(substitutes is not None):
-        logits = compute_target_logits(model, examples, substitutes or {})
     labels = torch.cat([example.token_ids[example.target_positions] for example in examples])
-    chunk_rows = max(_LOGIT_CHUNK_ELEMENTS // logits.shape[-1], 1)
-    losses = []
-    # The gradient overwrites the logits. Autograd's cross-entropy would hold three float32 copies.
-    for chunk, chunk_labels in zip(
-        logits.detach()[0].split(chunk_rows), labels.split(chunk_rows), strict=True
-    ):
-        log_probabilities = chunk.log_softmax(1, dtype=torch.float32)
-        label_indexes = (torch.arange(len(chunk_labels)), chunk_labels)
+    weight = model.get_output_embeddings().weight
+    chunk_rows = max(int(max_logit_bytes / len(weight) / weight.itemsize), MIN_LOGIT_ROWS)
+    label_chunks, losses = iter(labels.split(chunk_rows)), []
+    for logits in iterate_target_logits(model, examples, chunk_rows):
+        losses += _backpropagate_cross_entropy(logits, next(label_chunks))
+        del logits
+    target_counts = [len(example.target_positions) for example in examples]
+    return [part.sum().item() for part in torch.cat(losses).split(target_counts)]
+
+
+def _backpropagate_cross_entropy(logits: torch.Tensor, labels: torch.Tensor) -> list[torch.Tensor]:
+    """The gradient overwrites `logits`. Autograd's cross-entropy would hold three float32 copies."""
+    row_count, losses = max(_SOFTMAX_ELEMENTS // logits.shape[-1], 1), []
+    for part, part_labels in zip(logits.detach()[0].split(row_count), labels.split(row_count), strict=True):
+        log_probabilities = part.log_softmax(1, dtype=torch.float32)
+        label_indexes = (torch.arange(len(part_labels)), part_labels)
         losses.append(-log_probabilities[label_indexes])
         if logits.requires_grad:
             gradient = log_probabilities.exp_()
             gradient[label_indexes] -= 1
-            chunk.copy_(gradient)
+            part.copy_(gradient)
     if logits.requires_grad:
         logits.backward(logits.detach())
-    target_counts = [len(example.target_positions) for example in examples]
-    return [part.sum().item() for part in torch.cat(losses).split(target_counts)]
+    return losses
 
 
 def compute_total_loss(model: Any, examples: Iterable[Example]) -> tuple[float, int]:

@@ -1,44 +1,50 @@
 """A Transformers model over stored tensors: small ones are copied, large ones streamed from their files."""
 
 import contextlib
+import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
-from types import EllipsisType
 from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from transformers.conversion_mapping import get_model_conversion_mapping
-from transformers.core_model_loading import WeightConverter, WeightRenaming, rename_source_key
 
 from fedlap.model.tensor_file import StoredTensor
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.causal_model import (
-    describe_error,
-    get_model_class,
-    load_causal_model,
-    load_config,
-    loading_lock,
-)
+from fedlap.training.causal_model import load_causal_model
 from fedlap.training.examples import Example
-from fedlap.training.loss import MAX_PASS_TOKENS, compute_loss_sums, compute_mean_loss, group_examples
+from fedlap.training.loss import (
+    MAX_LOGIT_BYTES,
+    MAX_PASS_TOKENS,
+    compute_loss_sums,
+    compute_mean_loss,
+    group_examples,
+)
 from fedlap.training.streaming.activations import limit_activations
-from fedlap.training.streaming.tiles import is_file_mapping, release_pages
-from fedlap.training.streaming.weights import StreamedWeight, WeightStream, view_as_tensor
+from fedlap.training.streaming.tiles import Tile, release_pages
+from fedlap.training.streaming.weights import (
+    StreamedWeight,
+    WeightStream,
+    create_tiles,
+    supports_streaming,
+    view_as_tensor,
+)
+from fedlap.training.tensor_names import resolve_tensor_names
+from fedlap.training.working_copy import WorkingCopy
 
-# Below this size, the fixed cost of streaming a tensor is a noticeable part of its matrix product.
-MIN_STREAMED_ELEMENTS = 2**21
 # A model of at most this size in the compute dtype is copied whole.
-MAX_RESIDENT_MODEL_BYTES = 1e9
-# For the activations, logits, weight copies and gradients of a pass of up to MAX_PASS_TOKENS; longer
-# passes get proportionally more. See journal/training-memory.md.
-PASS_BUDGET_BYTES = 1.15e9
-# Eager attention keeps its probabilities in float32 and in bfloat16.
-_BYTES_PER_ATTENTION_SCORE = 6
+MAX_RESIDENT_MODEL_BYTES = 0.6e9
+# Of a larger model, the smallest parameters are copied up to this total. The fixed cost of streaming is a
+# noticeable part of their matrix products.
+MAX_RESIDENT_PARAMETER_BYTES = 20e6
+# For the activations of a pass of up to MAX_PASS_TOKENS; longer passes get proportionally more. See
+# journal/training-memory.md.
+ACTIVATION_BUDGET_BYTES = 0.9e9
 
 _DTYPES = {
     "BOOL": torch.bool,
@@ -81,58 +87,13 @@ def map_tensors(tensors: Iterable[StoredTensor]) -> dict[str, TensorData]:
     return mapped
 
 
-def retain_data(data: NDArray[np.generic]) -> NDArray[np.generic]:
-    """Return `data` if it maps a file, else a copy that the caller cannot change."""
-    return data if is_file_mapping(data) else data.copy()
-
-
-@dataclass(frozen=True)
-class TensorNames:
-    """The model's names of stored tensors, which Transformers can rename, merge or split on loading."""
-
-    parameters: dict[str, str]
-    """The stored tensors that are parameters as they are."""
-    converted: dict[str, str]
-    """The stored tensors that Transformers merges, splits or transposes."""
-    loaded: set[str]
-    """Every stored tensor that the model uses, buffers included."""
-    layer_stack: str
-    """The name of the list of decoder layers."""
-
-    def find_layer(self, model_name: str) -> int | None:
-        prefix, stack, rest = model_name.partition(f"{self.layer_stack}.")
-        return int(rest.partition(".")[0]) if stack and not prefix else None
-
-
-def resolve_tensor_names(directory: Path, stored_names: Iterable[str]) -> TensorNames:
-    config = load_config(directory)
-    model_class = get_model_class(config)
-    try:
-        with loading_lock, torch.device("meta"):
-            model = model_class(config)
-    except Exception as error:  # Model classes raise errors of many unrelated types.
-        raise InvalidInputError(f"cannot build {model_class.__name__}: {describe_error(error)}") from error
-    transforms = get_model_conversion_mapping(model)
-    renamings = [item for item in transforms if isinstance(item, WeightRenaming)]
-    converters = [item for item in transforms if isinstance(item, WeightConverter)]
-    state, parameter_names = model.state_dict(), dict(model.named_parameters(remove_duplicate=False))
-    parameters, converted, loaded = {}, {}, set()
-    for stored_name in stored_names:
-        name, pattern = rename_source_key(stored_name, renamings, converters, model.base_model_prefix, state)
-        if name not in state and stored_name in state:
-            name, pattern = stored_name, None
-        if name in state:
-            loaded.add(stored_name)
-        if pattern is not None:
-            converted[stored_name] = name
-        elif name in parameter_names:
-            parameters[stored_name] = name
-    stacks = [module for module in model.get_decoder().modules() if isinstance(module, torch.nn.ModuleList)]
-    if not stacks or model.get_output_embeddings() is None:
-        raise InvalidInputError(f"{model_class.__name__} has no list of decoder layers or no output layer")
-    layers = max(stacks, key=lambda stack: sum(parameter.numel() for parameter in stack.parameters()))
-    layer_stack = next(name for name, module in model.named_modules() if module is layers)
-    return TensorNames(parameters, converted, loaded, layer_stack)
+def _choose_streamed_names(sizes: Mapping[str, int]) -> list[str]:
+    """Return the parameters that stay in their files, given the bytes of each in the compute dtype."""
+    if sum(sizes.values()) <= MAX_RESIDENT_MODEL_BYTES:
+        return []
+    names = sorted(sizes, key=sizes.__getitem__)
+    totals = itertools.accumulate(sizes[name] for name in names)
+    return [name for name, total in zip(names, totals, strict=True) if total > MAX_RESIDENT_PARAMETER_BYTES]
 
 
 class StoredModel:
@@ -141,122 +102,153 @@ class StoredModel:
     def __init__(
         self, directory: Path, compute_dtype: torch.dtype, tensors: Mapping[str, TensorData]
     ) -> None:
-        """`directory` holds config.json. The data of `tensors` must not change while the model uses it."""
-        self.names = resolve_tensor_names(directory, tensors)
-        self._stream = WeightStream()
-        model_bytes = sum(math.prod(tensor.shape) for tensor in tensors.values()) * compute_dtype.itemsize
+        """`directory` holds config.json. Mapped files must not change while the model uses them."""
+        names = resolve_tensor_names(directory, {name: tensor.shape for name, tensor in tensors.items()})
+        self.names, self._stream = names, WeightStream()
+        self._ranges: dict[str, slice] = {}
+        """The elements that each stored tensor has in its flat parameter."""
+        for parts in names.parts.values():
+            offsets = itertools.accumulate((math.prod(tensors[part].shape) for part in parts), initial=0)
+            self._ranges |= zip(parts, itertools.starmap(slice, itertools.pairwise(offsets)), strict=True)
+        sizes = {name: math.prod(shape) * compute_dtype.itemsize for name, shape in names.shapes.items()}
         streamed_names = {
             name
-            for name, tensor in tensors.items()
-            if model_bytes > MAX_RESIDENT_MODEL_BYTES
-            and name in self.names.parameters
-            and math.prod(tensor.shape) >= MIN_STREAMED_ELEMENTS
-            and StreamedWeight.supports_shape(tensor.shape, tensor.dtype)
+            for name in _choose_streamed_names(sizes)
+            if all(supports_streaming(tensors[part].shape, tensors[part].dtype) for part in names.parts[name])
         }
-        placeholder = torch.zeros((), dtype=compute_dtype)
-        state = {
-            name: placeholder.expand(tensor.shape) if name in streamed_names else tensor.copy_values()
-            for name, tensor in tensors.items()
-        }
+        streamed_parts = {part for name in streamed_names for part in names.parts[name]}
+        state = {name: tensor.copy_values() for name, tensor in tensors.items() if name not in streamed_parts}
+        for name in streamed_names:
+            is_merged = names.shapes[name] != tensors[part := names.parts[name][0]].shape
+            state[name if is_merged else part] = torch.zeros((), dtype=compute_dtype).expand(
+                names.shapes[name]
+            )
         self.module: Any = load_causal_model(directory, compute_dtype, state)
-        self._layers = self.module.get_submodule(self.names.layer_stack)
-        self._install_streamed_weights({name: tensors[name] for name in streamed_names})
+        self._parameter_names = {part: name for name, parts in names.parts.items() for part in parts}
+        self.tied_names: dict[str, set[str]] = {}
+        """By parameter name, all of its names in the model, which shares or ties it."""
+        names_by_id = defaultdict(set)
+        for name, parameter in self.module.named_parameters(remove_duplicate=False):
+            self.tied_names[name] = names_by_id[id(parameter)]
+            self.tied_names[name].add(name)
+        self._parameters = {name: self.module.get_parameter(name) for name in names.parts}
+        self._tiles: dict[str, list[Tile]] = {}
+        for name in sorted(streamed_names):
+            self._stream_parameter(name, {part: tensors[part] for part in names.parts[name]})
 
-    def _install_streamed_weights(self, tensors: Mapping[str, TensorData]) -> None:
-        placeholders = dict(self.module.named_parameters(remove_duplicate=False))
-        weights, tied_weights = {}, {}
-        for stored_name, tensor in tensors.items():
-            name = self.names.parameters[stored_name]
-            weight = StreamedWeight(stored_name, placeholders[name], tensor.dtype, self._stream)
-            weight.assign_data(tensor.data)
-            weights[name] = tied_weights[id(placeholders[name])] = weight
-        for name, placeholder in placeholders.items():
-            if id(placeholder) in tied_weights:
-                module_name, _, attribute = name.rpartition(".")
-                weight = weights.get(name, tied_weights[id(placeholder)])
-                self.module.get_submodule(module_name)._parameters[attribute] = weight
+    def _stream_parameter(self, name: str, parts: Mapping[str, TensorData]) -> None:
+        geometry = torch.empty(self.names.shapes[name], dtype=self._parameters[name].dtype, device="meta")
+        for part, tensor in parts.items():
+            first_row = self._ranges[part].start // tensor.shape[-1]
+            self._tiles[part] = create_tiles(part, tensor.shape, tensor.dtype, geometry, first_row)
+            self.write_tensor(part, tensor)
+        tiles = [tile for part in parts for tile in self._tiles[part]]
+        self._parameters[name] = StreamedWeight(geometry, tiles, self._stream)
+        self._install_parameter(name, self._parameters[name])
+
+    def _install_parameter(self, name: str, parameter: torch.Tensor) -> None:
+        """Transformers also ties two stored tensors if they are equal, as any two placeholders are."""
+        for alias in {name} | (self.tied_names[name] - self._parameters.keys()):
+            module_name, _, attribute = alias.rpartition(".")
+            self.module.get_submodule(module_name)._parameters[attribute] = parameter
 
     def get_parameter(self, name: str) -> torch.Tensor:
-        if name not in self.names.parameters:
+        """Return the parameter that holds the stored tensor `name`."""
+        if name not in self._parameter_names:
             raise InvalidInputError(f"{type(self.module).__name__} has no parameter for tensor {name}")
-        module_name, _, attribute = self.names.parameters[name].rpartition(".")
-        parameter: torch.Tensor = getattr(self.module.get_submodule(module_name), attribute)
+        parameter: torch.Tensor = self._parameters[self._parameter_names[name]]
         return parameter
 
-    def write_tensor(self, name: str, tensor: TensorData) -> None:
-        if isinstance(parameter := self.get_parameter(name), StreamedWeight):
-            parameter.assign_data(tensor.data)
-        else:
-            parameter.copy_(tensor.copy_values())
+    def _view_resident_values(self, name: str) -> torch.Tensor:
+        return self.get_parameter(name).detach().view(-1)[self._ranges[name]]
 
-    def iterate_bits(self, parameter: torch.Tensor, dtype: torch.dtype) -> Iterator[NDArray[np.uint16]]:
-        """Yield what training reads of `parameter`, unverified, as `dtype`. Any thread may call it."""
-        if not isinstance(parameter, StreamedWeight):
-            yield parameter.to(dtype).view(torch.uint16).flatten().numpy()
+    def write_tensor(self, name: str, tensor: TensorData) -> None:
+        """Use the values of `tensor`. Unless they map a file, the caller may change them afterwards."""
+        if name not in self._tiles:
+            self._view_resident_values(name).copy_(tensor.copy_values().view(-1))
             return
-        for tile in parameter.tiles:
-            yield tile.words.reshape(-1).view(np.uint16)
+        words = tensor.data.view(np.uint64).reshape(math.prod(tensor.shape[:-1]), -1)
+        for tile in self._tiles[name]:
+            first_row = tile.offset // tensor.shape[-1]
+            tile.assign_words(words[first_row : first_row + tile.rows.stop - tile.rows.start])
+
+    def iterate_bits(self, name: str, dtype: torch.dtype) -> Iterator[NDArray[np.uint16]]:
+        """Yield what training reads of a tensor, unverified, as `dtype`. Any thread may call it."""
+        if name not in self._tiles:
+            yield self._view_resident_values(name).to(dtype).view(torch.uint16).numpy()
+        for tile in self._tiles.get(name, ()):
+            yield tile.read_unverified_words().reshape(-1).view(np.uint16)
             release_pages(tile.words)
 
-    def iterate_values(self, name: str) -> Iterator[tuple[slice | EllipsisType, torch.Tensor]]:
-        """Yield ranges of rows of a parameter with their verified values, each valid until the next."""
-        if isinstance(parameter := self.get_parameter(name), StreamedWeight):
-            with self._run_pass():
-                for rows, values in parameter.iterate_tiles("copy"):
-                    yield rows, values.view(-1, *parameter.shape[1:])
-        else:
-            yield ..., parameter
+    def add_stored_values(self, working_copy: WorkingCopy, factor: float) -> None:
+        """Add `factor` times the verified stored values to `working_copy`."""
+        add_values = partial(working_copy.add_trained_values, working_copy.values, factor=factor)
+        for name in working_copy.tensor_starts:
+            if name not in self._tiles:
+                add_values(name, 0, self._view_resident_values(name))
+            for tile in self._tiles.get(name, ()):
+                add_values(name, tile.offset, view_as_tensor(tile.read_rows(), tile.dtype))
+                release_pages(tile.words)
 
     def compute_mean_loss(self, examples: Iterable[Example]) -> float:
         with self._run_pass():
             return compute_mean_loss(self.module, examples)
 
     def accumulate_gradients(
-        self, batch: Sequence[Example], values: Mapping[str, torch.Tensor]
+        self, batch: Sequence[Example], working_copy: WorkingCopy, memory_factor: float = 1
     ) -> list[float]:
-        """Add the gradient of the summed loss to `values`, which replace parameters of one layer.
+        """Add the gradient of the summed loss at `working_copy` to its own. Return each example's loss.
 
-        Return each example's summed loss. The backward pass ends at that layer.
+        `memory_factor` scales the budgets of the activations and the logits.
         """
         losses = [0.0] * len(batch)
-        for indexes in group_examples(batch):
-            examples = [batch[index] for index in indexes]
-            substitutes = {
-                self.names.parameters[name]: value.to(self.get_parameter(name).dtype)
-                for name, value in values.items()
-            }
-            held_bytes = sum(value.nbytes for value in values.values() if value.grad is not None)
-            held_bytes += sum(item.nbytes for item in substitutes.values() if not item.is_leaf)
-            layer_index = self.names.find_layer(next(iter(substitutes))) or 0
-            with self._run_pass(), self._limit_activations(examples, layer_index, held_bytes):
-                loss_sums = compute_loss_sums(self.module, examples, substitutes)
-            for index, loss in zip(indexes, loss_sums, strict=True):
-                losses[index] = loss
+        layers = self.module.get_submodule(self.names.layer_stack)
+        with self._substitute_parameters(working_copy):
+            for indexes in group_examples(batch):
+                examples = [batch[index] for index in indexes]
+                length_factor = max((len(examples[0].token_ids) - 1) / MAX_PASS_TOKENS, 1)
+                budget_bytes = memory_factor * length_factor * ACTIVATION_BUDGET_BYTES
+                with self._run_pass(), limit_activations(layers, self._stream, budget_bytes):
+                    loss_sums = compute_loss_sums(self.module, examples, memory_factor * MAX_LOGIT_BYTES)
+                for index, loss in zip(indexes, loss_sums, strict=True):
+                    losses[index] = loss
         return losses
 
-    def _limit_activations(
-        self, examples: Sequence[Example], layer_index: int, held_bytes: int
-    ) -> contextlib.AbstractContextManager[None]:
-        """`examples` start with the longest. `held_bytes` of the budget are in use already."""
-        output_weight, config = (
-            self.module.get_output_embeddings().weight,
-            self.module.config.get_text_config(),
-        )
-        length = len(examples[0].token_ids) - 1
-        token_count = len(examples) * length
-        logit_count = sum(len(example.target_positions) for example in examples) * len(output_weight)
-        head_count = (
-            getattr(config, "num_attention_heads", 0) if config._attn_implementation == "eager" else 0
-        )
-        return limit_activations(
-            list(self._layers)[layer_index:],
-            self._stream,
-            feature_bytes=token_count * output_weight.itemsize,
-            score_bytes=token_count * length * head_count * _BYTES_PER_ATTENTION_SCORE,
-            budget_bytes=PASS_BUDGET_BYTES * max(token_count / MAX_PASS_TOKENS, 1)
-            - logit_count * output_weight.itemsize
-            - held_bytes,
-        )
+    @contextlib.contextmanager
+    def collect_gradients(
+        self, working_copy: WorkingCopy, parameters: Mapping[str, torch.Tensor]
+    ) -> Iterator[None]:
+        """Move the trained part of each parameter's gradient to `working_copy` as soon as it is complete."""
+
+        def move_gradient(name: str, parameter: torch.Tensor) -> None:
+            assert parameter.grad is not None
+            gradient, parameter.grad = parameter.grad.reshape(-1), None
+            for part in self.names.parts[name]:
+                working_copy.add_trained_values(working_copy.gradient, part, 0, gradient[self._ranges[part]])
+
+        with contextlib.ExitStack() as stack:
+            for name, parameter in parameters.items():
+                hook = partial(move_gradient, name)
+                stack.enter_context(parameter.requires_grad_().register_post_accumulate_grad_hook(hook))
+                stack.callback(parameter.requires_grad_, False)
+            yield
+
+    @contextlib.contextmanager
+    def _substitute_parameters(self, working_copy: WorkingCopy) -> Iterator[None]:
+        """Give every use of the trained parameters the working copy's values, in recomputations too."""
+        substitutes: dict[str, torch.Tensor] = {}
+        for name in {self._parameter_names[part] for part in working_copy.tensor_starts}:
+            if isinstance(weight := self._parameters[name], StreamedWeight):
+                substitutes[name] = StreamedWeight(weight.geometry, weight.tiles, self._stream, working_copy)
+                continue
+            substitutes[name] = weight.detach().clone()
+            for part in self.names.parts[name]:
+                working_copy.scatter_values(part, 0, substitutes[name].view(-1)[self._ranges[part]])
+        with self.collect_gradients(working_copy, substitutes), contextlib.ExitStack() as stack:
+            for name, substitute in substitutes.items():
+                stack.callback(self._install_parameter, name, self._parameters[name])
+                self._install_parameter(name, substitute)
+            yield
 
     @contextlib.contextmanager
     def _run_pass(self) -> Iterator[None]:

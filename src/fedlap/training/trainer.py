@@ -17,7 +17,8 @@ from fedlap.training.causal_model import choose_compute_dtype, load_encoder
 from fedlap.training.chats import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import Example
-from fedlap.training.stored_model import StoredModel, TensorData, map_tensors, retain_data
+from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
+from fedlap.training.working_copy import WorkingCopy
 
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
@@ -26,17 +27,14 @@ _MIN_DIVERGENCE_NATS = 2.0
 
 @dataclass
 class _Round:
-    working_copy: torch.Tensor
-    """Flat float32 values. Adam on 16-bit weights would round most steps away."""
-    values: dict[str, torch.Tensor]
-    """Views of working_copy, by tensor name."""
-    optimiser: torch.optim.Adam
+    working_copy: WorkingCopy
+    optimiser: torch.optim.Optimizer
     loss_sums: list[tuple[Example, float]] = field(default_factory=list)
     """In training order, each from before its own step."""
 
 
 class TransformersTrainer:
-    """Trains one decoder layer at a time with Adam, on the assistant tokens of a chat file.
+    """Trains the job's stripes of one decoder layer at a time with Adam, on a chat file's assistant tokens.
 
     Blocks that are file mappings are not copied: their large tensors are read, and verified, at every use.
     A method that reads a tensor which has changed since it was written raises IntegrityError.
@@ -58,7 +56,6 @@ class TransformersTrainer:
         # Free the previous job's model before the next one is allocated.
         vars(self).pop("model", None)
         self._round = None
-        self._parameters: list[list[torch.Tensor]] = []
 
         try:
             encoder = load_encoder(asset_directory, job.spec.max_length)
@@ -78,8 +75,8 @@ class TransformersTrainer:
         self.model = StoredModel(asset_directory, compute_dtype, tensors)
         if job.spec.max_length <= _MAX_EAGER_ATTENTION_LENGTHS[compute_dtype]:
             self.model.module.set_attn_implementation("eager")
-        for layout in job.layout.blocks:
-            self._parameters.append([self.model.get_parameter(tensor.name) for tensor in layout.tensors])
+        for tensor in (tensor for layout in job.layout.blocks for tensor in layout.tensors):
+            self.model.get_parameter(tensor.name)  # Refuses a block that the model does not use.
 
     def count_examples(self) -> int:
         """Return the number of usable examples in the chat file as it is now. Not during a round."""
@@ -90,24 +87,19 @@ class TransformersTrainer:
             self.model.write_tensor(name, tensor)
 
     def read_block(self, block: int) -> Iterator[BlockBits]:
-        for parameter in self._parameters[block]:
-            yield from self.model.iterate_bits(parameter, self._block_dtype)
+        for tensor in self._job.layout.blocks[block].tensors:
+            yield from self.model.iterate_bits(tensor.name, self._block_dtype)
 
     def start_round(self, block: int, seed: int) -> None:
         self._round = None
         self.dataset.start_round(seed)
         if not self.dataset.guard.has_held_out_loss:
             self._evaluate_held_out_example()
-        layout = self._job.layout.blocks[block]
-        # Transformers changes the process's default dtype while another thread builds a model.
-        working_copy, values = torch.empty(layout.parameter_count, dtype=torch.float32), {}
-        parts = working_copy.split([math.prod(tensor.shape) for tensor in layout.tensors])
-        for tensor, part in zip(layout.tensors, parts, strict=True):
-            values[tensor.name] = part.view(tensor.shape).detach()
-            for rows, stored_values in self.model.iterate_values(tensor.name):
-                values[tensor.name][rows] = stored_values
-        optimiser = torch.optim.Adam([value.requires_grad_() for value in values.values()], fused=True)
-        self._round = _Round(working_copy, values, optimiser)
+        element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
+        working_copy = WorkingCopy(element_counts, self._job.stripe_count)
+        self.model.add_stored_values(working_copy, 1)
+        working_copy.values.grad = working_copy.gradient
+        self._round = _Round(working_copy, torch.optim.Adam([working_copy.values], fused=True))
 
     def train_step(self) -> bool:
         current = self._round
@@ -115,23 +107,22 @@ class TransformersTrainer:
         if not (batch := self.dataset.draw_batch(self._job.spec.batch_size)):
             return False
         # The loss is a sum, so every token weighs the same; Adam is invariant to its scale.
-        losses = self.model.accumulate_gradients(batch, current.values)
+        losses = self.model.accumulate_gradients(batch, current.working_copy)
         current.loss_sums += zip(batch, losses, strict=True)
         step_factor = self.dataset.guard.compute_step_factor(batch, losses)
         current.optimiser.param_groups[0]["lr"] = self._job.learning_rate * step_factor
         current.optimiser.step()
-        current.optimiser.zero_grad()
+        current.working_copy.gradient.zero_()
         return True
 
     def finish_round(self) -> RoundResult:
         current, self._round = self._round, None
         assert current is not None
         current.optimiser.state.clear()
-        for name, value in current.values.items():
-            for rows, stored_values in self.model.iterate_values(name):
-                value.detach()[rows].sub_(stored_values)
+        self.model.add_stored_values(current.working_copy, -1)
         train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
-        return RoundResult(current.working_copy.numpy(), len(current.loss_sums), train_loss)
+        delta = current.working_copy.values.numpy()
+        return RoundResult(delta, len(current.loss_sums), train_loss, is_trained_only=True)
 
     def evaluate_held_out(self) -> float | None:
         self.dataset.refresh_chats()
@@ -159,7 +150,7 @@ class TransformersTrainer:
 
     def _split_bits(self, block: int, bits: BlockBits) -> dict[str, TensorData]:
         tensors = self._job.layout.blocks[block].tensors
-        parts = np.split(retain_data(bits), np.cumsum([math.prod(tensor.shape) for tensor in tensors])[:-1])
+        parts = np.split(bits, np.cumsum([math.prod(tensor.shape) for tensor in tensors])[:-1])
         return {
             tensor.name: TensorData(part, self._block_dtype, tensor.shape)
             for tensor, part in zip(tensors, parts, strict=True)

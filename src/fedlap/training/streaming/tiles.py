@@ -6,6 +6,7 @@ from collections.abc import Hashable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from fedlap.protocol.errors import IntegrityError
@@ -38,20 +39,45 @@ def release_pages(data: NDArray[np.generic]) -> None:
 
 
 class Tile:
-    """Consecutive rows of a tensor, with the checksum of each row from when they were assigned."""
+    """Consecutive rows of a stored tensor, with the checksum of each row from when they were assigned."""
 
-    def __init__(self, tensor_name: str, rows: slice) -> None:
-        self.tensor_name, self.rows = tensor_name, rows
-        self.words: NDArray[np.uint64]
+    def __init__(self, tensor_name: str, dtype: torch.dtype, offset: int, rows: slice) -> None:
+        """`offset` is its first element in the stored tensor, and `rows` its range in the parameter."""
+        self.tensor_name, self.dtype, self.offset, self.rows = tensor_name, dtype, offset, rows
+        self.words: NDArray[np.uint64] = np.empty((0, 0), np.uint64)
+        self._changes: tuple[NDArray[np.intp], NDArray[np.uint64]] | None = None
+        """The flat indexes and the values of the words that differ from the mapped file's."""
         self._checksums: NDArray[np.uint64]
 
     def assign_words(self, words: NDArray[np.uint64]) -> None:
-        self.words, self._checksums = words, words.sum(axis=1)
-        release_pages(words)
+        """Keep `words` if it maps a file. Otherwise copy it, or only its differences from the last mapping.
+
+        A provisional block differs from its revision only in the trained values.
+        """
+        self._checksums, self._changes = words.sum(axis=1), None
+        if is_file_mapping(words):
+            self.words = words
+        elif is_file_mapping(self.words):
+            indexes = np.flatnonzero(words != self.words)
+            if 2 * indexes.nbytes < words.nbytes:
+                self._changes = indexes, words.take(indexes)
+            else:
+                release_pages(self.words)
+                self.words = words.copy()
+        else:
+            self.words = words.copy()
+        release_pages(self.words)
+
+    def read_unverified_words(self) -> NDArray[np.uint64]:
+        if self._changes is None:
+            return self.words
+        words = self.words.copy()
+        words.put(*self._changes)
+        return words
 
     def read_rows(self, indexes: NDArray[np.int64] | slice = slice(None)) -> NDArray[np.uint64]:
         """Return the verified rows at `indexes`. The checksums detect faults, not forgery."""
-        words = self.words[indexes]
+        words = self.read_unverified_words()[indexes]
         if not np.array_equal(words.sum(axis=1), self._checksums[indexes]):
             raise IntegrityError(f"tensor {self.tensor_name} has changed since it was verified")
         return words
