@@ -40,7 +40,8 @@ def group_examples(examples: Sequence[Example]) -> Iterator[list[int]]:
 @contextlib.contextmanager
 def _reuse_decoder_output(model: Any) -> Iterator[None]:
     """Make further calls of `model` repeat only the output layer and what follows, such as soft-capping."""
-    output_layer, outputs = model.get_output_embeddings(), []
+    outputs: list[Any] = []
+    output_layer = model.get_output_embeddings()
     decoder = model.get_decoder()
     while output_layer in decoder.modules():
         decoder = max(decoder.children(), key=lambda child: len(list(child.modules())))
@@ -94,8 +95,8 @@ def iterate_target_logits(model: Any, examples: Sequence[Example], chunk_rows: i
 
 def compute_target_logits(model: Any, examples: Sequence[Example]) -> torch.Tensor:
     """Return the (1, target, token) logits of a frozen model."""
-    (logits,) = iterate_target_logits(model, examples, sum(len(item.target_positions) for item in examples))
-    return logits
+    target_count = sum(len(example.target_positions) for example in examples)
+    return torch.cat(list(iterate_target_logits(model, examples, target_count)))
 
 
 def compute_loss_sums(

@@ -127,7 +127,7 @@ class StoredModel:
         self._parameter_names = {part: name for name, parts in names.parts.items() for part in parts}
         self.tied_names: dict[str, set[str]] = {}
         """By parameter name, all of its names in the model, which shares or ties it."""
-        names_by_id = defaultdict(set)
+        names_by_id = defaultdict[int, set[str]](set)
         for name, parameter in self.module.named_parameters(remove_duplicate=False):
             self.tied_names[name] = names_by_id[id(parameter)]
             self.tied_names[name].add(name)

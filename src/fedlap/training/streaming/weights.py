@@ -110,7 +110,7 @@ class StreamedWeight(torch.Tensor):
 
     @property
     def row_length(self) -> int:
-        return self.geometry.untyped_storage().nbytes() // self.geometry.itemsize // self.tiles[-1].rows.stop
+        return self.tiles[0].words.shape[1] * _WORD_BYTES // self.tiles[0].dtype.itemsize
 
     def is_whole_matrix(self) -> bool:
         shape = (self.tiles[-1].rows.stop, self.row_length)
@@ -189,7 +189,7 @@ class StreamedWeight(torch.Tensor):
         return func(*args, **kwargs)
 
 
-def _multiply_groups(inputs: torch.Tensor, weights: StreamedWeight, row_stops: torch.Tensor) -> torch.Tensor:
+def _multiply_groups(inputs: torch.Tensor, weights: Any, row_stops: torch.Tensor) -> torch.Tensor:
     """Multiply consecutive ranges of `inputs` by one matrix each. Experts without rows are not read."""
     output = inputs.new_zeros(len(inputs), weights.shape[2])
     for index, (start, stop) in enumerate(itertools.pairwise([0, *row_stops.tolist()])):
