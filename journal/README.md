@@ -23,6 +23,10 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Where the time of real training goes](real-training-time.md) |
 | Privacy | [Secure aggregation: two parties, one upload](secure-aggregation.md) |
 |  | [Ring, stripes, noise and server rate](masking-parameters.md) |
+|  | [Which values a job trains](trained-values.md) |
+|  | [Correlated noise with one parameter](correlated-noise.md) |
+|  | [A budget per client, and how the planner spends it](privacy-budget.md) |
+|  | [Losses inside the masked sum](private-losses.md) |
 |  | [Quality under noise](noisy-quality.md) |
 |  | [The range check of a masked update](range-check.md) |
 |  | [Measuring what a planted secret leaks](planted-secret.md) |

@@ -17,7 +17,7 @@ def test_the_schedule_visits_each_block_once_per_pass_and_never_twice_in_a_row(
     schedule = create_schedule(block_count, round_count, seed)
     assert len(schedule) == round_count
     assert all(schedule[index] != schedule[index - 1] for index in range(1, round_count))
-    for start in range(0, round_count - block_count + 1, block_count):
+    for start in range(round_count - block_count + 1):
         assert sorted(schedule[start : start + block_count]) == list(range(block_count))
 
 
@@ -43,10 +43,10 @@ def test_a_client_reads_a_descriptor_with_a_later_setting():
         ({"rounds": 4000}, 0.25),
         ({"server_learning_rate": 0.9}, 0.9),
         ({"learning_rate": 1e-4}, 1.0),
-        ({"privacy_epsilon": 8}, 1.0),
+        ({"secure_aggregation": True}, 1.0),
     ],
 )
 def test_the_descriptor_holds_a_server_rate_that_falls_with_the_passes(settings, expected_rate):
-    encoded = encode_message(create_job(block_count=4, **settings)[0])
+    encoded = encode_message(create_job(block_count=4, **{"secure_aggregation": False} | settings)[0])
     assert json.loads(encoded)["spec"]["server_learning_rate"] == expected_rate
     assert decode_message(encoded, JobDescriptor).server_learning_rate == expected_rate
