@@ -175,6 +175,11 @@ components:
         is_invited: {type: boolean, default: false}
         suspension_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
         contributed_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        budget:
+          anyOf:
+          - {$ref: '#/components/schemas/BudgetReport'}
+          - {type: 'null'}
+          default: null
         pace:
           anyOf:
           - {$ref: '#/components/schemas/PaceReport'}
@@ -211,6 +216,24 @@ components:
           enum: [load_error, policy]
         message: {type: string, maxLength: 500, default: ''}
       required: [reason]
+    BudgetReport:
+      description: What a client tells the planner. It follows from its participation alone.
+      type: object
+      properties:
+        remaining_cost: {type: number, minimum: 0, maximum: 10000.0}
+        charged_rounds:
+          type: array
+          items:
+            type: array
+            minItems: 2
+            maxItems: 2
+            prefixItems:
+            - {type: integer, minimum: 0, maximum: 9007199254740992}
+            - {type: integer, minimum: 0, maximum: 9007199254740992}
+            items: false
+          maxItems: 32
+          default: []
+      required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.
       type: object
@@ -309,7 +332,6 @@ components:
           - {type: number}
           - {type: 'null'}
           default: null
-        first_stripe: {type: integer, default: 0}
         transfer_seconds:
           anyOf:
           - {type: number}
@@ -385,7 +407,7 @@ components:
       type: object
       properties:
         format_version:
-          enum: [1, 2]
+          enum: [1, 2, 3]
           default: 1
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
         spec: {$ref: '#/components/schemas/JobSpec'}
@@ -474,7 +496,8 @@ components:
         secure_aggregation: {type: boolean, default: true}
         privacy_epsilon:
           anyOf:
-          - {type: number, minimum: 0.01, maximum: 100}
+          - {type: number, minimum: 0.01}
+          - enum: [inf]
           - {type: 'null'}
           default: null
         fleet_size:
@@ -541,8 +564,8 @@ components:
         scale: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0}
         max_level: {type: integer, minimum: 1, exclusiveMaximum: 16777216}
         clip_level: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0}
-        min_stripes: {type: integer, minimum: 1, maximum: 16}
-        max_stripes: {type: integer, minimum: 1, maximum: 16}
+        min_stripes: {type: integer, minimum: 1, maximum: 256}
+        max_stripes: {type: integer, minimum: 1, maximum: 256}
         max_stripe_updates: {type: integer, minimum: 2}
         min_sum_size: {type: integer, minimum: 2}
         noise_multiplier: {type: number, minimum: 0, maximum: 10000.0}
@@ -563,11 +586,18 @@ components:
         signature: {type: string, maxLength: 128, pattern: '^[0-9a-f]{128}$'}
       required: [public_key, signature]
     FormalGuarantee:
+      description: Clients and key holders refuse an update that would take a client's cost in `account` past epsilon.
       type: object
       properties:
-        epsilon: {type: number, minimum: 0.01, maximum: 100}
-        max_client_rounds: {type: integer, minimum: 1}
-      required: [epsilon, max_client_rounds]
+        epsilon: {type: number, minimum: 0.01, maximum: 100.0}
+        account: {type: string, maxLength: 64, default: ''}
+        covers_origin: {type: boolean, default: true}
+        noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
+        statistics_share: {type: number, minimum: 0.001, maximum: 0.5, default: 0.5}
+        fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        inherited_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
+        mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
+      required: [epsilon]
     Manifest:
       description: One version of the model. Its digest is that of its bytes as served; nobody encodes it again.
       type: object

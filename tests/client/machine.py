@@ -144,8 +144,8 @@ class Driver:
     def uninvite(self, retry_after_seconds: float = 30.0) -> None:
         self.end(ops.SendCheckIn, CheckInReply(False, retry_after_seconds=retry_after_seconds))
 
-    def train_round(self, step_count: int = 20, step_seconds: float = 1.0) -> int:
-        """Finish the running round, and return its number."""
+    def train_round(self, step_count: int = 20, step_seconds: float = 1.0, **fields) -> int:
+        """Finish the running round, and return its number. `fields` replace those of the TrainedRound."""
         operation, progress, start = self.get_running(ops.TrainRound), StepProgress(), self.now
         for count in range(step_count + 1):
             self.now = start + count * step_seconds
@@ -155,8 +155,8 @@ class Driver:
             if not progress.should_continue:
                 break
         count = progress.step_count
-        result = SimpleNamespace(step_count=count, weight=count, train_loss=2.0, is_finite=True)
-        self.end(ops.TrainRound, (result, progress))
+        fields = {"step_count": count, "weight": count, "train_loss": 2.0, "is_finite": True} | fields
+        self.end(ops.TrainRound, (SimpleNamespace(**fields), progress))
         return operation.assignment.round
 
     def _perform(self, operation: ops.Operation):

@@ -6,7 +6,9 @@ import pytest
 
 from fedlap.client import ModelLoadError, events
 from fedlap.client.state import operations as ops
+from fedlap.protocol.device_messages import CheckInReply, RecordPosition
 from fedlap.protocol.errors import IntegrityError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.privacy import Enrolment
 from tests.client.machine import AGGREGATORS, COORDINATOR_URLS, Driver, create_chain
 
 
@@ -73,19 +75,51 @@ def test_nothing_is_installed_before_the_position_is_durable() -> None:
     assert driver.stored_job.installed_version == 1
 
 
-def test_lower_position_of_another_cluster_is_accepted() -> None:
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("settings", [{"local_steps": 7}, {"patch_bits": 2.0}], ids=["id", "descriptor"])
+def test_older_cluster_is_joined_although_its_job_resembles_the_stored_one(settings, is_restarted) -> None:
+    driver = Driver(create_chain(9)).start()
+    driver.announce(9, {10: None}, position=(7, 1, "first"))
+    driver.train_round()
+    driver.start().end(ops.SendCheckIn, CheckInReply(False, RecordPosition(1, 0, "second")))
+    driver.chain, driver.history = create_chain(2, **settings), []
+    (driver.start() if is_restarted else driver).wake()
+    driver.announce(2, {3: None}, position=(1, 1, "second"))
+    assert driver.stored_job.chain.digests == driver.chain.digests and not driver.record.has_foreign_job
+    assert not driver.list_started(ops.SendUpdate) and driver.train_round() == 3
+
+
+def test_first_reply_of_another_cluster_may_announce_the_stored_descriptor_at_a_lower_version() -> None:
     driver = Driver(create_chain(9)).start()
     driver.announce(9, position=(7, 1, "first"))
-    driver.chain = create_chain(2, local_steps=7)
-    driver.announce(2, position=(1, 1, "second"))
-    driver.announce(2, position=(1, 1, "second"))
+    driver.chain = create_chain(2, patch_bits=2.0)
+    for _ in range(2):
+        driver.announce(2, position=(1, 1, "second"))
     assert driver.stored_job.chain.digests == driver.chain.digests
+
+
+def test_upgraded_cluster_that_gains_an_id_keeps_the_stored_job() -> None:
+    driver = Driver(create_chain(9)).start()
+    driver.announce(8, position=(7, 1))
+    driver.announce(9, position=(8, 1, "first"))
+    assert len(driver.list_actions(events.JobOpened)) == 1
+
+
+def test_stored_job_that_the_policy_forbids_counts_only_once_it_is_announced() -> None:
+    driver = Driver(create_chain(3), stop_after_job=True, enrolment=Enrolment()).start()
+    assert get_request(driver).is_available
+    driver.uninvite()
+    assert not driver.list_actions(ops.Exit | events.JobRefused)
+    driver.wake()
+    driver.announce(3)
+    driver.uninvite()
+    assert "plain updates" in str(driver.list_actions(ops.Exit)[0].error)
 
 
 def test_job_that_a_restore_ended_at_a_lower_version_keeps_the_model() -> None:
     driver = Driver(create_chain(9), installed_version=9).start()
     driver.announce(4, position=(2, 1), is_finished=True)
-    assert (driver.machine.phase, driver.stored_job.installed_version) == ("asleep", 9)
+    assert (driver.machine.phase, driver.stored_job.installed_version) == ("idle", 9)
     assert driver.record.position.epoch == 2
 
 

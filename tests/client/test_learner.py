@@ -15,9 +15,35 @@ from fedlap.client.interfaces import RoundPlan
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.floats import convert_to_float32, round_to_bits
-from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockDtype
+from tests.support.masking import MaskedJob
 from tests.support.trainer import TinyTrainer, create_tiny_model
+
+PARAMETER_COUNT = 2**20 + 150_001
+
+
+async def train_fixed_round(directory: Path, job: JobDescriptor, delta, is_trained_only: bool = False):
+    """Return the result of a round of block 1, and that block's bits before and after it."""
+
+    class FixedTrainer(TinyTrainer):
+        def finish_round(self) -> RoundResult:
+            return dataclasses.replace(super().finish_round(), delta=delta, is_trained_only=is_trained_only)
+
+    trainer = FixedTrainer()
+    with DiskStore(directory) as store, TrainerLearner(trainer, store) as learner:
+        model = create_tiny_model(store.blobs, 2, PARAMETER_COUNT)
+        layout = msgspec.structs.replace(job.layout, assets=model.layout.assets)
+        await learner.load_model(msgspec.structs.replace(job, layout=layout), model.block_digests)
+        old_bits = trainer.blocks[1].copy()
+        terms = UpdateTerms(round=1, base_digest="0" * 64)
+        metadata = UpdateMetadata(terms=terms, width=4, step_count=0, weight=0)
+        scheme = create_scheme(job, "0" * 64)
+        result = await learner.train_round(
+            RoundPlan(1, 1, 0, "0" * 64, 0, lambda count: count < 2, scheme, metadata)
+        )
+        assert not await result.find_corrupt_blocks()
+    return result, old_bits, trainer.blocks[1]
 
 
 @pytest.mark.parametrize("dtype", ["bfloat16", "float16"])
@@ -25,29 +51,32 @@ from tests.support.trainer import TinyTrainer, create_tiny_model
 async def test_provisional_block_is_the_scaled_finite_change(
     tmp_path: Path, dtype: BlockDtype, first_value: float
 ) -> None:
-    delta = np.random.default_rng(0).normal(0, 0.01, 150_001).astype(np.float32)
+    delta = np.random.default_rng(0).normal(0, 0.01, PARAMETER_COUNT).astype(np.float32)
     delta[0] = first_value
-
-    class FixedTrainer(TinyTrainer):
-        def finish_round(self) -> RoundResult:
-            return dataclasses.replace(super().finish_round(), delta=delta)
-
-    trainer = FixedTrainer()
-    with DiskStore(tmp_path) as store, TrainerLearner(trainer, store) as learner:
-        model = create_tiny_model(store.blobs, 2, delta.size)
-        spec = JobSpec(rounds=2, clients_per_round=2, server_learning_rate=0.5)
-        job = create_descriptor("job", spec, msgspec.structs.replace(model.layout, dtype=dtype))
-        await learner.load_model(job, model.block_digests)
-        expected = trainer.blocks[1].copy()
-        metadata = UpdateMetadata(
-            terms=UpdateTerms(round=1, base_digest="0" * 64), width=4, step_count=0, weight=0
-        )
-        plan = RoundPlan(
-            1, 1, 0, "0" * 64, 0, lambda count: count < 2, create_scheme(job, "0" * 64), metadata
-        )
-        result = await learner.train_round(plan)
-        assert not await result.find_corrupt_blocks()
+    layout = msgspec.structs.replace(MaskedJob(PARAMETER_COUNT).descriptor.layout, dtype=dtype)
+    job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2, server_learning_rate=0.5), layout)
+    result, expected, bits = await train_fixed_round(tmp_path, job, delta)
     assert (result.step_count, result.is_finite) == (2, math.isfinite(first_value))
     if result.is_finite:
         expected = round_to_bits(convert_to_float32(expected, dtype) + np.float32(0.5) * delta, dtype)
-    assert np.array_equal(trainer.blocks[1], expected)
+    assert np.array_equal(bits, expected)
+
+
+@pytest.mark.parametrize("is_trained_only", [False, True])
+@pytest.mark.parametrize("relative_rms", [0.5, 50.0])
+async def test_no_rate_moves_the_provisional_block_further_than_the_clipped_update(
+    tmp_path: Path, relative_rms: float, is_trained_only: bool
+) -> None:
+    masked = MaskedJob(PARAMETER_COUNT, update_rms=0.01)
+    masking = msgspec.structs.replace(masked.masking, rate_factor=4e5)
+    job, max_rms = (
+        msgspec.structs.replace(masked.descriptor, masking=masking),
+        masking.clip_level * masking.scale,
+    )
+    delta = np.random.default_rng(0).normal(0, relative_rms * max_rms, PARAMETER_COUNT).astype(np.float32)
+    indices = masked.trained.list_indices(0, PARAMETER_COUNT)
+    given_delta = delta[indices] if is_trained_only else delta
+    _, old_bits, bits = await train_fixed_round(tmp_path, job, given_delta, is_trained_only)
+    change = convert_to_float32(bits, "bfloat16") - convert_to_float32(old_bits, "bfloat16")
+    assert indices.size < PARAMETER_COUNT and not np.delete(change, indices).any()
+    assert np.allclose(change[indices], delta[indices] / max(relative_rms, 1), rtol=0.02, atol=0.05 * max_rms)

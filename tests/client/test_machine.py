@@ -1,5 +1,6 @@
 """The state machine's rounds, catch-up and resync."""
 
+import errno
 import math
 
 import pytest
@@ -96,6 +97,24 @@ def test_resync_after_a_stale_update_survives_a_kill(unfinished_type: type) -> N
     )
     assert (resync.blocks, start.round) == ((block,), 6)
     assert not driver.record.stale_blocks
+
+
+def test_resync_after_a_stale_update_survives_a_full_disk_and_a_kill() -> None:
+    driver = start_measured_client()
+    driver.announce(4, {5: None})
+    driver.train_round()
+    driver.manual_types, manual_types = (
+        (*driver.manual_types, ops.SaveRecord, ops.FetchBlob),
+        driver.manual_types,
+    )
+    driver.end(ops.SendUpdate, UploadReply("stale", "i0"))
+    driver.end(ops.SaveRecord, error=OSError(errno.ENOSPC, "full"))
+    driver.manual_types, driver.history = manual_types, []
+    driver.start().announce(7, {8: None})
+    block = driver.chain.descriptor.get_block(5)
+    assert ("full", block) in list_downloads(driver)
+    resync, start = driver.list_actions(events.ResyncFinished | events.TrainingStarted)
+    assert (resync.blocks, start.round) == ((block,), 8)
 
 
 def test_blobs_that_a_load_is_reading_outlive_later_versions() -> None:

@@ -1,38 +1,59 @@
-"""The client decides: its policy, its cap on rounds, and what it reports in a masked job."""
+"""The client decides: its policy, its budget, and what it reports in a masked job."""
 
+import json
+import math
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.budget import Origin
 from fedlap.client import DiskStore, events
-from fedlap.client.interfaces import ClientRecord, PrivacyLedger
+from fedlap.client.interfaces import ClientRecord, JobCharges, PrivacyLedger
 from fedlap.client.state import operations as ops
+from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import RecordPosition, UploadReply
 from fedlap.protocol.privacy import Enrolment
 from tests.client.machine import Driver, create_chain
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
-ENROLMENT = Enrolment(min_sum_size=2, identity_keys=IDENTITY_KEYS, credential="secret credential")
+ENROLMENT = Enrolment(
+    min_sum_size=2, max_epsilon="inf", identity_keys=IDENTITY_KEYS, credential="secret credential"
+)
+RESULT = {"step_count": 20, "weight": 20, "train_loss": 2.0, "is_finite": True}
+FULL_PROGRESS = StepProgress(20, 0.0, 1.0, 20.0)
+DEFAULT_ENROLMENT = msgspec.structs.replace(ENROLMENT, max_epsilon=None)
 
 
 def create_masked_chain(job_id: str = "job", **settings):
     return create_chain(40, descriptor=MaskedJob(job_id=job_id, rounds=40, **settings).descriptor)
 
 
-def train_until_refusal(driver: Driver) -> int:
-    """Assign every round, and kill the client after each. Return the number of updates that it sent."""
+def create_private_chain(job_id: str = "job", **settings):
+    return create_masked_chain(job_id, **{"privacy_epsilon": 8.0, "fleet_size": 400} | settings)
+
+
+def get_request(driver: Driver):
+    return driver.get_running(ops.SendCheckIn).request
+
+
+def offer_every_round(driver: Driver) -> list[int]:
+    """Assign every round, and kill the client after each. Return the rounds whose update it sent."""
+    rounds = []
     for version in range(40):
-        driver.start()
-        if not driver.get_running(ops.SendCheckIn).request.refusal or version == 0:
-            driver.announce(version, {version + 1: None}, position=(len(driver.history), 0))
-        if not driver.list_running(ops.TrainRound):
-            assert driver.get_running(ops.SendCheckIn).request.refusal.reason == "policy"
-            return version
-        driver.train_round()
-        assert driver.list_running(ops.SendUpdate)
-    raise AssertionError("the client never refused")
+        driver.start().announce(version, {version + 1: None}, position=(len(driver.history), 0))
+        if driver.list_running(ops.TrainRound):
+            rounds.append(driver.train_round())
+            assert driver.list_running(ops.SendUpdate)
+    return rounds
+
+
+def compute_cost(job, rounds: list[int]) -> float:
+    """The definition: a sum over all pairs of rounds of one of the two blocks."""
+    pairs = [abs(first - second) // 2 for first in rounds for second in rounds if (first - second) % 2 == 0]
+    return sum(job.guarantee.noise_correlation**passes for passes in pairs) / job.masking.noise_multiplier**2
 
 
 @pytest.mark.parametrize(
@@ -42,7 +63,7 @@ def train_until_refusal(driver: Driver) -> int:
         (False, None, "no [privacy] table"),
         (True, msgspec.structs.replace(ENROLMENT, min_sum_size=100), "minimum sum size"),
         (True, msgspec.structs.replace(ENROLMENT, min_noise=50.0), "noise multiplier"),
-        (True, msgspec.structs.replace(ENROLMENT, max_epsilon=8.0), "privacy_epsilon"),
+        (True, DEFAULT_ENROLMENT, "privacy_epsilon of at most 8"),
         (True, msgspec.structs.replace(ENROLMENT, identity_keys=()), "not certified"),
     ],
 )
@@ -69,15 +90,55 @@ def test_plain_update_of_an_earlier_job_is_not_sent_to_a_masked_job_with_the_sam
     assert not driver.updates and not driver.list_started(ops.SendUpdate)
 
 
-def test_losses_of_a_masked_job_travel_only_in_the_update() -> None:
-    driver = Driver(create_masked_chain(), enrolment=ENROLMENT).start()
+@pytest.mark.parametrize("create_job_chain", [create_masked_chain, create_private_chain])
+def test_losses_of_a_masked_job_travel_only_in_the_update(create_job_chain) -> None:
+    driver = Driver(create_job_chain(), enrolment=ENROLMENT).start()
     driver.announce(0, {1: None})
     driver.train_round()
     driver.announce(1)
     metadata = driver.list_actions(events.UpdateEncoded)[0].metadata
-    assert (metadata.train_loss, metadata.held_out_loss, metadata.held_out_version) == (2.0, 3.0, 0)
+    assert (metadata.train_loss, metadata.held_out_loss) == (2.0, 3.0)
     assert metadata.credential == ENROLMENT.credential
     assert not any(item.request.losses for item in driver.list_started(ops.SendCheckIn))
+
+
+def test_client_without_idle_time_sends_a_recent_held_out_loss_in_every_update() -> None:
+    driver = Driver(create_masked_chain(), enrolment=ENROLMENT).start()
+    driver.announce(0, {1: None, 2: None})
+    for version in range(1, 20):
+        driver.train_round()
+        driver.announce(version, {version + 1: None, version + 2: None})
+    assert [item.version for item in driver.list_started(ops.EvaluateModel)] == [0, 5, 10, 15]
+    assert {item.metadata.held_out_loss for item in driver.list_actions(events.UpdateEncoded)} == {3.0}
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_loss"),
+    [({"is_finite": False}, math.inf), ({"step_count": 0, "weight": 0, "train_loss": None}, None)],
+)
+def test_diverged_or_empty_round_of_a_private_job_looks_like_any_other(fields, expected_loss) -> None:
+    requests = []
+    for round_fields in ({}, fields):
+        driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
+        driver.announce(0, {1: None})
+        driver.end(ops.TrainRound, (SimpleNamespace(**RESULT | round_fields), FULL_PROGRESS))
+        driver.announce(0, {1: None})
+        requests.append([item.request for item in driver.list_started(ops.SendCheckIn)])
+    (encoding,) = driver.list_started(ops.EncodeUpdate)
+    assert encoding.zero_count > 0 and encoding.metadata.train_loss == expected_loss
+    assert requests[0] == requests[1] and driver.list_running(ops.SendUpdate)
+
+
+def test_masked_client_reports_the_steps_that_the_deadline_allowed_and_not_its_examples() -> None:
+    reports = []
+    for step_count, deadline_seconds in ((20, None), (7, None), (20, 11.0)):
+        driver = Driver(create_masked_chain(), enrolment=ENROLMENT).start()
+        driver.announce(0, {1: deadline_seconds})
+        driver.train_round(step_count)
+        driver.announce(0)
+        allowed_count = driver.list_actions(events.UpdateEncoded)[0].metadata.allowed_step_count
+        reports.append((allowed_count or 20, get_request(driver).finished_pace.train_seconds))
+    assert reports == [(20, 20.0), (20, 20.0), (10, 20.0)]
 
 
 def test_slow_link_sends_fewer_stripes() -> None:
@@ -93,29 +154,62 @@ def test_slow_link_sends_fewer_stripes() -> None:
     assert widths[0] == scheme.widths[0] > widths[1] >= scheme.widths[-1]
 
 
-def test_cap_on_rounds_survives_restarts_and_another_job() -> None:
-    chain = create_masked_chain(privacy_epsilon=8.0, fleet_size=400)
-    driver = Driver(chain, enrolment=ENROLMENT)
-    assert train_until_refusal(driver) == chain.descriptor.masking.guarantee.max_client_rounds
-    driver.chain = create_masked_chain("other", privacy_epsilon=8.0, fleet_size=400)
-    assert train_until_refusal(driver) > 0
+def test_budget_is_spent_to_its_limit_across_restarts_and_other_jobs() -> None:
+    chain = create_private_chain()
+    driver, job = Driver(chain, enrolment=DEFAULT_ENROLMENT), chain.descriptor
+    rounds = offer_every_round(driver)
+    remaining_cost = compute_max_cost(8.0) - compute_cost(job, rounds)
+    assert 0 <= remaining_cost < compute_cost(job, [1])
+    request = get_request(driver.start())
+    assert request.budget.remaining_cost == pytest.approx(remaining_cost, abs=1e-9)
+    assert request.budget.charged_rounds[0][0] == 1 and "privacy_epsilon" in request.refusal.message
+    driver.chain = create_private_chain("other")
+    assert offer_every_round(driver) == rounds
     driver.chain = chain
-    assert train_until_refusal(driver) == 0
+    assert set(offer_every_round(driver)) <= set(rounds)
 
 
-def test_max_epsilon_limits_the_updates_of_all_jobs_together() -> None:
-    enrolment = msgspec.structs.replace(ENROLMENT, max_epsilon=10.0)
-    driver = Driver(create_masked_chain(privacy_epsilon=8.0, fleet_size=400), enrolment=enrolment)
-    first_count = train_until_refusal(driver)
-    driver.chain = create_masked_chain("other", privacy_epsilon=8.0, fleet_size=400)
-    second_count = train_until_refusal(driver)
-    round_cost = driver.chain.descriptor.masking.noise_multiplier**-2
-    assert 0 < second_count < first_count
-    assert first_count + second_count == int(compute_max_cost(10.0) / round_cost)
+def test_unaffordable_round_is_skipped_and_a_cheaper_one_is_trained() -> None:
+    chain = create_private_chain()
+    driver, unit_cost = Driver(chain, enrolment=ENROLMENT), compute_cost(chain.descriptor, [1])
+    charges = JobCharges("job", compute_max_cost(8.0) - 1.1 * unit_cost, ((1, 1),))
+    driver.record = ClientRecord(ledger=PrivacyLedger(charges.cost, {chain.descriptor_digest: charges}))
+    driver.start().announce(2, {3: None})
+    assert not driver.list_started(ops.TrainRound) and get_request(driver).is_available
+    driver.announce(2, {3: None, 4: None})
+    assert driver.train_round() == 4
+
+
+def test_job_shares_the_budget_of_the_job_that_it_continues() -> None:
+    chain = create_private_chain()
+    driver = Driver(chain, enrolment=DEFAULT_ENROLMENT)
+    assert offer_every_round(driver)
+    driver.chain = create_private_chain("next", origin=Origin(chain.descriptor, 1))
+    assert offer_every_round(driver) == []
+
+
+@pytest.mark.parametrize("limit_name", ["max_epsilon", "max_total_epsilon"])
+def test_stated_limit_covers_all_jobs_including_those_of_release_0_2_0(limit_name: str) -> None:
+    enrolment = msgspec.structs.replace(DEFAULT_ENROLMENT, **{limit_name: 12.0})
+    driver, costs = Driver(create_private_chain(), enrolment=enrolment), [0.5]
+    driver.record = ClientRecord(ledger=PrivacyLedger(0.5))
+    for job_id in ("job", "second", "third"):
+        driver.chain = create_private_chain(job_id)
+        costs.append(compute_cost(driver.chain.descriptor, offer_every_round(driver)))
+    assert costs[1] > costs[2] > costs[3] == 0
+    assert 0 <= compute_max_cost(12.0) - sum(costs) < compute_cost(driver.chain.descriptor, [1])
+
+
+def test_exhausted_budget_of_a_stored_job_does_not_end_a_client_that_waits_for_a_job() -> None:
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT, stop_after_job=True)
+    offer_every_round(driver)
+    driver.history = []
+    driver.start().uninvite()
+    assert not driver.list_actions(ops.Exit)
 
 
 def test_update_is_charged_durably_before_it_is_saved_or_sent() -> None:
-    driver = Driver(create_masked_chain(privacy_epsilon=8.0, fleet_size=400), enrolment=ENROLMENT).start()
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
     driver.announce(0, {1: None})
     driver.manual_types += (ops.SaveRecord,)
     driver.train_round()
@@ -132,14 +226,21 @@ def test_refusal_by_the_key_holders_starts_no_resync() -> None:
     assert not driver.updates and not driver.list_actions(events.ResyncStarted)
 
 
-async def test_record_survives_a_restart_and_a_damaged_one_leaves_no_budget(tmp_path: Path) -> None:
-    record = ClientRecord(
-        RecordPosition(3, 4, "id"), PrivacyLedger(0.5, {"a" * 64: 2}), "a" * 64, frozenset({1})
-    )
+async def test_record_of_release_0_2_0_opens_and_a_new_one_survives_a_restart(tmp_path: Path) -> None:
+    ledger = {"spent_cost": 0.5, "update_counts": {"a" * 64: 2}}
+    (tmp_path / "record.json").write_text(json.dumps({"record": {"ledger": ledger}, "format_version": 1}))
+    ledger = PrivacyLedger(0.75, {"b" * 64: JobCharges("job", 0.25, ((1, 2), (5, 5)))})
+    record = ClientRecord(RecordPosition(3, 4, "id"), ledger, "b" * 64, frozenset({1}))
     with DiskStore(tmp_path) as store:
-        assert await store.load_record() == ClientRecord()
+        assert (await store.load_record()).ledger == PrivacyLedger(0.5)
         await store.save_record(record)
     with DiskStore(tmp_path) as store:
         assert await store.load_record() == record
-        (tmp_path / "record.json").write_text("{")
-        assert (await store.load_record()).ledger.spent_cost > compute_max_cost(100.0)
+
+
+async def test_damaged_record_leaves_no_budget(tmp_path: Path) -> None:
+    (tmp_path / "record.json").write_text("{")
+    driver = Driver(create_private_chain(), enrolment=DEFAULT_ENROLMENT)
+    with DiskStore(tmp_path) as store:
+        driver.record = await store.load_record()
+    assert offer_every_round(driver) == [] and "record.json" in get_request(driver).refusal.message

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -225,6 +226,34 @@ async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJo
     assert np.isfinite(valid.trainer.evaluate_held_out())
 
 
+async def test_client_with_one_example_shows_the_pace_and_steps_of_any_other(job: TinyJob) -> None:
+    class SlowTrainer(TinyTrainer):
+        step_limit = step_count = 8
+
+        def start_round(self, block: int, seed: int) -> None:
+            self.step_count = 0
+            super().start_round(block, seed)
+
+        def train_step(self) -> bool:
+            self.step_count += 1
+            if self.step_count > self.step_limit:
+                return False
+            time.sleep(0.05)
+            return super().train_step()
+
+    await job.submit_job(rounds=1, local_steps=8, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer, peer.trainer, times = SlowTrainer(), SlowTrainer(), {}
+    device.trainer.step_limit = 1
+    device.on_event = lambda event: times.setdefault(type(event), time.monotonic())
+    async with run_devices(device, peer):
+        await job.verify_completion(device, peer)
+    assert device.list_events(events.TrainingEnded)[0].step_count == 1
+    assert times[events.UpdateEncoded] - times[events.TrainingStarted] >= 8 * 0.05
+    contribution = (await job.get_contributions(1))[device.client_id]
+    assert (contribution.step_count, contribution.weight) == (8, 1)
+
+
 async def test_load_error_and_policy_refusal_reach_the_job_status(job: TinyJob) -> None:
     class FailingTrainer(TinyTrainer):
         def load_model(self, *arguments) -> int:
@@ -246,7 +275,7 @@ async def test_load_error_and_policy_refusal_reach_the_job_status(job: TinyJob) 
 async def test_learner_that_ignores_the_scheme_sends_nothing_in_a_masked_job(
     job: TinyJob, monkeypatch
 ) -> None:
-    async def encode_plain_update(result, bits: int) -> learner.MemoryPayload:
+    async def encode_plain_update(result, metadata) -> learner.MemoryPayload:
         data = encode_update(
             result.delta, UpdateHeader(4, result.delta.size, result.plan.base_digest, 1, 1), 0
         )
@@ -255,7 +284,7 @@ async def test_learner_that_ignores_the_scheme_sends_nothing_in_a_masked_job(
     monkeypatch.setattr(learner._TrainedRound, "encode_update", encode_plain_update)
     await job.submit_job(rounds=1)
     devices = job.create_devices()
-    with pytest.raises(InvalidInputError, match="format 2"):
+    with pytest.raises(InvalidInputError, match="format 3"):
         async with run_devices(*devices):
             await job.verify_completion(*devices)
     assert not any(device.list_events(events.UploadStarted) for device in devices)

@@ -108,7 +108,8 @@ class Executor:
                 if digest not in store.get_blob_digests() or not await store.verify_blob(digest):
                     return None
                 # The stored job becomes readable once its damaged descriptor has been downloaded again.
-                if (job := await store.load_job()) is not None and job.chain.descriptor_digest == digest:
+                job = None if operation.is_new else await store.load_job()
+                if job is not None and job.chain.descriptor_digest == digest:
                     return job
                 return StoredJob(await store.create_chain(digest))
             case ops.SaveJob(job=job):

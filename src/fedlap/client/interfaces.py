@@ -129,6 +129,8 @@ class ClientRecord(Message, frozen=True):
     """The job of stale_blocks."""
     stale_blocks: frozenset[Count] = frozenset()
     """Blocks that must be downloaded in full before the next round."""
+    has_foreign_job: bool = False
+    """The stored job is from another cluster than `position`. Only its blobs are used."""
 
 
 class ModelStore(Protocol):

@@ -151,7 +151,10 @@ class TrainerLearner:
     def _write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         self._check_block(block)
         trained, scale = get_block_values(self._job, block), _compute_provisional_scale(self._job, delta)
-        provisional = np.concatenate(list(self._trainer.read_block(block)), axis=None)
+        provisional, part = np.empty(trained.parameter_count, np.uint16), slice(0, 0)
+        for bits in self._trainer.read_block(block):
+            part = slice(part.stop, part.stop + bits.size)
+            provisional[part] = bits.reshape(-1)
         for start in range(0, provisional.size, _CHUNK_PARAMETERS):
             chunk = provisional[start : start + _CHUNK_PARAMETERS]
             bits, position = trained.gather(chunk, start), trained.count_before(start)

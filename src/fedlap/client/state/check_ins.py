@@ -22,6 +22,12 @@ _MIN_UNINVITED_BACKOFF_SECONDS = 60.0
 """Lower bound on the backoff's limit. At 5 s, the retries of 20,000 clients keep a server overloaded."""
 
 
+def is_other_cluster(position: RecordPosition | None, earlier: RecordPosition | None) -> bool:
+    """Servers before release 0.3.0 have no cluster_id, so an upgrade is no change of cluster."""
+    cluster_ids = {item.cluster_id for item in (position, earlier) if item is not None}
+    return len(cluster_ids - {""}) > 1
+
+
 class CheckIns:
     """Stays with the listed aggregator that last answered. After a failure it asks every other server."""
 
@@ -86,6 +92,8 @@ class CheckIns:
     def _check_order(self, reply: CheckInReply, descriptor_digest: str, version: int) -> CheckInReply:
         if reply.position and self.position and reply.position.precedes(self.position):
             raise UnavailableError(f"{self._url} answered from {reply.position} after {self.position}")
+        if is_other_cluster(reply.position, self.position):
+            return reply
         job = reply.job
         if job is None or job.descriptor_digest != descriptor_digest or job.latest_version >= version:
             return reply

@@ -32,6 +32,8 @@ logger = logging.getLogger(__name__)
 
 _EVALUATION_TIME_SHARE = 0.01
 """Share of the training time by which held-out evaluation may delay rounds. Idle time is free."""
+_MAX_EVALUATION_AGE = 4
+"""Versions after which a client without idle time evaluates before a round."""
 _RELOAD_RANGE_SECONDS = (60.0, 3600.0)
 
 
@@ -74,9 +76,10 @@ class ComputePath:
         if self.example_count and self._preparing_round != assignment.round:
             self._preparing_round, self._round_started_at = assignment.round, now
         self.operation = self._choose_correction(version, assignment.round)
-        if self.operation is None and assignment.round == 1:
-            # The loss of version 0 is the baseline by which the service detects a diverged job.
-            self.operation, self._preparing_round = self._choose_evaluation(0), None
+        # The first loss is the baseline by which the service detects a diverged job.
+        is_due = self._evaluated_version < max(version - _MAX_EVALUATION_AGE, 0)
+        if self.operation is None and is_due and self._evaluation_budget_seconds >= 0:
+            self.operation, self._preparing_round = self._choose_evaluation(version), None
         if self.operation is None and self.example_count:
             identity = (assignment.round, assignment.block, version, assignment.base_digest)
             self._report_event(TrainingStarted(*identity, tuple(self._checksums)))
@@ -112,8 +115,9 @@ class ComputePath:
                 raise
             is_described = isinstance(error, ModelLoadError)
             logger.error("the model does not load: %s", error, exc_info=None if is_described else error)
-            # The text of an arbitrary exception may quote a chat.
-            message = str(error) if is_described else f"{type(error).__name__}, see the client's log"
+            # The text of an arbitrary exception may quote a chat, and a job's template can select its type.
+            error_name = "an error" if self._chain.descriptor.masking else type(error).__name__
+            message = str(error) if is_described else f"{error_name}, see the client's log"
             self.load_error = JobRefusal("load_error", message[:MAX_REFUSAL_LENGTH])
         if isinstance(operation, LoadModel) and not self.example_count:
             self._reload_at = now + self._reload_backoff.compute_delay()

@@ -53,6 +53,8 @@ class JobState:
         self.sync = ModelSync(stored_job, stale_blocks, report_event)
         self.compute = ComputePath(chain, report_event)
         self.announced_version = chain.latest_version
+        self.is_announced = False
+        """False for a stored job until the service names it: it may have ended long ago."""
         self._client_id = client_id
         self._report_event = report_event
         self.assignments = Assignments()
@@ -84,7 +86,7 @@ class JobState:
             manifest = chain.append_manifest(text.encode())
             self._report_event(events.ManifestVerified(manifest, chain.head_digest))
         if reply.job is not None:
-            self.announced_version = reply.job.latest_version
+            self.announced_version, self.is_announced = reply.job.latest_version, True
         for version, digest in (
             *([(reply.job.latest_version, reply.job.latest_digest)] if reply.job else ()),
             *((item.base_version, item.base_digest) for item in reply.assignments),

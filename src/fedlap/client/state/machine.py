@@ -1,6 +1,6 @@
 """The client's state machine: inputs in, actions out, no I/O and no clock.
 
-    loading -> asleep -> seeking -> opening -> participating -> leaving -> asleep
+    loading -> idle -> awaiting_invitation -> opening -> participating -> leaving -> idle
 
 Each part of the machine holds the operation that it is waiting for. After every input the machine compares
 those with the running operations, and returns a Start or a Cancel for each difference.
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from fedlap.client import events
 from fedlap.client.interfaces import ClientRecord, Download, StoredJob
 from fedlap.client.state import operations as ops
-from fedlap.client.state.check_ins import CheckIns
+from fedlap.client.state.check_ins import CheckIns, is_other_cluster
 from fedlap.client.state.job import JobState
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.client.state.reports import create_check_in, has_urgent_report
@@ -29,7 +29,7 @@ from fedlap.runtime.retry import Backoff
 
 logger = logging.getLogger(__name__)
 
-Phase = Literal["loading", "asleep", "seeking", "opening", "participating", "leaving", "stopped"]
+Phase = Literal["loading", "idle", "awaiting_invitation", "opening", "participating", "leaving", "stopped"]
 
 _MAX_DESCRIPTOR_BYTES = 16 * 2**20
 _MIN_SLEEP_SECONDS = 0.05
@@ -68,9 +68,11 @@ class ClientMachine:
         self._descriptor_backoff, self._disk_backoff = Backoff(), Backoff(*_DISK_FULL_RETRY_RANGE_SECONDS)
         self._deliveries: list[Delivery] = []
         self._record = ClientRecord()
+        self._has_foreign_job = False
         self._record_version = self._saved_version = self._saving_version = 0
         self._saving: ops.SaveRecord | None = None
         self._is_disk_full = False
+        self._deletion: ops.DeleteBlobs | None = None
         self._waiting: dict[ops.Operation, int] = {}
         """The record version for which each operation of _AFTER_RECORD waits."""
         self._running: dict[ops.Operation, None] = {}
@@ -130,7 +132,13 @@ class ClientMachine:
             # The store is as after an interruption. The leader gives the invitation to another client.
             self._saving, self._is_disk_full = None, True
             self._report_event(events.DiskFull(str(error), delay := self._disk_backoff.compute_delay()))
+            if job is not None and (digests := job.sync.list_stale_blobs(snapshot.blob_digests)):
+                # The record may lack the resync. A deletion needs no space, and also survives a kill.
+                self._deletion = ops.DeleteBlobs(digests)
             self._leave(snapshot, delay, should_release=True)
+        elif operation is self._deletion:
+            ended.get_result()
+            self._deletion = None
         elif operation is self._saving:
             ended.get_result()
             self._saving, self._saved_version = None, self._saving_version
@@ -138,11 +146,7 @@ class ClientMachine:
             self._operation = None
             self._handle_phase_end(ended, snapshot)
         elif operation is self._check_ins.operation:
-            head = (job.chain.descriptor_digest, job.chain.latest_version) if job else ("", -1)
-            if reply := self._check_ins.handle(ended, self._servers.aggregator_urls, head):
-                assert isinstance(operation, ops.SendCheckIn)
-                self._request, self._replied_at = operation.request, snapshot.now
-                self._handle_reply(reply, snapshot)
+            self._handle_check_in_end(ended, snapshot)
         elif delivery := next((item for item in self._deliveries if item.operation is operation), None):
             if (outcome := delivery.handle(ended, self._servers, snapshot.now)) is not None:
                 self._deliveries.remove(delivery)
@@ -153,16 +157,30 @@ class ClientMachine:
         elif job is not None:
             job.handle(ended, snapshot, self._servers)
 
+    def _handle_check_in_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
+        chain, position = self.job.chain if self.job else None, self._check_ins.position
+        head = (chain.descriptor_digest, chain.latest_version) if chain else ("", -1)
+        if (reply := self._check_ins.handle(ended, self._servers.aggregator_urls, head)) is None:
+            return
+        if is_other_cluster(reply.position, position):
+            # Its jobs may have the stored job's id, or even its descriptor.
+            self._enter_phase("awaiting_invitation")
+            self.job, self._has_foreign_job = None, True
+        assert isinstance(ended.operation, ops.SendCheckIn)
+        self._request, self._replied_at = ended.operation.request, snapshot.now
+        self._handle_reply(reply, snapshot)
+
     def _handle_phase_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
         match self.phase, ended.operation:
             case "loading", _:
                 stored_job, self._record = ended.get_result()
-                self._check_ins.position, self.phase = self._record.position, "asleep"
-                if stored_job is not None:
-                    self._open_job(stored_job)
+                self._check_ins.position, self.phase = self._record.position, "idle"
+                self._has_foreign_job = self._record.has_foreign_job
+                if stored_job is not None and not self._has_foreign_job:
+                    self._open_job(stored_job, snapshot)
             case "opening", ops.OpenChain(descriptor_digest=digest):
                 if (stored_job := ended.get_result()) is not None:
-                    self._open_job(stored_job)
+                    self._open_job(stored_job, snapshot)
                     self._descriptor_backoff.reset()
                     self._handle_reply(self._check_ins.reply, snapshot)
                 elif url := self._servers.choose_download_url(snapshot.now):
@@ -175,21 +193,21 @@ class ClientMachine:
                 self._operation = ops.Sleep(self._descriptor_backoff.compute_delay())
             case "opening", ops.FetchBlob(download=download):
                 ended.get_result()
-                self._operation = ops.OpenChain(download.digest)
+                self._operation = ops.OpenChain(download.digest, self._has_foreign_job)
             case "participating", ops.Sleep():
                 self._check_ins.advance(lambda: self._create_request(snapshot), should_hold=False)
             case "leaving", ops.SendCheckIn():
                 self._check_ins.reply = replace(self._check_ins.reply, is_invited=False)
                 self._operation = ops.CloseConnections()
             case "leaving", _:
-                self._enter_phase("asleep", ops.Sleep(self._sleep_seconds) if self._sleep_seconds else None)
+                self._enter_phase("idle", ops.Sleep(self._sleep_seconds) if self._sleep_seconds else None)
 
     def _handle_reply(self, reply: CheckInReply, snapshot: ops.Snapshot) -> None:
         self._servers.apply_reply(reply)
         job, digest = self.job, reply.job.descriptor_digest if reply.job else None
         is_current_job = job is not None and digest in (None, job.chain.descriptor_digest)
         if digest is not None and not is_current_job:
-            self._enter_phase("opening", ops.OpenChain(digest))
+            self._enter_phase("opening", ops.OpenChain(digest, self._has_foreign_job))
         elif job and (self.phase == "participating" or digest not in (None, self._completed_digest)):
             if self.phase != "participating":
                 self._enter_phase("participating")
@@ -199,9 +217,12 @@ class ClientMachine:
         else:
             self._finish_participation(snapshot)
 
-    def _open_job(self, stored_job: StoredJob) -> None:
-        record, chain = self._record, stored_job.chain
-        stale_blocks = record.stale_blocks if record.descriptor_digest == chain.descriptor_digest else ()
+    def _open_job(self, stored_job: StoredJob, snapshot: ops.Snapshot) -> None:
+        record, chain, version = self._record, stored_job.chain, stored_job.installed_version
+        digests = chain.manifests[version].blocks if version >= 0 else ()
+        stale_blocks = {block for block, digest in enumerate(digests) if digest not in snapshot.blob_digests}
+        if record.descriptor_digest == chain.descriptor_digest:
+            stale_blocks |= record.stale_blocks
         privacy = PrivacyAccount(chain, self._enrolment, record.ledger)
         self.job = JobState(self._client_id, stored_job, stale_blocks, privacy, self._report_event)
 
@@ -209,13 +230,13 @@ class ClientMachine:
 
     def _advance(self, snapshot: ops.Snapshot) -> None:
         job = self.job
-        if self.phase == "asleep" and self._operation is None and self._is_available:
-            self.phase, self._is_disk_full = "seeking", False
+        if self.phase == "idle" and self._operation is None and self._is_available:
+            self.phase, self._is_disk_full = "awaiting_invitation", False
             if job is not None:
                 job.compute.permit_reload(snapshot.now)
                 job.compute.operation = ops.CountExamples() if job.compute.example_count == 0 else None
         is_idle = self._operation is None and (job is None or job.compute.operation is None)
-        if self.phase in ("seeking", "opening") and is_idle:
+        if self.phase in ("awaiting_invitation", "opening") and is_idle:
             self._check_ins.advance(lambda: self._create_request(snapshot), should_hold=False)
         elif self.phase == "participating" and job is not None:
             job.advance(snapshot, self._servers)
@@ -246,7 +267,12 @@ class ClientMachine:
 
     def _finish_participation(self, snapshot: ops.Snapshot) -> None:
         job, job_id, refusal = self.job, self._request.job_id, self._request.refusal
-        if job is not None and refusal is not None and job_id == job.chain.descriptor.job_id:
+        if (
+            job is not None
+            and job.is_announced
+            and refusal is not None
+            and job_id == job.chain.descriptor.job_id
+        ):
             self._report_event(events.JobRefused(job_id, refusal))
             is_failure = job.privacy.violation is not None or refusal.reason == "load_error"
             error = ConflictError(f"the client cannot take part in job {job_id}: {refusal.message}")
@@ -279,7 +305,7 @@ class ClientMachine:
         job = self.job
         operations = dict.fromkeys(
             (
-                *(self._saving, self._operation, self._check_ins.operation),
+                *(self._saving, self._deletion, self._operation, self._check_ins.operation),
                 *(job.list_operations() if job else ()),
                 *(delivery.operation for delivery in self._deliveries),
             )
@@ -301,10 +327,19 @@ class ClientMachine:
                 self._actions.append(ops.Start(new))
 
     def _update_record(self) -> None:
-        record = replace(self._record, position=self._check_ins.position)
-        if (job := self.job) is not None:
+        job = self.job
+        self._has_foreign_job &= job is None or job.sync.installed_version < 0
+        record = replace(
+            self._record, position=self._check_ins.position, has_foreign_job=self._has_foreign_job
+        )
+        if job is not None:
             digest = job.chain.descriptor_digest if job.sync.stale_blocks else None
-            record = ClientRecord(record.position, job.privacy.ledger, digest, job.sync.stale_blocks)
+            record = replace(
+                record,
+                ledger=job.privacy.ledger,
+                descriptor_digest=digest,
+                stale_blocks=job.sync.stale_blocks,
+            )
         if record != self._record:
             self._record, self._record_version = record, self._record_version + 1
         if self._saving is None and self._saved_version < self._record_version and not self._is_disk_full:

@@ -72,6 +72,9 @@ class ModelSync:
         plans = plan_catch_up(self._chain, target.version, stored, self.stale_blocks)
         return [plan for plan in plans if plan.download.block != target.deferred_block]
 
+    def list_stale_blobs(self, stored: Set[str]) -> Set[str]:
+        return stored & {item.blocks[block] for block in self.stale_blocks for item in self._chain.manifests}
+
     def start_resync(self, reason: ResyncReason, blocks: Collection[int] = ()) -> None:
         """Download `blocks` in full. For any reason but "stale", verify the store first."""
         self._resync = self._resync or _Resync()

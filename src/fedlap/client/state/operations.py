@@ -81,6 +81,8 @@ class OpenChain(Operation):
     """The stored job of this descriptor, or a new one. None unless the store holds the intact descriptor."""
 
     descriptor_digest: str
+    is_new: bool = False
+    """Ignore the stored job."""
 
 
 class SaveRecord(Operation):

@@ -6,7 +6,7 @@ from fedlap.protocol.device_messages import CheckIn, JobRefusal
 
 
 def _find_refusal(job: JobState, is_participating: bool, now: float) -> JobRefusal | None:
-    reason = job.privacy.violation
+    reason = job.privacy.violation if job.is_announced else None
     if reason is None and (exhaustion := job.privacy.find_exhaustion()):
         # The last update is delivered first. Without another round, the client may see the job's end.
         is_assigned = not all(map(job.privacy.can_afford, job.assignments.by_round))
