@@ -18,6 +18,7 @@ from fedlap.codec.ring import Words
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.mask_sums import Mask
+from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import JobKeyRecord
 from fedlap.key_holder.store import KeyHolderStore
@@ -61,22 +62,24 @@ class KeyHolderLeader:
         blobs: ReplicaBlobs,
         cache: RoundCache,
         verifier: TokenVerifier,
+        revocations: Revocations,
         identity_key: Ed25519PrivateKey,
-        policy: api.PolicyReply,
+        load_policy: Callable[[], api.PolicyReply],
     ) -> None:
-        self.store = KeyHolderStore(leadership, blobs, cache)
+        """Await `store.start_term` before any request. Only the policy's enrolled_count may change."""
+        self._load_policy = load_policy
+        self._policy = load_policy()
+        self.store = KeyHolderStore(leadership, blobs, cache, revocations, self._policy.policy.total_epsilon)
         self._leadership = leadership
         self._cache = cache
         self._verifier = verifier
         self._identity_key = identity_key
-        self._policy = policy
         self._lock = asyncio.Lock()
         self._check_lock = asyncio.Lock()
         self._pending_checks: list[_PendingCheck] = []
         self._checkers: dict[api.RoundReference, EnvelopeChecker] = {}
         self._changed = ChangeSignal()
         self._has_ended = False
-        self._verifier.set_revocations(frozenset(self.store.state.revocations))
 
     async def run(self) -> None:
         """Record the verdicts in batches, and sum the masks ahead of the release. An error ends the term."""
@@ -114,7 +117,14 @@ class KeyHolderLeader:
                 pass
 
     async def get_policy(self, request: None) -> api.PolicyReply:
-        return self._policy
+        """The count reaches the leader in its directory or through record_enrolled_count."""
+        count = max(self._load_policy().enrolled_count, self.store.state.enrolled_count)
+        return replace(self._policy, enrolled_count=count)
+
+    async def record_enrolled_count(self, request: api.EnrolledCount) -> None:
+        async with self._lock:
+            count = max(request.count, self.store.state.enrolled_count)
+            await self.store.write_state(replace(self.store.state, enrolled_count=count))
 
     async def create_key(self, request: api.KeyRequest) -> EnvelopeKey:
         async with self._lock:
@@ -140,14 +150,12 @@ class KeyHolderLeader:
 
     async def end_jobs(self, request: api.EndRequest) -> None:
         async with self._lock:
-            await self.store.write_state(self.store.state.delete_jobs(request.envelope_keys))
+            await self.store.delete_jobs(request.envelope_keys)
 
     async def add_revocation(self, request: Revocation) -> None:
         validate_revocation(request.entry)
         async with self._lock:
-            revocations = tuple(dict.fromkeys((*self.store.state.revocations, request.entry)))
-            await self.store.write_state(replace(self.store.state, revocations=revocations))
-        self._verifier.set_revocations(frozenset(revocations))
+            await self.store.record_revocation(request.entry)
 
     async def check_updates(self, request: api.CheckRequest) -> api.CheckReply:
         job = await self._get_job(request.round)
@@ -185,9 +193,7 @@ class KeyHolderLeader:
         async with self._lock:
             job = await self._get_job(request.round)
             if number > job.released_round:
-                job = await self.store.record_release(
-                    job, number, request.contributions, request.check_digest
-                )
+                job = await self.store.record_release(job, request)
             return (await self.store.load_released_round(job, number)).release
 
     async def read_mask_sum(self, request: api.MaskSumRequest) -> Words:

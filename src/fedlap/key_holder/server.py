@@ -1,6 +1,7 @@
 """The key-holder process: a replica that sums masks and answers when it is elected."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
@@ -9,14 +10,16 @@ from typing import Any
 
 import numpy as np
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.key_holder.leader import KeyHolderLeader
+from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import KeyHolderState, decode_state
 from fedlap.protocol import key_holder_messages as api
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.operator_messages import (
     NODE_STATUS_PATH,
     REVOCATIONS_PATH,
@@ -27,6 +30,7 @@ from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.service import ReplicationService
 from fedlap.replication.terms import Terms
+from fedlap.runtime.config import load_node_config
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.runtime.tasks import run_until_first_exit
@@ -38,6 +42,8 @@ from fedlap.transport.server import create_response, read_message
 _MAX_SUM_THREADS = 2
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**20
 
+logger = logging.getLogger(__name__)
+
 _Method = Callable[[KeyHolderLeader, Any], Awaitable[object]]
 ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.POLICY_PATH: (NoneType, KeyHolderLeader.get_policy, ["coordinator"]),
@@ -48,6 +54,7 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.RELEASE_PATH: (api.ReleaseRequest, KeyHolderLeader.release_round, ["coordinator"]),
     api.MASK_SUM_PATH: (api.MaskSumRequest, KeyHolderLeader.read_mask_sum, ["coordinator"]),
     api.CHECK_PATH: (api.CheckRequest, KeyHolderLeader.check_updates, ["aggregator"]),
+    api.ENROLLED_COUNT_PATH: (api.EnrolledCount, KeyHolderLeader.record_enrolled_count, ["operator"]),
     REVOCATIONS_PATH: (Revocation, KeyHolderLeader.add_revocation, ["operator"]),
 }
 
@@ -65,9 +72,13 @@ class KeyHolder:
             raise InvalidInputError(f"the node.toml of {node.config.node_id} has no key_holder_policy")
         identity_keys = tuple(map(encode_raw_public_key, node.credentials.identity_public_keys))
         self._node = node
-        self._policy = api.PolicyReply(policy, identity_keys)
+        self._policy = api.PolicyReply(
+            policy, identity_keys, operator_holds_keys=node.config.operator_holds_keys is not False
+        )
         self._replication = ReplicationService(node)
         self._blobs = ReplicaBlobs(self._replication)
+        self._revocations = Revocations(self._blobs)
+        node.verifier.set_revocations(self._revocations.entries)
         self._executor = executor
         self._terms: Terms[KeyHolderLeader] = Terms(self._replication, node.config)
         self._state = KeyHolderState()
@@ -98,16 +109,30 @@ class KeyHolder:
         identity_key = load_signing_key(self._node.credentials.identity_private_key)
         cache = RoundCache(self._blobs.read_blob, self._executor)
         leader = KeyHolderLeader(
-            leadership, self._blobs, cache, self._node.verifier, identity_key, self._policy
+            leadership,
+            self._blobs,
+            cache,
+            self._node.verifier,
+            self._revocations,
+            identity_key,
+            self._load_policy,
         )
+        await leader.store.start_term()
         self._terms.set_leader(leader)
         await run_until_first_exit(leader.run(), leadership.wait_until_lost())
+
+    def _load_policy(self) -> api.PolicyReply:
+        count = load_node_config(self._node.config.directory).enrolled_count
+        return replace(self._policy, enrolled_count=count or 0)
 
     async def _follow_records(self) -> None:
         while True:
             payload = self._replication.get_payload()
             self._state = decode_state(payload)
-            self._node.verifier.set_revocations(frozenset(self._state.revocations))
+            try:
+                await self._revocations.load_log(self._state.revocation_log)
+            except FedlapError as error:
+                logger.warning("the revocations will be read again with the next record: %s", error)
             await self._replication.wait_for_other_payload(payload)
 
     def _create_route(

@@ -1,14 +1,15 @@
 """The replicated state of the key holders and its transitions. Nothing here does I/O."""
 
-from collections.abc import Collection
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from fedlap.aggregation.keystream import derive_seed
+from fedlap.key_holder.budgets import SpendingChains
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.log import LogReference
 from fedlap.protocol.privacy import EnvelopeKey
 
 MAX_JOBS = 256
@@ -33,8 +34,8 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     """No round up to this one gets another selection."""
     rounds: dict[int, RoundRecord] = msgspec.field(default_factory=dict)
     """From released_round on."""
-    round_counts: str | None = None
-    """With a formal guarantee: the blob that counts each credential's rounds before those in `rounds`."""
+    spending: SpendingChains = SpendingChains()
+    """With a formal guarantee. It covers at least the rounds before those in `rounds`."""
 
     @property
     def noise_secret(self) -> bytes:
@@ -45,7 +46,7 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
         round_blobs = (
             digest for record in self.rounds.values() for digest in (*record.batches, record.release)
         )
-        return [self.descriptor_digest, self.round_counts, *round_blobs]
+        return [self.descriptor_digest, *round_blobs]
 
     def replace_round(self, round_number: int, record: RoundRecord) -> "JobKeyRecord":
         return replace(self, rounds=self.rounds | {round_number: record})
@@ -59,10 +60,13 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     jobs: dict[str, JobKeyRecord] = msgspec.field(default_factory=dict)
     """By job id, oldest first."""
-    revocations: tuple[str, ...] = ()
+    archived_costs: str | None = None
+    """The chain of what each client spent in the jobs that have ended."""
+    revocation_log: LogReference[str] = LogReference()
+    enrolled_count: int = 0
 
     def find_job(self, descriptor_digest: str) -> JobKeyRecord | None:
         return next((job for job in self.jobs.values() if job.descriptor_digest == descriptor_digest), None)
@@ -77,11 +81,6 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
             del jobs[oldest_id]
         return replace(self, jobs=jobs)
 
-    def delete_jobs(self, keys: Collection[EnvelopeKey]) -> "KeyHolderState":
-        return replace(
-            self, jobs={key: job for key, job in self.jobs.items() if job.envelope_key not in keys}
-        )
-
     def list_tag_keys(self) -> set[bytes]:
         """A tag key identifies its round in caches."""
         return {record.tag_key for job in self.jobs.values() for record in job.rounds.values()}
@@ -89,6 +88,21 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     def list_blobs(self) -> set[str]:
         return {digest for job in self.jobs.values() for digest in job.list_blobs() if digest}
 
+    def list_indexes(self) -> set[str]:
+        chains = (job.spending for job in self.jobs.values())
+        heads = (head for chain in chains for head in (chain.previous, chain.current))
+        return {digest for digest in (self.archived_costs, self.revocation_log.head, *heads) if digest}
+
+
+class _FirstFormat(msgspec.Struct):
+    format_version: Literal[1, 2]
+    revocations: tuple[str, ...] = ()
+
 
 def decode_state(payload: bytes | None) -> KeyHolderState:
-    return decode_message(payload, KeyHolderState) if payload else KeyHolderState()
+    """The jobs of format 1 have a masking that no longer runs, so their keys are dropped."""
+    if not payload:
+        return KeyHolderState()
+    if (first := decode_message(payload, _FirstFormat)).format_version == 1:
+        return KeyHolderState(format_version=1, revocation_log=LogReference(tail=first.revocations))
+    return decode_message(payload, KeyHolderState)

@@ -1,24 +1,26 @@
 """The leader's access to the replicated state, and to the blobs that it names. Calls must not overlap."""
 
+import math
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.failpoints import reach_step
+from fedlap.key_holder.budgets import CostLimit, JobBudgets, archive_costs, load_archived_costs
 from fedlap.key_holder.ledger import CheckedEnvelope, RoundLedger, list_masks
 from fedlap.key_holder.mask_sums import Mask
+from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, RoundRecord, decode_state
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
-from fedlap.protocol.manifest import Contribution
-from fedlap.protocol.privacy import RoundRanges
+from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 
@@ -28,69 +30,106 @@ class ReleasedRound:
     release: api.Release
     masks: frozenset[Mask]
     released_count: int
+    """The leading sums that are unmasked."""
 
 
 class KeyHolderStore:
-    def __init__(self, leadership: Leadership, blobs: ReplicaBlobs, cache: RoundCache) -> None:
+    """An error may leave the memory ahead of the record, so any but a refusal must end the term."""
+
+    def __init__(
+        self,
+        leadership: Leadership,
+        blobs: ReplicaBlobs,
+        cache: RoundCache,
+        revocations: Revocations,
+        total_epsilon: float,
+    ) -> None:
         self.state = decode_state(leadership.payload)
         """Only ever what is durable on a majority."""
         self._leadership = leadership
         self._blobs = blobs
         self._cache = cache
+        self._revocations = revocations
+        self._total_epsilon = total_epsilon
         self._ledgers: dict[bytes, RoundLedger] = {}
         self._released_rounds: dict[bytes, ReleasedRound] = {}
-        self._round_counts: dict[str, dict[str, tuple[float, RoundRanges]]] = {}
+        self._budgets: dict[EnvelopeKey, JobBudgets] = {}
+        self._archived_costs: dict[str | None, Mapping[str, float]] = {}
+
+    async def start_term(self) -> None:
+        """Load the revocations, and store a record of format 1 in the current one."""
+        if self.state.format_version == 1:
+            log = await self._revocations.write_entries((), self.state.revocation_log)
+            await self.write_state(replace(self.state, format_version=2, revocation_log=log))
+        await self._revocations.load_log(self.state.revocation_log)
 
     async def write_state(self, state: KeyHolderState) -> None:
         """A write that fails or is cancelled ends the term."""
         if state == self.state:
             return await self._leadership.confirm()
-        seeds, blobs = state.list_tag_keys(), state.list_blobs()
-        await self._leadership.write(encode_message(state), blobs)
+        await self._leadership.write(encode_message(state), state.list_blobs(), state.list_indexes())
         self.state = state
-        self._ledgers = {seed: item for seed, item in self._ledgers.items() if seed in seeds}
-        self._released_rounds = {seed: item for seed, item in self._released_rounds.items() if seed in seeds}
+        tag_keys, job_keys = state.list_tag_keys(), {job.envelope_key for job in state.jobs.values()}
+        self._ledgers = {key: item for key, item in self._ledgers.items() if key in tag_keys}
+        self._released_rounds = {key: item for key, item in self._released_rounds.items() if key in tag_keys}
+        self._budgets = {key: item for key, item in self._budgets.items() if key in job_keys}
+
+    async def record_revocation(self, entry: str) -> None:
+        state = self.state
+        if entry not in self._revocations.entries:
+            log = await self._revocations.write_entries([entry], state.revocation_log)
+            state = replace(state, revocation_log=log)
+        await self.write_state(state)
+        await self._revocations.load_log(state.revocation_log)
 
     async def record_descriptor(self, job: JobKeyRecord, descriptor_bytes: bytes) -> None:
         digest = await self._blobs.write_blob(descriptor_bytes)
         await self.write_state(self.state.put_job(replace(job, descriptor_digest=digest)))
 
+    async def delete_jobs(self, keys: Collection[EnvelopeKey]) -> None:
+        """One record deletes the keys and archives what the clients have spent."""
+        head, jobs = self.state.archived_costs, dict(self.state.jobs)
+        for job in [job for job in jobs.values() if job.envelope_key in keys]:
+            del jobs[job.job_id]
+            if job.rounds and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
+                costs = (await self._load_budgets(job)).costs
+                head = await archive_costs(self._blobs, head, guarantee.account, costs)
+                self._archived_costs.clear()
+        await self.write_state(replace(self.state, jobs=jobs, archived_costs=head))
+
     async def open_round(self, job: JobKeyRecord, round_number: int) -> JobKeyRecord:
         """Return `job` with a durable record of the round."""
         if round_number not in job.rounds:
-            record = RoundRecord(tag_key=secrets.token_bytes(32))
-            job = job.replace_round(round_number, record)
+            job = job.replace_round(round_number, RoundRecord(tag_key=secrets.token_bytes(32)))
             await self.write_state(self.state.put_job(job))
         return job
 
     async def record_envelopes(
         self, job: JobKeyRecord, round_number: int, envelopes: Sequence[CheckedEnvelope | None]
     ) -> list[api.CheckResult]:
-        """Return the verdicts once they are durable. An error leaves a ledger ahead: end the term."""
+        """Return the verdicts once they are durable."""
         job = await self.open_round(job, round_number)
-        record = job.rounds[round_number]
-        ledger, has_budget = (
-            await self._load_ledger(job, round_number),
-            await self._create_budget_check(job, round_number),
-        )
+        record, ledger = job.rounds[round_number], await self._load_ledger(job, round_number)
+        charge_round = await self._create_charge(job, round_number)
         recorded_count = len(ledger.envelopes)
-        results = [ledger.admit_envelope(item, has_budget) for item in envelopes]
+        results = [ledger.admit_envelope(item, charge_round) for item in envelopes]
         if new_envelopes := list(islice(ledger.envelopes.values(), recorded_count, None)):
             digest = await self._blobs.write_blob(encode_message(new_envelopes))
             job = job.replace_round(round_number, replace(record, batches=(*record.batches, digest)))
             await self.write_state(self.state.put_job(job))
         return results
 
-    async def record_release(
-        self, job: JobKeyRecord, round_number: int, contributions: Sequence[Contribution], check_digest: str
-    ) -> JobKeyRecord:
+    async def record_release(self, job: JobKeyRecord, request: api.ReleaseRequest) -> JobKeyRecord:
+        round_number = request.round.round
         if round_number not in job.rounds:
             raise ConflictError(f"the key holders have accepted no update of round {round_number}")
-        release = (await self._load_ledger(job, round_number)).create_release(contributions, check_digest)
+        ledger = await self._load_ledger(job, round_number)
+        release = ledger.create_release(request.contributions, request.check_digest)
         await reach_step("key_holder.selection_checked", round_number)
-        job = replace(
-            job, round_counts=await self._blobs.write_blob(encode_message(await self._load_costs(job)))
-        )
+        # The release deletes the envelopes of earlier rounds, from which the spending follows until then.
+        if (await self._cache.load_descriptor(job)).guarantee:
+            budgets = await self._load_budgets(job)
+            job = replace(job, spending=await budgets.save_changes(self._blobs, job.spending))
         job = job.record_release(round_number, await self._blobs.write_blob(encode_message(release)))
         await self.write_state(self.state.put_job(job))
         await reach_step("key_holder.release_recorded", round_number)
@@ -120,26 +159,37 @@ class KeyHolderStore:
             self._ledgers[record.tag_key] = ledger
         return self._ledgers[record.tag_key]
 
-    async def _load_costs(self, job: JobKeyRecord) -> dict[str, tuple[float, RoundRanges]]:
-        if job.private_key not in self._round_counts:
-            data = await self._blobs.read_blob(job.round_counts) if job.round_counts else b"{}"
-            self._round_counts[job.private_key] = decode_message(data, dict[str, tuple[float, RoundRanges]])
+    async def _load_budgets(self, job: JobKeyRecord) -> JobBudgets:
+        """`job` has a guarantee. Every recorded envelope is charged, also in a round that is still open."""
+        if job.envelope_key not in self._budgets:
+            budgets = JobBudgets(await self._cache.load_descriptor(job))
+            await budgets.load_chains(self._blobs, job.spending)
             for number in job.rounds:
-                charge_round = await self._create_budget_check(job, number)
                 for subject in (await self._load_ledger(job, number)).envelope_counts:
-                    charge_round(subject)
-        return self._round_counts[job.private_key]
+                    budgets.charge_round(subject, number, math.inf)
+            self._budgets[job.envelope_key] = budgets
+        return self._budgets[job.envelope_key]
 
-    async def _create_budget_check(self, job: JobKeyRecord, round_number: int) -> Callable[[str], bool]:
-        descriptor, costs = await self._cache.load_descriptor(job), await self._load_costs(job)
+    async def _load_limit(self, job: JobKeyRecord, epsilon: float, account: str | None) -> CostLimit:
+        """Return the limit that `job` shares with the other jobs of `account`, or with None of any."""
+        if account not in self._archived_costs:
+            head = self.state.archived_costs
+            self._archived_costs[account] = await load_archived_costs(self._blobs, head, account)
+        other_costs = [self._archived_costs[account]]
+        for other in self.state.jobs.values():
+            if other.rounds and other.job_id != job.job_id:
+                guarantee = (await self._cache.load_descriptor(other)).guarantee
+                if guarantee and account in (None, guarantee.account):
+                    other_costs.append((await self._load_budgets(other)).costs)
+        return CostLimit(compute_max_cost(epsilon), other_costs)
 
-        def charge_round(subject: str) -> bool:
-            if descriptor.guarantee is not None:
-                cost, rounds = costs.get(subject, (0.0, ()))
-                cost += compute_round_cost(descriptor, rounds, round_number)
-                if cost > compute_max_cost(descriptor.guarantee.epsilon):
-                    return False
-                costs[subject] = (cost, add_round(rounds, round_number))
-            return True
-
-        return charge_round
+    async def _create_charge(self, job: JobKeyRecord, round_number: int) -> Callable[[str], bool]:
+        if (guarantee := (await self._cache.load_descriptor(job)).guarantee) is None:
+            return lambda subject: True
+        budgets = await self._load_budgets(job)
+        limits = [await self._load_limit(job, guarantee.epsilon, guarantee.account)]
+        if self._total_epsilon < math.inf:
+            limits.append(await self._load_limit(job, self._total_epsilon, None))
+        return lambda subject: budgets.charge_round(
+            subject, round_number, min(limit.compute_remainder(subject) for limit in limits)
+        )

@@ -18,13 +18,15 @@ RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> Release
 MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian words
 # For aggregators.
 CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
+# For whoever runs the key holders.
+ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
 
 MAX_QUERIES_PER_REQUEST = 1024
 MAX_MASK_SUM_COUNT = 2**23
 
 Verdict = Literal["accepted", "envelope", "values", "repeated", "budget"]
 """Refusals: the envelope, its header or its credential is invalid; the range check failed; the envelope
-was checked with another update, or the credential has too many; the client's rounds are used up."""
+was checked with another update, or the credential has too many; the client's budget is spent."""
 
 
 class PolicyReply(Message, frozen=True):
@@ -32,6 +34,14 @@ class PolicyReply(Message, frozen=True):
     identity_keys: tuple[Key, ...]
     enrolled_count: Count = 0
     """Distinct clients with a credential. 0 if unknown."""
+    operator_holds_keys: bool = False
+    """The key holders' directory is inside the cluster's, or was written before this was recorded."""
+
+
+class EnrolledCount(Message, frozen=True):
+    """The key holders keep the largest."""
+
+    count: Count
 
 
 class KeyRequest(Message, frozen=True):

@@ -133,6 +133,8 @@ class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
     vector_rate_factor: _Positive = 1.0
     """A further factor for tensors of fewer than two dimensions, such as norm weights."""
     guarantee: FormalGuarantee | None = None
+    operator_holds_keys: bool = False
+    """Neither the masks nor the noise then protect against the operator."""
 
     def __post_init__(self) -> None:
         if self.min_stripes > self.max_stripes:

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from fedlap.protocol.encoding import Identifier
+from fedlap.protocol.encoding import Count, Identifier
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.security.roles import NodeRole
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
@@ -80,6 +80,10 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     coordinators: Annotated[tuple[PeerConfig, ...], msgspec.Meta(min_length=1)]
     """The replicas that the node belongs to or works for. For a key holder: the key holders."""
     key_holder_policy: PrivacyPolicy | None = None
+    operator_holds_keys: bool | None = None
+    """For a key holder: its directory was written inside the cluster's. None counts as true."""
+    enrolled_count: Count | None = None
+    """For a key holder, which reads it again at each submission."""
 
 
 class NodeConfig(NodeSettings, frozen=True, kw_only=True):
