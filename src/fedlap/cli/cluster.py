@@ -13,6 +13,8 @@ from fedlap.cli.options import (
     ClusterOption,
     JsonOption,
     MaxEpsilonOption,
+    MaxTotalEpsilonOption,
+    RotationStepArgument,
     MinNoiseOption,
     MinSumSizeOption,
     ProfileOption,
@@ -35,20 +37,31 @@ KeyHoldersOption = Annotated[
     str | None,
     typer.Option(
         help="1 or 3 key holders on the coordinators' hosts, or their comma-separated HOST[:PORT] addresses. "
-        "Default: 3 with several coordinators, else 1. Give `init` 0 if another organisation runs them."
+        "Default: 3 with several coordinators, else 1. `init` creates none with 0, or off loopback."
+    ),
+]
+OperatorHoldsKeysOption = Annotated[
+    bool,
+    typer.Option(
+        "--operator-holds-keys",
+        help="Off loopback: create the key holders in the cluster's directory. "
+        "Whoever can read it can then read every update, and each privacy statement says so.",
     ),
 ]
 
 
 def print_nodes(directory: Path) -> None:
     from fedlap.operations.key_holders import describe_policy
-    from fedlap.operations.provisioning import get_node_directory, list_topologies
+    from fedlap.operations.provisioning import get_node_directory, is_inside_cluster, list_topologies
+    from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING
 
     for topology in list_topologies(directory):
         for peer in topology.peers:
             typer.echo(f"{peer.node_id:<15} {peer.url}  {get_node_directory(directory, peer.node_id)}")
         if topology.key_holder_policy is not None:
             typer.echo(describe_policy(topology.key_holder_policy))
+            if is_inside_cluster(get_node_directory(directory, topology.peers[0].node_id).parents[1]):
+                typer.echo(OPERATOR_KEYS_WARNING)
 
 
 @app.command("init")
@@ -64,10 +77,12 @@ def initialise_cluster(
         str, typer.Option(help="A number of local nodes, or comma-separated HOST[:PORT] addresses.")
     ] = "2",
     key_holders: KeyHoldersOption = None,
+    operator_holds_keys: OperatorHoldsKeysOption = False,
     min_sum_size: MinSumSizeOption = None,
     min_noise: MinNoiseOption = None,
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
+    max_total_epsilon: MaxTotalEpsilonOption = None,
     base_port: Annotated[int, typer.Option(help="First port for nodes without one.")] = 7400,
     public_url: Annotated[str | None, typer.Option(help=_PUBLIC_URL_HELP)] = None,
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
@@ -75,11 +90,16 @@ def initialise_cluster(
     """Create the keys, one directory per node, and the operator's access profile."""
     from fedlap.operations import changes
     from fedlap.operations.key_holders import PolicyOptions
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, list_topologies
 
-    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon)
-    changes.create_cluster(cluster, coordinators, aggregators, base_port, public_url, key_holders, options)
+    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
+    changes.create_cluster(cluster, coordinators, aggregators, base_port, public_url, key_holders, options, operator_holds_keys)
     print_nodes(cluster)
+    if len(list_topologies(cluster)) == 1:
+        typer.echo(
+            "No key holders yet. Another party runs `fedlap key-holder init` and `key-holder grant`, "
+            "and you `fedlap cluster add-key-holders --grant FILE`."
+        )
     typer.echo(f"Operator profile: {cluster / OPERATOR_PROFILE_NAME}")
     typer.echo(
         "Start local nodes with `fedlap cluster up`, or each on its host with `fedlap node DIRECTORY`."
@@ -156,10 +176,12 @@ def set_public_url(
 @app.command("add-key-holders")
 def add_key_holders(
     key_holders: KeyHoldersOption = None,
+    operator_holds_keys: OperatorHoldsKeysOption = False,
     min_sum_size: MinSumSizeOption = None,
     min_noise: MinNoiseOption = None,
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
+    max_total_epsilon: MaxTotalEpsilonOption = None,
     grant: Annotated[
         Path | None, typer.Option(help="Use the key holders whose `key-holder grant` wrote this file.")
     ] = None,
@@ -167,13 +189,15 @@ def add_key_holders(
 ) -> None:
     """Create key holders for a cluster that has none, or connect it to another organisation's."""
     from fedlap.operations import key_holders as setup
-    from fedlap.operations.provisioning import load_topology
+    from fedlap.operations import provisioning
 
-    options = setup.PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon)
+    options = setup.PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
     if grant is None:
-        setup.add_key_holders(cluster, setup.plan_key_holders(key_holders, options, load_topology(cluster)))
+        topology = provisioning.load_topology(cluster)
+        planned = setup.plan_key_holders(key_holders, options, topology, None, operator_holds_keys)
+        provisioning.add_key_holders(cluster, planned)
         print_nodes(cluster)
-    elif key_holders is not None or options != setup.PolicyOptions():
+    elif key_holders is not None or operator_holds_keys or options != setup.PolicyOptions():
         raise typer.BadParameter("with --grant, the key holders choose their own addresses and policy")
     else:
         setup.connect_key_holders(cluster, grant)
@@ -198,17 +222,14 @@ def undrain_aggregator(node_id: NodeId, profile: ProfileOption = DEFAULT_PROFILE
 
 @app.command("rotate")
 def rotate_key(
-    kind: Annotated[Literal["certificate", "token", "ticket"], typer.Argument(help="Which signing key.")],
-    step: Annotated[Literal["add", "activate", "retire"], typer.Argument(help="Run them in this order.")],
+    kind: Annotated[Literal["certificate", "token"], typer.Argument(help="Which signing key.")],
+    step: RotationStepArgument,
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Replace a signing key without downtime: trust a new key, sign with it, then drop the old one."""
     from fedlap.operations import changes
 
-    if kind == "ticket":
-        typer.echo("Tickets are no longer signed, so there is no ticket key to rotate.")
-    else:
-        typer.echo(f"{REDEPLOY_INSTRUCTION}\n{changes.rotate_key(cluster, kind, step)}")
+    typer.echo(f"{REDEPLOY_INSTRUCTION}\n{changes.rotate_key(cluster, kind, step)}")
 
 
 @app.command("renew")

@@ -11,9 +11,12 @@ from fedlap.cli.options import (
     AllowPlainOption,
     JsonOption,
     MaxEpsilonOption,
+    MaxTotalEpsilonOption,
+    RotationStepArgument,
     MinNoiseOption,
     MinSumSizeOption,
     run_operator_call,
+    send_enrolled_count,
 )
 
 app = typer.Typer(help="Run the key holders of secure aggregation, and enrol clients.", no_args_is_help=True)
@@ -41,14 +44,14 @@ def initialise_key_holders(
     min_noise: MinNoiseOption = None,
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
+    max_total_epsilon: MaxTotalEpsilonOption = None,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Create key holders apart from any cluster, as another team or organisation does."""
-    from fedlap.operations.key_holders import PolicyOptions, plan_key_holders
-    from fedlap.operations.provisioning import create_cluster_directory
+    from fedlap.operations.key_holders import PolicyOptions, create_separate_key_holders
 
-    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon)
-    create_cluster_directory(directory, plan_key_holders(key_holders, options, None))
+    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
+    create_separate_key_holders(directory, key_holders, options)
     cluster.print_nodes(directory)
     typer.echo("Start each with `fedlap node DIRECTORY`, and write a grant with `fedlap key-holder grant`.")
 
@@ -97,6 +100,7 @@ def enrol_devices(
         typer.echo(f"Enrolled {enrol_profiles(directory, paths)} profiles.")
     else:
         raise typer.BadParameter("give either --devices and --output, or PROFILES")
+    send_enrolled_count(directory)
 
 
 @app.command("set-policy")
@@ -105,18 +109,19 @@ def set_policy(
     min_noise: MinNoiseOption = None,
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
+    max_total_epsilon: MaxTotalEpsilonOption = None,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Change the given parts of the policy. A client follows it once it is enrolled again."""
     from fedlap.operations.key_holders import PolicyOptions, change_policy, describe_policy
 
-    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon)
+    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
     typer.echo(f"{describe_policy(change_policy(directory, options))}\n{_REDEPLOY_INSTRUCTION}")
 
 
 @app.command("status")
 def show_status(directory: DirectoryOption = _DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
-    """Show the key holders and each problem with its fix. Exits with status 1 on a problem."""
+    """Show the key holders and each problem, and send them the enrolled count. Exits with status 1 on a problem."""
     from fedlap.operations.diagnosis import diagnose_cluster, format_report
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
     from fedlap.protocol.encoding import encode_message
@@ -124,6 +129,7 @@ def show_status(directory: DirectoryOption = _DEFAULT_DIRECTORY, as_json: JsonOp
     statuses = run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.get_node_statuses(), _DIRECTORY_HINT
     )
+    send_enrolled_count(directory)
     report = diagnose_cluster(statuses, "key-holder")
     typer.echo(encode_message(report) if as_json else format_report(report))
     raise typer.Exit(1 if report.problems else 0)
@@ -146,7 +152,7 @@ def revoke_credential(
 @app.command("rotate")
 def rotate_key(
     kind: Annotated[Literal["identity", "certificate", "token"], typer.Argument(help="Which signing key.")],
-    step: Annotated[Literal["add", "activate", "retire"], typer.Argument(help="Run them in this order.")],
+    step: RotationStepArgument,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Replace a signing key without downtime. Envelope keys need no rotation: each job has its own."""

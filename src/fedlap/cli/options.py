@@ -3,7 +3,7 @@
 import importlib.util
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Literal, TypeVar
 
 import typer
 
@@ -43,7 +43,15 @@ AllowPlainOption = Annotated[
     ),
 ]
 MaxEpsilonOption = Annotated[
-    float | None, typer.Option(help="Largest epsilon of a client over all jobs. Default: no limit.")
+    float | None,
+    typer.Option(help="Largest epsilon of a job; inf permits no noise. Default: 8, and inf on loopback."),
+]
+MaxTotalEpsilonOption = Annotated[
+    float | None,
+    typer.Option(help="Largest epsilon of a client over all jobs. Default: a stated --max-epsilon, else inf."),
+]
+RotationStepArgument = Annotated[
+    Literal["add", "activate", "retire"], typer.Argument(help="Run them in this order.")
 ]
 PromptsOption = Annotated[
     Path | None,
@@ -75,6 +83,20 @@ def run_operator_call(
             return await call(client)
 
     return asyncio.run(run_call())
+
+
+def send_enrolled_count(directory: Path) -> None:
+    """Tell the key holders of `directory`, if it exists, how many clients they have enrolled."""
+    import asyncio
+
+    from fedlap.operations import key_holders
+
+    if directory.exists() and not asyncio.run(key_holders.send_enrolled_count(directory)):
+        typer.echo(
+            "The key holders did not answer. They learn the number of enrolled clients when their "
+            "directories are copied, or from `fedlap key-holder status`.",
+            err=True,
+        )
 
 
 def print_result(result: ResultT, format_result: Callable[[ResultT], str], as_json: bool) -> None:

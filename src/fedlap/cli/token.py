@@ -12,6 +12,7 @@ from fedlap.cli.options import (
     ClusterOption,
     ProfileOption,
     run_operator_call,
+    send_enrolled_count,
 )
 
 app = typer.Typer(help="Issue and revoke tokens.", no_args_is_help=True)
@@ -40,7 +41,7 @@ def issue_token(
     With --devices, print each client id and its token's id as CSV.
     """
     from fedlap.operations.device_profiles import read_client_ids, write_device_profiles
-    from fedlap.operations.provisioning import create_access_profile
+    from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, create_access_profile
     from fedlap.security.tokens import read_unverified_claims
     from fedlap.transport.config import write_access_profile
 
@@ -50,7 +51,7 @@ def issue_token(
         token_ids = write_device_profiles(cluster, read_client_ids(devices), output, days * 86_400)
         typer.echo("\n".join(map(",".join, [("client_id", "token_id"), *token_ids.items()])))
         typer.echo(f"Wrote {len(token_ids)} profiles to {output}.", err=True)
-        return
+        return send_enrolled_count(cluster / KEY_HOLDER_DIRECTORY_NAME)
     if subject is None:
         raise typer.BadParameter("give a SUBJECT or --devices FILE")
     profile = create_access_profile(cluster, role, subject, days * 86_400)
@@ -59,6 +60,8 @@ def issue_token(
     else:
         write_access_profile(output, profile)
     typer.echo(f"Issued token:{read_unverified_claims(profile.token).jti} to {role} {subject}.", err=True)
+    if role == "device":
+        send_enrolled_count(cluster / KEY_HOLDER_DIRECTORY_NAME)
 
 
 @app.command("revoke")

@@ -73,6 +73,7 @@ class KeyHolderLeader:
         self._leadership = leadership
         self._cache = cache
         self._verifier = verifier
+        self._revocations = revocations
         self._identity_key = identity_key
         self._lock = asyncio.Lock()
         self._check_lock = asyncio.Lock()
@@ -119,7 +120,7 @@ class KeyHolderLeader:
     async def get_policy(self, request: None) -> api.PolicyReply:
         """The count reaches the leader in its directory or through record_enrolled_count."""
         count = max(self._load_policy().enrolled_count, self.store.state.enrolled_count)
-        return replace(self._policy, enrolled_count=count)
+        return replace(self._policy, enrolled_count=max(count - self._revocations.count_subjects(), 0))
 
     async def record_enrolled_count(self, request: api.EnrolledCount) -> None:
         async with self._lock:

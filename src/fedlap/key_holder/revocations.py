@@ -3,13 +3,14 @@
 import asyncio
 from collections.abc import Iterable
 
-from fedlap.protocol.log import LogLoader, LogReference, LogSet
+from fedlap.protocol.log import Log, LogLoader, LogReference, LogSet
 from fedlap.replication.blobs import ReplicaBlobs
 
 
 class Revocations:
     def __init__(self, blobs: ReplicaBlobs) -> None:
         self.entries = LogSet()
+        self._log: Log[str] = Log()
         self._blobs = blobs
         self._loader = LogLoader(blobs.read_blob)
         self._lock = asyncio.Lock()
@@ -17,7 +18,11 @@ class Revocations:
 
     async def load_log(self, reference: LogReference[str]) -> None:
         async with self._lock:
-            self.entries.follow_log(await self._loader.load_log(reference, str))
+            self._log = await self._loader.load_log(reference, str)
+            self.entries.follow_log(self._log)
+
+    def count_subjects(self) -> int:
+        return sum(entry.startswith("subject:") for entry in self._log)
 
     async def write_entries(self, entries: Iterable[str], reference: LogReference[str]) -> LogReference[str]:
         """Append `entries` to the stored log `reference`. They take effect when the result is loaded."""

@@ -13,17 +13,19 @@ from fedlap.operations.addresses import (
     parse_peers,
     parse_public_url,
 )
-from fedlap.operations.key_holders import PolicyOptions, add_key_holders, plan_key_holders
+from fedlap.operations.key_holders import PolicyOptions, plan_key_holders
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     Topology,
+    add_key_holders,
     create_cluster_directory,
     get_node_directory,
+    has_topology,
     load_authority,
     load_topology,
     write_cluster,
 )
-from fedlap.protocol.errors import InvalidInputError, NotFoundError
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
 from fedlap.security.authority import KeyKind, RotationStep
 from fedlap.security.roles import USER_ROLES
@@ -43,8 +45,12 @@ def create_cluster(
     public_url: str | None = None,
     key_holders: str | None = None,
     policy_options: PolicyOptions | None = None,
+    operator_holds_keys: bool = False,
 ) -> None:
-    """Create a cluster. Each role is a number of nodes, or comma-separated addresses."""
+    """Create a cluster. Each role is a number of nodes, or comma-separated addresses.
+
+    Off loopback it gets key holders only with `operator_holds_keys`.
+    """
     coordinators = coordinators or ("3" if shutil.which("etcd") else "1")
     topology = Topology(
         coordinators=tuple(parse_peers("coordinator", coordinators, base_port)),
@@ -52,11 +58,16 @@ def create_cluster(
         public_url=public_url and parse_public_url(public_url),
     )
     options = policy_options or PolicyOptions()
-    if key_holders == "0":
-        if options != PolicyOptions():
-            raise InvalidInputError("the policy is the key holders', so a cluster without them takes none")
+    if (directory / KEY_HOLDER_DIRECTORY_NAME).exists() and not has_topology(directory):
+        raise ConflictError(f"{directory} holds key holders' keys; move {KEY_HOLDER_DIRECTORY_NAME} out of it")
+    if key_holders == "0" or not (key_holders or topology.is_loopback or operator_holds_keys):
+        if options != PolicyOptions() or operator_holds_keys:
+            raise InvalidInputError(
+                "this cluster gets no key holders, whose policy that is: give the options to "
+                "`fedlap key-holder init`, or create the key holders here with --operator-holds-keys"
+            )
         return create_cluster_directory(directory, topology)
-    key_holder_topology = plan_key_holders(key_holders, options, topology, base_port)
+    key_holder_topology = plan_key_holders(key_holders, options, topology, base_port, operator_holds_keys)
     create_cluster_directory(directory, topology)
     add_key_holders(directory, key_holder_topology)
 

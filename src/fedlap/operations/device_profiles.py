@@ -77,4 +77,5 @@ def write_device_profiles(
         # Two fsync calls per file would dominate the run time, and a lost profile can be issued again.
         write_toml_file(output_directory / f"{client_id}.toml", profile, is_durable=False)
         token_ids[client_id] = read_unverified_claims(profile.token).jti
+    issuer.record_enrolments(client_ids)
     return token_ids

@@ -1,7 +1,9 @@
 """Set-up of key holders. Their directory is a cluster directory with an authority of its own."""
 
+import asyncio
+import math
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,22 +11,31 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host, parse_peers
+from fedlap.operations.enrolment_registry import record_enrolments
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant
+from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
+    OPERATOR_PROFILE_NAME,
     Topology,
     create_cluster_directory,
-    has_topology,
+    is_inside_cluster,
     load_authority,
     load_topology,
     write_cluster,
 )
-from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
+
+_SEPARATION_ERROR = (
+    "an operator with the key holders' keys can read every update. Let another party run "
+    "`fedlap key-holder init HOSTS --directory DIRECTORY` and connect with "
+    "`fedlap cluster add-key-holders --grant`, or give the `cluster` command --operator-holds-keys"
+)
 
 
 @dataclass(frozen=True)
@@ -35,6 +46,7 @@ class PolicyOptions:
     min_noise: float | None = None
     allow_plain_updates: bool | None = None
     max_epsilon: float | None = None
+    max_total_epsilon: float | None = None
 
     def apply_to(self, policy: PrivacyPolicy) -> PrivacyPolicy:
         changes = {name: value for name, value in vars(self).items() if value is not None}
@@ -49,6 +61,7 @@ def plan_key_holders(
     options: PolicyOptions,
     cluster: Topology | None,
     base_port: int | None = None,
+    operator_holds_keys: bool = False,
 ) -> Topology:
     """Return key holders at `addresses`, a count or hosts. By default they share the coordinators' hosts."""
     other_peers = cluster.peers if cluster else ()
@@ -62,17 +75,18 @@ def plan_key_holders(
         ]
         addresses = ",".join(f"[{host}]" if ":" in host else host for host in hosts)
     peers = parse_peers("key_holder", addresses or "1", base_port, other_peers)
-    is_local = all(is_loopback_host(peer.host) for peer in (*peers, *other_peers))
-    is_demo = is_local and not (cluster and cluster.public_url)
-    policy = options.apply_to(DEMO_POLICY if is_demo else PrivacyPolicy())
-    return Topology(coordinators=tuple(peers), aggregators=(), key_holder_policy=policy)
+    topology = Topology(coordinators=tuple(peers), aggregators=(), key_holder_policy=PrivacyPolicy())
+    is_demo = topology.is_loopback and (cluster is None or cluster.is_loopback)
+    if cluster and not is_demo and not operator_holds_keys:
+        raise InvalidInputError(_SEPARATION_ERROR)
+    return replace(topology, key_holder_policy=options.apply_to(DEMO_POLICY if is_demo else PrivacyPolicy()))
 
 
-def add_key_holders(directory: Path, key_holders: Topology) -> None:
-    """Create `key_holders` inside the cluster `directory`, and connect its nodes to them."""
-    topology = load_topology(directory)
-    create_cluster_directory(directory / KEY_HOLDER_DIRECTORY_NAME, key_holders)
-    write_cluster(directory, topology, load_authority(directory))
+def create_separate_key_holders(directory: Path, addresses: str, options: PolicyOptions) -> None:
+    topology = plan_key_holders(addresses, options, None)
+    if not topology.is_loopback and is_inside_cluster(directory):
+        raise InvalidInputError(f"{directory} is inside a cluster's directory: {_SEPARATION_ERROR}")
+    create_cluster_directory(directory, topology)
 
 
 def connect_key_holders(directory: Path, grant_path: Path) -> None:
@@ -105,8 +119,8 @@ def enrol_profiles(directory: Path, profile_paths: Iterable[Path]) -> int:
 
     Whoever edits a profile can use its token and redirect its uploads, so only a cluster's operator may.
     """
-    enroller, profile_count = Enroller(load_policy(directory), load_authority(directory)), 0
-    if not has_topology(directory.resolve().parent):
+    enroller, client_ids = Enroller(load_policy(directory), load_authority(directory)), []
+    if not is_inside_cluster(directory):
         raise InvalidInputError(
             f"{directory} is not inside a cluster's directory, so these key holders must not handle "
             "profiles: use --devices and --output"
@@ -117,12 +131,13 @@ def enrol_profiles(directory: Path, profile_paths: Iterable[Path]) -> int:
             raise InvalidInputError(f"{path} has role {claims.role}; only a client's profile can be enrolled")
         enrolment = enroller.enrol_client(claims.sub, claims.exp - time.time())
         write_access_profile(path, replace(profile, privacy=enrolment))
-        profile_count += 1
-    return profile_count
+        client_ids.append(claims.sub)
+    record_enrolments(directory, client_ids)
+    return len(client_ids)
 
 
 def write_enrolments(
-    directory: Path, client_ids: Iterable[str], output_directory: Path, lifetime_seconds: float
+    directory: Path, client_ids: Sequence[str], output_directory: Path, lifetime_seconds: float
 ) -> None:
     """Write the EnrolmentFile CLIENT_ID.toml for each of `client_ids`."""
     enroller = Enroller(load_policy(directory), load_authority(directory))
@@ -130,13 +145,32 @@ def write_enrolments(
     for client_id in client_ids:
         enrolment = EnrolmentFile(enroller.enrol_client(client_id, lifetime_seconds))
         write_toml_file(output_directory / f"{client_id}.toml", enrolment, is_durable=False)
+    record_enrolments(directory, client_ids)
+
+
+async def send_enrolled_count(directory: Path) -> bool:
+    """Return whether the key holders have the count. On loopback they read it from `directory`."""
+    count = record_enrolments(directory)
+    if count and not load_topology(directory).is_loopback:
+        profile = load_access_profile(directory / OPERATOR_PROFILE_NAME)
+        try:
+            async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
+                await client.send_enrolled_count(count)
+        except (FedlapError, TimeoutError):
+            return False
+    return True
 
 
 def describe_policy(policy: PrivacyPolicy) -> str:
     terms = [f"sums of at least {policy.min_sum_size} clients"]
     terms += [f"a noise multiplier of at least {policy.min_noise:g}"] * bool(policy.min_noise)
-    terms += [f"epsilon at most {policy.max_epsilon} over all jobs"] * bool(policy.max_epsilon)
-    terms += ["plain updates allowed" if policy.allow_plain_updates else "no plain updates"]
+    if policy.job_epsilon < math.inf:
+        terms += [f"epsilon at most {policy.job_epsilon:g} per job"]
+    elif not policy.min_noise:
+        terms += ["no noise unless a job sets privacy_epsilon"]
+    terms += [f"at most {policy.total_epsilon:g} over all jobs"] * (policy.total_epsilon < math.inf)
+    allows_plain = policy.allow_plain_updates and policy.total_epsilon == math.inf
+    terms += ["plain updates allowed" if allows_plain else "no plain updates"]
     warning = " Sums this small protect no one: use it for demos." * (
         policy.min_sum_size == DEMO_MIN_SUM_SIZE
     )

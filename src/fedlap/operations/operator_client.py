@@ -18,6 +18,7 @@ from fedlap.protocol.accountability import (
     SignatureReply,
 )
 from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import AccessProfile, load_access_profile
@@ -25,7 +26,8 @@ from fedlap.transport.http_client import HttpClient, create_client_context
 
 ResultT = TypeVar("ResultT")
 
-_STATUS_TIMEOUT_SECONDS = 3.0
+ADVISORY_TIMEOUT_SECONDS = 3.0
+"""For a request without whose answer a command continues."""
 _CALL_TIMEOUT_SECONDS = 10.0
 # A submission returns once a majority of coordinators holds the whole model.
 _SUBMIT_TIMEOUT_SECONDS = 1800.0
@@ -85,6 +87,14 @@ class OperatorClient:
         """Add token:ID or subject:NAME to the revocation list."""
         await self._call_leader("POST", api.REVOCATIONS_PATH, api.Revocation(entry))
 
+    async def get_policy(self) -> PolicyReply:
+        """Return the policy of the cluster's key holders."""
+        return await self._call_leader("GET", api.POLICY_PATH, None, PolicyReply)
+
+    async def send_enrolled_count(self, count: int) -> None:
+        """The profile must be that of the key holders."""
+        await self._call_leader("POST", ENROLLED_COUNT_PATH, EnrolledCount(count))
+
     async def drain_aggregator(self, node_id: str, is_draining: bool = True) -> None:
         await self._call_leader("POST", api.DRAIN_PATH, api.DrainRequest(node_id, is_draining))
 
@@ -122,7 +132,7 @@ class OperatorClient:
                     "GET",
                     url + api.NODE_STATUS_PATH,
                     reply_type=api.CoordinatorStatus,
-                    timeout_seconds=_STATUS_TIMEOUT_SECONDS,
+                    timeout_seconds=ADVISORY_TIMEOUT_SECONDS,
                 )
             except UnavailableError as error:
                 return error

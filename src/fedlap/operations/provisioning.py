@@ -7,7 +7,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from fedlap.operations.addresses import choose_listen_host
+from fedlap.operations.addresses import choose_listen_host, is_loopback_host
+from fedlap.operations.enrolment_registry import record_enrolments
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.node_certificates import build_trust_bundle, write_node_certificates
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
@@ -64,6 +65,10 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def peers(self) -> tuple[PeerConfig, ...]:
         return self.coordinators + self.aggregators
 
+    @property
+    def is_loopback(self) -> bool:
+        return self.public_url is None and all(is_loopback_host(peer.host) for peer in self.peers)
+
     def get_role(self, peer: PeerConfig) -> NodeRole:
         if self.key_holder_policy is not None:
             return "key_holder"
@@ -95,13 +100,21 @@ def initialise_cluster(
     policy: PrivacyPolicy | None = None,
 ) -> None:
     """Create a cluster directory at the given addresses, with that of `key_holders` inside it."""
-    topology = Topology(coordinators=tuple(coordinators), aggregators=tuple(aggregators))
+    create_cluster_directory(
+        directory, Topology(coordinators=tuple(coordinators), aggregators=tuple(aggregators))
+    )
     if key_holders:
         key_holder_topology = Topology(
             coordinators=tuple(key_holders), aggregators=(), key_holder_policy=policy or PrivacyPolicy()
         )
-        create_cluster_directory(directory / KEY_HOLDER_DIRECTORY_NAME, key_holder_topology)
-    create_cluster_directory(directory, topology)
+        add_key_holders(directory, key_holder_topology)
+
+
+def add_key_holders(directory: Path, key_holders: Topology) -> None:
+    """Create `key_holders` inside the cluster `directory`, and connect its nodes to them."""
+    topology = load_topology(directory)
+    create_cluster_directory(directory / KEY_HOLDER_DIRECTORY_NAME, key_holders)
+    write_cluster(directory, topology, load_authority(directory))
 
 
 def create_cluster_directory(directory: Path, topology: Topology) -> None:
@@ -151,6 +164,10 @@ def has_topology(directory: Path) -> bool:
     return (directory / _TOPOLOGY_FILE_NAME).exists()
 
 
+def is_inside_cluster(directory: Path) -> bool:
+    return any(map(has_topology, directory.resolve().parents))
+
+
 def load_topology(directory: Path) -> Topology:
     if not has_topology(directory):
         raise NotFoundError(f"{directory} is not a cluster directory; create one with `fedlap cluster init`")
@@ -171,10 +188,11 @@ class ProfileIssuer:
     def __init__(self, directory: Path) -> None:
         self._topology, authority = load_topology(directory), load_authority(directory)
         self._authority = authority
+        self._key_holder_directory = directory / KEY_HOLDER_DIRECTORY_NAME
         self._enroller = None
         for topology in list_topologies(directory)[1:]:
             policy = topology.key_holder_policy or PrivacyPolicy()
-            self._enroller = Enroller(policy, load_authority(directory / KEY_HOLDER_DIRECTORY_NAME))
+            self._enroller = Enroller(policy, load_authority(self._key_holder_directory))
         self._token_issuer = authority.create_token_issuer()
         node_directories = (get_node_directory(directory, peer.node_id) for peer in self._topology.peers)
         configs = (load_node_config(path) for path in node_directories if (path / NODE_FILE_NAME).exists())
@@ -195,6 +213,11 @@ class ProfileIssuer:
             else None,
         )
 
+    def record_enrolments(self, client_ids: Sequence[str]) -> None:
+        """Count the clients whose profiles were created, if those hold an enrolment."""
+        if self._enroller:
+            record_enrolments(self._key_holder_directory, client_ids)
+
     def create_grant(self) -> KeyHolderGrant:
         """The directory must be that of key holders."""
         urls = tuple(peer.url for peer in self._topology.coordinators)
@@ -204,7 +227,11 @@ class ProfileIssuer:
 def create_access_profile(
     directory: Path, role: Role, subject: str, lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS
 ) -> AccessProfile:
-    return ProfileIssuer(directory).create_profile(role, subject, lifetime_seconds)
+    issuer = ProfileIssuer(directory)
+    profile = issuer.create_profile(role, subject, lifetime_seconds)
+    if role == "device":
+        issuer.record_enrolments([subject])
+    return profile
 
 
 def _load_grant(directory: Path) -> KeyHolderGrant | None:
@@ -216,12 +243,14 @@ def _load_grant(directory: Path) -> KeyHolderGrant | None:
 
 def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> NodeConfig:
     node_directory = get_node_directory(directory, peer.node_id)
+    operator_holds_keys = is_inside_cluster(directory) if topology.key_holder_policy else None
     if (node_directory / NODE_FILE_NAME).exists():
         update_node_settings(
             node_directory,
             coordinators=topology.coordinators,
             public_url=topology.public_url,
             key_holder_policy=topology.key_holder_policy,
+            operator_holds_keys=operator_holds_keys,
         )
     else:
         settings = NodeSettings(
@@ -233,6 +262,7 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
             public_url=topology.public_url,
             coordinators=topology.coordinators,
             key_holder_policy=topology.key_holder_policy,
+            operator_holds_keys=operator_holds_keys,
         )
         write_toml_file(node_directory / NODE_FILE_NAME, settings)
     return load_node_config(node_directory)

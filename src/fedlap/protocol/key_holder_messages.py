@@ -33,7 +33,7 @@ class PolicyReply(Message, frozen=True):
     policy: PrivacyPolicy
     identity_keys: tuple[Key, ...]
     enrolled_count: Count = 0
-    """Distinct clients with a credential. 0 if unknown."""
+    """Distinct clients with a credential, less the revoked subjects. 0 if unknown."""
     operator_holds_keys: bool = False
     """The key holders' directory is inside the cluster's, or was written before this was recorded."""
 

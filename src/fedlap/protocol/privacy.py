@@ -15,6 +15,10 @@ DEMO_MIN_SUM_SIZE = 2
 DEFAULT_MIN_SUM_SIZE = 100
 MAX_REPORTED_RANGES = 32
 PLAIN_PRIVACY = "Plain updates: aggregators can read each client's update. No noise, and no formal guarantee."
+OPERATOR_KEYS_WARNING = (
+    "The operator holds the key holders' keys, so it can read every update: "
+    "the masks and the noise protect only against others."
+)
 
 RingBits = Literal[12, 16, 20, 24, 32]
 Key = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]

@@ -45,6 +45,7 @@ class OperatorApi:
             web.get(api.JOBS_PATH, self._list_jobs, roles=USER_ROLES),
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
             web.get(api.OPERATOR_BLOB_PATH, self._send_blob, roles=USER_ROLES),
+            web.get(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
             web.post(api.JOBS_PATH, self._submit_job, roles=_JOB_ROLES),
@@ -69,6 +70,9 @@ class OperatorApi:
         await leader.store.prefetch_blobs(job.permanent_blobs)
         await leader.store.update_state(lambda state: add_job(state, job, self._retained_job_count), actor)
         return create_response(leader.describe_job(leader.store.state.get_job(job.job_id)))
+
+    async def _get_policy(self, request: web.Request) -> web.Response:
+        return create_response(await self._require_leader().key_holders.get_policy())
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
