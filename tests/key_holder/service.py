@@ -2,20 +2,22 @@
 
 import asyncio
 import contextlib
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from fedlap.aggregation.range_check import create_range_query
+from fedlap.aggregation.masked_format import compute_check_digest
 from fedlap.key_holder.leader import KeyHolderLeader
+from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import UnavailableError
-from fedlap.protocol.privacy import ROW_PARAMETERS
+from fedlap.protocol.privacy import DEMO_POLICY
 from fedlap.security.authority import create_authority
 from fedlap.security.tokens import TokenVerifier
-from tests.support.masking import DEMO_POLICY, IDENTITY_KEY, IDENTITY_KEYS, UPDATE_RMS, MaskedJob
+from tests.support.masking import IDENTITY_KEY, IDENTITY_KEYS, UPDATE_RMS, MaskedJob, create_range_query
 
 
 class MemoryRecord:
@@ -23,10 +25,17 @@ class MemoryRecord:
 
     def __init__(self):
         self.payload, self.blobs, self.is_failing = None, {}, False
+        self.written_bytes = 0
 
-    async def write(self, payload, blobs):
+    async def write(self, payload, blobs, indexes=()):
         await self.confirm()
-        self.payload, self.blobs = payload, {digest: self.blobs[digest] for digest in blobs}
+        live, pending = set(blobs), list(indexes)
+        for digest in pending:
+            links = json.loads(self.blobs[digest])
+            live.update([digest, *links["blobs"]])
+            pending += links["indexes"]
+        self.payload, self.blobs = payload, {digest: self.blobs[digest] for digest in live}
+        self.written_bytes += len(payload)
 
     async def confirm(self):
         await asyncio.sleep(0)
@@ -35,6 +44,7 @@ class MemoryRecord:
 
     async def write_blob(self, data):
         self.blobs[compute_digest(data)] = data
+        self.written_bytes += len(data)
         return compute_digest(data)
 
     async def read_blob(self, digest):
@@ -42,11 +52,11 @@ class MemoryRecord:
 
 
 class KeyHolders:
-    def __init__(self, executor, policy):
-        self.record, self.policy, self.authority = MemoryRecord(), policy, create_authority()
+    def __init__(self, executor, policy, record):
+        self.record, self.policy, self.authority = record, policy, create_authority()
         self._executor, self.task = executor, None
 
-    def restart(self):
+    async def restart(self):
         """Replace the leader with one that knows only the record."""
         if self.task:
             self.task.cancel()
@@ -55,7 +65,12 @@ class KeyHolders:
         )
         self.cache = RoundCache(self.record.read_blob, self._executor)
         policy = api.PolicyReply(self.policy, IDENTITY_KEYS)
-        self.leader = KeyHolderLeader(self.record, self.record, self.cache, verifier, IDENTITY_KEY, policy)
+        revocations = Revocations(self.record)
+        verifier.set_revocations(revocations.entries)
+        self.leader = KeyHolderLeader(
+            self.record, self.record, self.cache, verifier, revocations, IDENTITY_KEY, lambda: policy
+        )
+        await self.leader.store.start_term()
         self.task = asyncio.create_task(self.leader.run())
 
     async def start_job(self, job_id="job", parameter_count=3000, **settings):
@@ -86,11 +101,20 @@ class KeyHolders:
         assert await self.check_updates(updates, round_number) == ["accepted"] * count
         return updates
 
-    async def release_round(self, updates, round_number=1):
-        contributions = tuple(item for _, item in updates)
-        return await self.leader.release_round(
-            api.ReleaseRequest(self.get_reference(round_number), contributions)
+    def fold_updates(self, updates):
+        scheme = self.job.scheme
+        sums = np.zeros(scheme.count_sums(self.job.parameter_count), scheme.sum_dtype)
+        scheme.fold_updates(sums, 0, [payload for payload, _ in updates])
+        return sums
+
+    async def release_round(self, updates, round_number=1, summed_updates=None):
+        digest = compute_check_digest(
+            self.fold_updates(summed_updates or updates), self.job.masking.ring_bits
         )
+        request = api.ReleaseRequest(
+            self.get_reference(round_number), tuple(item for _, item in updates), digest
+        )
+        return await self.leader.release_round(request)
 
     async def read_mask_sum(self, start=0, stop=None, round_number=1):
         stop = stop or self.job.scheme.count_sums(self.job.parameter_count)
@@ -99,20 +123,22 @@ class KeyHolders:
         )
 
     async def compute_mean(self, updates, round_number=1):
-        """Release `updates`, and return their mean as the coordinator computes it."""
+        """Release `updates`, and return the mean of their trained values as the coordinator computes it."""
         await self.release_round(updates, round_number)
-        scheme, sums = self.job.scheme, -await self.read_mask_sum(round_number=round_number)
-        scheme.fold_updates(sums, 0, [payload for payload, _ in updates])
-        divisors = scheme.compute_divisors([item for _, item in updates])
-        scheme.verify_check_row(sums[-ROW_PARAMETERS:], divisors)
-        return scheme.finalise_mean(sums, divisors)[: self.job.parameter_count]
+        mask_sums, contributions = (
+            await self.read_mask_sum(round_number=round_number),
+            [item for _, item in updates],
+        )
+        return self.job.scheme.unmask_round(
+            round_number, contributions, self.fold_updates(updates), mask_sums
+        ).mean
 
 
 @contextlib.asynccontextmanager
-async def run_key_holders(policy=DEMO_POLICY, **settings):
+async def run_key_holders(policy=DEMO_POLICY, record=None, **settings):
     with ThreadPoolExecutor(2) as executor:
-        holders = KeyHolders(executor, policy)
-        holders.restart()
+        holders = KeyHolders(executor, policy, record or MemoryRecord())
+        await holders.restart()
         try:
             await holders.start_job(**settings)
             yield holders

@@ -5,7 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masked import compute_max_norm
+from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.noise import compute_max_norm
+from fedlap.codec.ring import centre_words
+from fedlap.key_holder.mask_sums import Mask, add_masks
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import InvalidInputError
@@ -20,8 +23,8 @@ POLICY = PrivacyPolicy(min_sum_size=2, min_noise=0.1, max_epsilon=8)
     ("changes", "cause"),
     [
         # This deviation overflows int64, and float64 has no low bits at that size.
-        ({"clip_level": 1e12, "noise_multiplier": 1e4}, "does not fit"),
-        ({"noise_multiplier": 1e4}, "does not fit"),
+        ({"clip_level": 1e12, "noise_multiplier": 1e4}, "too large"),
+        ({"noise_multiplier": 1e4}, "too large"),
         ({"max_level": 2**23}, "max_level"),
     ],
 )
@@ -49,12 +52,12 @@ async def test_envelope_of_a_descriptor_that_was_not_registered_does_not_open():
 
 def test_norm_is_clipped_at_a_scale_whose_inverse_overflows_float32():
     job = MaskedJob(2**16)
-    masking = replace(job.masking, scale=1e-60)
-    scheme = create_scheme(replace(job.descriptor, masking=masking), job.digest)
+    job.set_descriptor(replace(job.descriptor, masking=replace(job.masking, scale=1e-60)))
     delta = np.full(2**16, 1e-40 * UPDATE_RMS, np.float32)
-    first_index = 64 * job.create_metadata().terms.first_stripe
-    delta[first_index : first_index + 2] = 0
-    encoder = scheme.create_encoder(job.create_metadata(), bytes(32))
-    encoder.encode_update(delta)
-    levels = encoder.round_chunk(0, delta).astype(np.float64)
-    assert np.linalg.norm(levels) <= compute_max_norm(masking, 2**16, masking.max_stripes)
+    delta[:2] = 0
+    payload, contribution = job.encode_update(delta)
+    sums = np.zeros(job.scheme.count_sums(2**16), job.scheme.sum_dtype)
+    job.scheme.fold_updates(sums, 0, [payload])
+    add_masks(sums, 0, [Mask(bytes.fromhex(job.open_envelope(payload).mask_seed), sums.size, "")], -1)
+    levels = centre_words(sums, job.masking.ring_bits)[FIRST_VALUE_SUM:].astype(np.float64)
+    assert np.linalg.norm(levels) <= compute_max_norm(job.masking, 2**16, contribution.stripe_count)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 import signal
 
@@ -9,8 +10,8 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
+from fedlap.aggregation.masked_format import compute_check_digest
 from fedlap.aggregation.policy import find_policy_violation
-from fedlap.aggregation.range_check import create_range_query
 from fedlap.cli.main import app
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.processes import NodeProcesses
@@ -19,12 +20,13 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PrivacyPolicy
 from fedlap.replication.messages import REPLICA_PATH
+from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.transport.config import load_access_profile
 from tests.support.cluster import provision_cluster, wait_until
-from tests.support.masking import MaskedJob
+from tests.support.masking import MaskedJob, create_range_query
 
 POLICY = PrivacyPolicy(min_sum_size=2, min_noise=0.1)
 
@@ -70,23 +72,31 @@ async def test_one_release_survives_a_pause_and_old_and_empty_disks(tmp_path):
         await nodes.wait_until_ready()
 
     async def release_round(contributions):
-        release = await coordinator.request_release(reference, contributions, 2.0)
-        return release, await coordinator.fetch_mask_sum(api.MaskSumRequest(reference, 0, 4096), 2.0)
+        release = await coordinator.request_release(reference, contributions, check_digest, 2.0)
+        return release, await coordinator.fetch_mask_sum(api.MaskSumRequest(reference, 0, 3000), 2.0)
 
+    create_access_profile(tmp_path, "device", "client-0")
     try:
         for node_id in node_ids:
             nodes.start_node(node_id)
         await nodes.wait_until_ready()
-        assert (await coordinator.get_policy()).policy == POLICY
+        reply = await coordinator.get_policy()
+        assert (reply.policy, reply.enrolled_count, reply.operator_holds_keys) == (POLICY, 1, True)
         job = MaskedJob(3000, POLICY, await coordinator.create_key("job"), clients_per_round=4)
         await coordinator.register_job(encode_message(job.descriptor))
         enrolments = [create_access_profile(tmp_path, "device", f"client-{i}").privacy for i in range(4)]
         assert find_policy_violation(job.descriptor, enrolments[0], enrolments[0].identity_keys) is None
+        assert (await coordinator.get_policy()).enrolled_count == 4
+        await operator.send_enrolled_count(9)
+        assert (await coordinator.get_policy()).enrolled_count == 9
         updates = [
             job.encode_update(np.zeros(3000, np.float32), index, credential=enrolment.credential)
             for index, enrolment in enumerate(enrolments)
         ]
         reference, contributions = api.RoundReference(job.digest, 1), [item for _, item in updates]
+        sums = np.zeros(64, job.scheme.sum_dtype)
+        job.scheme.fold_updates(sums, 0, [payload for payload, _ in updates])
+        check_digest = compute_check_digest(sums, job.masking.ring_bits)
         queries = tuple(create_range_query(payload, item.digest) for payload, item in updates)
         reply = await aggregator.check_updates(api.CheckRequest(reference, queries), 10.0)
         assert {result.verdict for result in reply.results} == {"accepted"}
@@ -96,7 +106,7 @@ async def test_one_release_survives_a_pause_and_old_and_empty_disks(tmp_path):
         assert not [path for path in data_paths if is_readable_by_others(path)]
         leader_url = load_topology(nodes.directory).get_peer(leader_id).url
         with pytest.raises(ForbiddenError):
-            await aggregator.request_release(reference, contributions, 2.0)
+            await aggregator.request_release(reference, contributions, check_digest, 2.0)
         for method, path in (("GET", NODE_BLOB_PATH.format(digest=job.digest)), ("POST", REPLICA_PATH)):
             with pytest.raises(ForbiddenError):
                 await intruder.http.request_json(method, leader_url + path, timeout_seconds=60)
@@ -122,28 +132,56 @@ async def test_one_release_survives_a_pause_and_old_and_empty_disks(tmp_path):
         await asyncio.gather(operator.http.close_connections(), intruder.http.close_connections())
 
 
+@pytest.fixture
+def sent_counts(monkeypatch):
+    """Replaces the request to key holders off loopback, whose hosts do not exist."""
+    counts = []
+
+    async def send_enrolled_count(client, count):
+        counts.append(count)
+        raise UnavailableError("no key holder answered")
+
+    monkeypatch.setattr(OperatorClient, "send_enrolled_count", send_enrolled_count)
+    return counts
+
+
 @pytest.mark.parametrize(
-    ("options", "key_holder_count", "min_sum_size"),
+    ("options", "key_holder_count", "min_sum_size", "epsilons"),
     [
-        ("--coordinators 1", 1, 2),
-        ("--coordinators 3 --min-sum-size 7", 3, 7),
-        ("--coordinators 1 --public-url https://example.com", 1, 100),
-        ("--coordinators a,b,c --aggregators a", 3, 100),
-        ("--coordinators 3 --key-holders 1 --aggregators a", 1, 100),
-        ("--coordinators 1 --key-holders k1,k2,k3", 3, 100),
+        ("--coordinators 1", 1, 2, (math.inf, math.inf)),
+        ("--coordinators 3 --min-sum-size 7 --max-epsilon 4 --max-total-epsilon 9", 3, 7, (4, 9)),
+        ("--coordinators 1 --public-url https://example.com --operator-holds-keys", 1, 100, (8, math.inf)),
+        ("--coordinators a,b,c --aggregators a --operator-holds-keys --max-epsilon 4", 3, 100, (4, 4)),
+        ("--coordinators 1 --key-holders k1,k2,k3 --operator-holds-keys", 3, 100, (8, math.inf)),
     ],
 )
-def test_init_and_issue_need_no_extra_step(tmp_path, options, key_holder_count, min_sum_size):
+def test_init_and_issue_need_no_extra_step(
+    tmp_path, sent_counts, options, key_holder_count, min_sum_size, epsilons
+):
     output = run_command("cluster", "init", "--cluster", tmp_path, *options.split())
     assert output.count("key-holders/nodes/") == key_holder_count
+    assert OPERATOR_KEYS_WARNING in output and ("no noise" in output) == (epsilons[0] == math.inf)
     run_command("token", "issue", "phone", "--cluster", tmp_path, "--output", tmp_path / "phone.toml")
     privacy = load_access_profile(tmp_path / "phone.toml").privacy
     assert (privacy.min_sum_size, privacy.allow_plain_updates) == (min_sum_size, False)
+    assert (privacy.job_epsilon, privacy.total_epsilon) == epsilons
+    assert sent_counts == [1] * (key_holder_count == 3 and min_sum_size == 100)
     assert privacy.credential and privacy.identity_keys
 
 
 @pytest.mark.parametrize(
-    "options", ["--key-holders 2", "--key-holders 5", "--min-sum-size 1", "--min-noise nan"]
+    "options",
+    [
+        "--key-holders 2",
+        "--key-holders 5",
+        "--min-sum-size 1",
+        "--min-noise nan",
+        "--max-epsilon nan",
+        "--max-total-epsilon 0",
+        "--key-holders k1,k2,k3",
+        "--aggregators a --key-holders 1",
+        "--aggregators a --max-epsilon 4",
+    ],
 )
 def test_invalid_options_create_nothing(tmp_path, options):
     with pytest.raises(InvalidInputError):
@@ -151,7 +189,19 @@ def test_invalid_options_create_nothing(tmp_path, options):
     assert not list(tmp_path.iterdir())
 
 
-def test_another_organisation_keeps_its_keys_and_enrols_the_devices(tmp_path):
+@pytest.mark.parametrize("option", ["--aggregators=a", "--public-url=https://example.com"])
+def test_operator_off_loopback_gets_no_key_of_the_key_holders_unasked(tmp_path, option):
+    assert "No key holders yet" in run_command("cluster", "init", "--cluster", tmp_path, option)
+    for command in (
+        ("cluster", "add-key-holders", "--cluster", tmp_path),
+        ("key-holder", "init", "k1,k2,k3", "--directory", tmp_path / "key-holders"),
+    ):
+        with pytest.raises(InvalidInputError, match="--operator-holds-keys"):
+            run_command(*command)
+    assert not list(tmp_path.rglob("key-holder*"))
+
+
+def test_another_organisation_keeps_its_keys_and_enrols_the_devices(tmp_path, sent_counts):
     cluster, holders, profile_path = tmp_path / "cluster", tmp_path / "holders", tmp_path / "phone.toml"
     run_command("cluster", "init", "--cluster", cluster, "--key-holders", "0")
     run_command("key-holder", "init", "k1,k2,k3", "--directory", holders, "--min-noise", "0.1")
@@ -167,10 +217,13 @@ def test_another_organisation_keeps_its_keys_and_enrols_the_devices(tmp_path):
     run_command("key-holder", "rotate", "identity", "add", "--directory", holders)
     with pytest.raises(InvalidInputError, match="must not handle profiles"):
         run_command("key-holder", "enrol", profile_path, "--directory", holders)
-    (tmp_path / "devices.txt").write_text("phone")
+    (tmp_path / "devices.txt").write_text("client_id\nphone-1")
     options = ("--devices", tmp_path / "devices.txt", "--output", tmp_path / "enrolments")
-    run_command("key-holder", "enrol", *options, "--directory", holders)
-    enrolment_path = tmp_path / "enrolments" / "phone.toml"
+    for _ in range(2):
+        assert "did not answer" in run_command("key-holder", "enrol", *options, "--directory", holders)
+    config = load_node_config(get_node_directory(holders, "key-holder-3"))
+    assert (sent_counts, config.enrolled_count, config.operator_holds_keys) == ([1, 1], 1, False)
+    enrolment_path = tmp_path / "enrolments" / "phone-1.toml"
     privacy = load_access_profile(profile_path, enrolment_path).privacy
     enrolment_path.write_text('coordinator_urls = ["https://k1"]\n' + enrolment_path.read_text())
     with pytest.raises(InvalidInputError, match="coordinator_urls"):

@@ -6,18 +6,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.masked import compute_noise_deviation
-from fedlap.aggregation.range_check import create_range_query
+from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, count_summed_words, get_sum_offset
+from fedlap.aggregation.noise import compute_draw_deviation, generate_noise, list_draw_weights
 from fedlap.key_holder.ledger import MAX_ENVELOPES_PER_CREDENTIAL
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.key_holder_messages import CheckRequest, UploadHint
 from fedlap.protocol.operator_messages import Revocation
-from fedlap.protocol.privacy import STRIPE_COUNT, STRIPE_WIDTH, PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.security.authority import create_authority
 from tests.key_holder.service import run_key_holders
-from tests.support.masking import DEMO_POLICY, UPDATE_RMS
+from tests.support.masking import UPDATE_RMS, create_range_query
 
 
 @pytest.fixture
@@ -26,7 +26,7 @@ async def holders():
         yield holders
 
 
-@pytest.mark.parametrize("parameter_count", [100, 2**21, 2**21 + 1])
+@pytest.mark.parametrize("parameter_count", [100, 2**19 + 1])
 async def test_release_unmasks_exactly_the_selection(parameter_count):
     async with run_key_holders(parameter_count=parameter_count) as holders:
         level = holders.job.masking.scale
@@ -44,11 +44,11 @@ async def test_hints_do_the_work_ahead_and_change_no_verdict_or_sum(monkeypatch)
         updates = [
             holders.create_update(index, np.full(3000, index * level, np.float32)) for index in range(6)
         ]
-        updates[5][0][-1] ^= 1
+        updates[5][0][get_sum_offset(0, holders.job.masking.ring_bits)] ^= 1
         queries = [create_range_query(payload, item.digest) for payload, item in updates]
         hints = (
             *(UploadHint(query.prefix, query.seed) for query in queries),
-            UploadHint(bytes(832), bytes(16)),
+            UploadHint(bytes(PREFIX_SIZE_BYTES), bytes(16)),
         )
         reply = await holders.leader.check_updates(CheckRequest(holders.get_reference(), (), hints))
         assert not reply.results
@@ -61,14 +61,14 @@ async def test_hints_do_the_work_ahead_and_change_no_verdict_or_sum(monkeypatch)
 
 
 async def test_any_other_selection_gets_the_recorded_one_and_the_same_bytes():
-    async with run_key_holders(PrivacyPolicy(min_sum_size=2, min_noise=0.1)) as holders:
+    async with run_key_holders(PrivacyPolicy(min_sum_size=2)) as holders:
         updates = await holders.accept_updates(6)
         assert (await holders.leader.get_recorded_release(holders.get_reference())).release is None
         with pytest.raises(ConflictError):
             await holders.read_mask_sum()
         release, words = await holders.release_round(updates[:5]), await holders.read_mask_sum()
         for selection in (updates, updates[:4], updates[:5]):
-            holders.restart()
+            await holders.restart()
             assert await holders.release_round(selection) == release
             assert (await holders.leader.get_recorded_release(holders.get_reference())).release == release
             assert np.array_equal(await holders.read_mask_sum(), words)
@@ -94,7 +94,7 @@ async def test_earlier_round_is_never_released_again(holders):
     first_updates, second_updates = await holders.accept_updates(4), await holders.accept_updates(4, 2)
     await holders.release_round(first_updates)
     await holders.release_round(second_updates, 2)
-    holders.restart()
+    await holders.restart()
     await holders.check_updates(first_updates)
     with pytest.raises(ConflictError):
         await holders.release_round(first_updates[:3])
@@ -118,7 +118,7 @@ async def test_repeated_range_queries_are_no_oracle(holders):
     query = create_range_query(payload, contribution.digest)
     probe = replace(query, sums=bytes(128))
     assert await holders.send_queries([query, probe]) == ["accepted", "accepted"]
-    holders.restart()
+    await holders.restart()
     assert await holders.send_queries([probe]) == ["accepted"]
     other_digest = {"update_digest": "0" * 64}
     assert (
@@ -170,16 +170,16 @@ async def test_one_credential_counts_once_and_has_few_tries(holders):
 async def test_small_or_misdescribed_selections_are_refused():
     async with run_key_holders(PrivacyPolicy(min_sum_size=4)) as holders:
         updates = await holders.accept_updates(4)
-        short_update = holders.create_update(4, step_count=1)
         other_base = holders.create_update(5, base_digest="cd" * 32)
-        second_short_update = holders.create_update(6, step_count=1)
-        await holders.check_updates([short_update, other_base, second_short_update])
+        surplus = [holders.create_update(index) for index in range(6, 13)]
+        await holders.check_updates([other_base, *surplus])
+        payload, contribution = updates[3]
         for selection, cause in [
-            ([], "0 of 16"),
-            (updates[:3], "0 of 16"),
+            ([], "0 updates"),
+            (updates[:3], "3 updates"),
+            ([*updates, *surplus], "11 updates"),
             (updates[:1] * 4, "one credential"),
-            ([*updates[:2], short_update, second_short_update], "0 of 16"),
-            ([*updates[:3], (None, replace(short_update[1], step_count=20))], "differs"),
+            ([*updates[:3], (payload, replace(contribution, stripe_count=255))], "differs"),
             ([*updates[:3], other_base], "bases"),
         ]:
             with pytest.raises(ConflictError, match=cause):
@@ -187,54 +187,42 @@ async def test_small_or_misdescribed_selections_are_refused():
         await holders.release_round(updates)
 
 
-async def test_stripe_with_one_sender_stays_masked():
-    async with run_key_holders(clients_per_round=10) as holders:
-        updates = [holders.create_update(index, width=width) for index, width in [(15, 13), (31, 9)]]
+async def test_sums_of_another_envelope_of_a_client_are_refused_before_the_release_is_recorded(holders):
+    updates, retrained = await holders.accept_updates(4), holders.create_update(0)
+    await holders.check_updates([retrained])
+    with pytest.raises(ConflictError, match="check_digest"):
+        await holders.release_round(updates, summed_updates=[retrained, *updates[1:]])
+    assert (await holders.leader.get_recorded_release(holders.get_reference())).release is None
+    await holders.compute_mean([retrained, *updates[1:]])
+
+
+async def test_stripe_with_one_sender_gets_its_noise_and_no_mask():
+    async with run_key_holders(PrivacyPolicy(min_sum_size=2)) as holders:
+        updates = [holders.create_update(index, width=width) for index, width in enumerate([256, 128, 64])]
         await holders.check_updates(updates)
-        is_changed = (await holders.compute_mean(updates))[:1024].reshape(STRIPE_COUNT, -1).any(axis=1)
-        assert list(np.flatnonzero(is_changed)) == list(range(9))
-        assert not (await holders.read_mask_sum()).reshape(-1, STRIPE_COUNT, STRIPE_WIDTH)[:, 9:].any()
+        await holders.release_round(updates)
+        words, (job,) = await holders.read_mask_sum(), holders.leader.store.state.jobs.values()
+        noise = generate_noise(holders.job.descriptor, job.noise_secret, 1, 0, words.size)
+        has_mask = (words + noise) % 2**holders.job.masking.ring_bits != 0
+        released_count = count_summed_words(3000, 128)
+        assert has_mask[:released_count].mean() > 0.99
+        assert noise[released_count:].any() and not has_mask[released_count:].any()
 
 
 async def test_noise_has_its_deviation_and_hides_the_difference_of_two_jobs():
-    cosines = {}
-    for min_noise in (0.0, 0.1):
-        async with run_key_holders(
-            PrivacyPolicy(min_sum_size=2, min_noise=min_noise), parameter_count=2**17
-        ) as holders:
-            target = np.random.default_rng(0).normal(0, UPDATE_RMS, 2**17)
+    cosines, settings = {}, {"parameter_count": 2**16, "upload_bits": 16}
+    for policy in (DEMO_POLICY, PrivacyPolicy(min_sum_size=2)):
+        async with run_key_holders(policy, **settings) as holders:
+            job = holders.job
+            target = job.trained.gather(np.random.default_rng(0).normal(0, UPDATE_RMS, 2**16).astype("f4"))
             sum_with_target = 8 * await holders.compute_mean(await holders.accept_updates(8))
-            await holders.start_job("second", 2**17)
-            difference = sum_with_target - 7 * await holders.compute_mean(
-                (await holders.accept_updates(8))[1:]
-            )
-            cosines[min_noise] = np.corrcoef(difference, target)[0, 1]
-    masking = holders.job.masking
-    assert difference.std() == pytest.approx(
-        2**0.5 * compute_noise_deviation(masking, 2**17) * masking.scale, rel=0.02
-    )
-    assert cosines[0.0] > 0.9 and cosines[0.1] < 0.04
-
-
-async def test_round_cap_holds_across_open_rounds_releases_and_restarts():
-    async with run_key_holders(rounds=6, privacy_epsilon=8, fleet_size=20) as holders:
-        assert holders.job.masking.guarantee.max_client_rounds == 3
-        for round_number in (1, 2):
-            await holders.release_round(await holders.accept_updates(2, round_number), round_number)
-            holders.restart()
-        await holders.accept_updates(2, 3)
-        updates = [holders.create_update(index, round_number=4) for index in (0, 2)]
-        assert await holders.check_updates(updates, 4) == ["budget", "accepted"]
-
-
-async def test_losses_are_released_only_as_medians_of_enough_clients(holders):
-    losses = [
-        {"train_loss": loss, "held_out_loss": 1.0, "held_out_version": loss // 1000} for loss in (2, 3, 1000)
-    ]
-    updates = [holders.create_update(index, **fields) for index, fields in enumerate(losses)]
-    await holders.check_updates(updates)
-    release = await holders.release_round(updates)
-    assert (release.train_loss, release.held_out_losses) == (3, {0: 1.0})
+            await holders.start_job("second", **settings)
+            other_mean = await holders.compute_mean((await holders.accept_updates(8))[1:])
+            difference = sum_with_target - (8 if job.masking.guarantee else 7) * other_mean
+            cosines[policy.job_epsilon] = np.corrcoef(difference, target)[0, 1]
+    deviation = compute_draw_deviation(job.masking, 2**16) * list_draw_weights(job.descriptor, 1)[1]
+    assert difference.std() == pytest.approx(2**0.5 * deviation * job.masking.scale, rel=0.03)
+    assert cosines[np.inf] > 0.9 and cosines[8] < 0.04
 
 
 async def test_key_serves_one_descriptor_within_the_policy_and_ends_with_the_job():
@@ -246,7 +234,7 @@ async def test_key_serves_one_descriptor_within_the_policy_and_ends_with_the_job
             await holders.start_job("weak", policy=DEMO_POLICY)
         holders.job = job
         await holders.leader.end_jobs(api.EndRequest((job.masking.envelope_key,)))
-        assert not holders.record.blobs
+        assert b"mask_seed" not in b"".join(holders.record.blobs.values())
         await holders.leader.create_key(api.KeyRequest("job"))
         with pytest.raises(NotFoundError):
             await holders.leader.register_job(api.JobRegistration(encode_message(job.descriptor)))

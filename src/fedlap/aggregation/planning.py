@@ -14,6 +14,7 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import (
     DEFAULT_EPSILON,
     DEFAULT_MIN_SUM_SIZE,
+    OPERATOR_KEYS_WARNING,
     PLAIN_PRIVACY,
     PRIVACY_DELTA,
     STRIPE_COUNT,
@@ -49,6 +50,7 @@ def add_masking(
     envelope_key: EnvelopeKey,
     enrolled_count: int = 0,
     origin: Origin | None = None,
+    operator_holds_keys: bool = False,
 ) -> JobDescriptor:
     """Return `job` with secure aggregation. Raise InvalidInputError, with the fix, if none meets `policy`."""
     spec = job.spec
@@ -74,6 +76,7 @@ def add_masking(
     for ring_bits in _MIN_CLIP_LEVELS:
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
+            masking = replace(masking, operator_holds_keys=operator_holds_keys)
             return replace(job, format_version=3, masking=masking, min_updates=min_updates)
     raise InvalidInputError("the noise does not fit 32 bits: raise privacy_epsilon, or lower upload_bits")
 
@@ -152,7 +155,9 @@ def describe_privacy(job: JobDescriptor) -> str:
             f"Differential privacy per client: epsilon {guarantee.epsilon:g}, delta {PRIVACY_DELTA:g}"
             f"{scope}. Noise multiplier {masking.noise_multiplier:.3g}."
         )
-    if masking.guarantee and masking.min_sum_size < DEFAULT_MIN_SUM_SIZE:
+    if masking.operator_holds_keys:
+        sentences.append(OPERATOR_KEYS_WARNING)
+    elif masking.guarantee and masking.min_sum_size < DEFAULT_MIN_SUM_SIZE:
         sentences.append("The key holders know the noise, and a sum this small hides little from them.")
     if not job.is_retired:
         sentences.append(

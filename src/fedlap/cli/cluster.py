@@ -14,10 +14,10 @@ from fedlap.cli.options import (
     JsonOption,
     MaxEpsilonOption,
     MaxTotalEpsilonOption,
-    RotationStepArgument,
     MinNoiseOption,
     MinSumSizeOption,
     ProfileOption,
+    RotationStepArgument,
     print_result,
     run_operator_call,
 )
@@ -93,7 +93,9 @@ def initialise_cluster(
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, list_topologies
 
     options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
-    changes.create_cluster(cluster, coordinators, aggregators, base_port, public_url, key_holders, options, operator_holds_keys)
+    changes.create_cluster(
+        cluster, coordinators, aggregators, base_port, public_url, key_holders, options, operator_holds_keys
+    )
     print_nodes(cluster)
     if len(list_topologies(cluster)) == 1:
         typer.echo(
@@ -191,7 +193,9 @@ def add_key_holders(
     from fedlap.operations import key_holders as setup
     from fedlap.operations import provisioning
 
-    options = setup.PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
+    options = setup.PolicyOptions(
+        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon
+    )
     if grant is None:
         topology = provisioning.load_topology(cluster)
         planned = setup.plan_key_holders(key_holders, options, topology, None, operator_holds_keys)

@@ -8,7 +8,7 @@ from rich.console import Console
 
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
-from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, STRIPE_COUNT
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB"
 _RECENT_ROUND_COUNT = 10
@@ -32,8 +32,6 @@ def _describe_masking(job: JobDescriptor) -> list[tuple[str, str]]:
     rows = [("privacy", describe_privacy(job))]
     if (masking := job.masking) is None:
         return [("max_update_rms", f"{job.max_update_rms:.3g}"), *rows]
-    if masking.min_sum_size < DEFAULT_MIN_SUM_SIZE:
-        rows += [("", f"Key holders with the default --min-sum-size {DEFAULT_MIN_SUM_SIZE} refuse this job.")]
     return [
         ("upload", f"up to {masking.ring_bits * masking.max_stripes / STRIPE_COUNT:g} bits per parameter"),
         ("clipping", f"at an RMS of {masking.clip_level * masking.scale:.3g}"),

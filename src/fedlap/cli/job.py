@@ -20,29 +20,47 @@ app = typer.Typer(help="Validate, submit, observe, control and export jobs.", no
 
 JobFile = Annotated[Path, typer.Argument(help="A TOML job file.")]
 JobId = Annotated[str, typer.Argument(help="A job id, as `job list` shows it.")]
+OriginOption = Annotated[
+    str | None,
+    typer.Option("--from", metavar="JOB[@VERSION]", help="Start from this version, not from `model`."),
+]
 
 
 @app.command("validate")
-def validate_job(job_file: JobFile, as_json: JsonOption = False) -> None:
-    """Check a job file and its model without a cluster, and show the resolved defaults."""
-    from fedlap.cli.display import format_descriptor
-    from fedlap.operations.job_file import validate_job_file
+def validate_job(
+    job_file: JobFile,
+    origin: OriginOption = None,
+    profile: ProfileOption = DEFAULT_PROFILE_PATH,
+    as_json: JsonOption = False,
+) -> None:
+    """Check a job file and its model, and show what would run under the cluster's or an assumed policy."""
+    import asyncio
 
-    print_result(validate_job_file(job_file, inspect_model), format_descriptor, as_json)
+    from fedlap.cli.display import format_descriptor
+    from fedlap.operations.job_file import choose_default_policy, load_job_file, validate_job_file
+    from fedlap.operations.jobs import validate_continuation
+    from fedlap.operations.key_holders import describe_policy, find_policy
+
+    spec, _ = load_job_file(job_file)
+    if origin is not None:
+        job = run_operator_call(profile, lambda client: validate_continuation(client, job_file, origin))
+        return print_result(job, format_descriptor, as_json)
+    found = asyncio.run(find_policy(profile))
+    reply = found[0] if found else choose_default_policy(spec)
+    source = f"Read from {found[1]}" if found else "Assumed, because no key holders answered"
+    typer.echo(f"{describe_policy(reply.policy)} {source}.", err=as_json)
+    print_result(validate_job_file(job_file, inspect_model, reply), format_descriptor, as_json)
 
 
 @app.command("submit")
 def submit_job(
     job_file: JobFile,
-    origin: Annotated[
-        str | None,
-        typer.Option("--from", metavar="JOB[@VERSION]", help="Start from this version, not from `model`."),
-    ] = None,
+    origin: OriginOption = None,
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
     as_json: JsonOption = False,
 ) -> None:
-    """Import the model, queue the job and print its id."""
-    from fedlap.cli.display import open_progress_display
+    """Import the model, queue the job and print its id. What it protects goes to standard error."""
+    from fedlap.cli.display import escape_text, open_progress_display
     from fedlap.operations.jobs import submit_job_file
 
     with open_progress_display() as display:
@@ -50,6 +68,7 @@ def submit_job(
             profile,
             lambda client: submit_job_file(client, job_file, origin, display.show_stage, inspect_model),
         )
+    typer.echo(f"Privacy: {escape_text(status.privacy)}", err=True)
     print_result(status, lambda status: status.job_id, as_json)
 
 

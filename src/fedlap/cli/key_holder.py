@@ -12,9 +12,9 @@ from fedlap.cli.options import (
     JsonOption,
     MaxEpsilonOption,
     MaxTotalEpsilonOption,
-    RotationStepArgument,
     MinNoiseOption,
     MinSumSizeOption,
+    RotationStepArgument,
     run_operator_call,
     send_enrolled_count,
 )
@@ -121,7 +121,7 @@ def set_policy(
 
 @app.command("status")
 def show_status(directory: DirectoryOption = _DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
-    """Show the key holders and each problem, and send them the enrolled count. Exits with status 1 on a problem."""
+    """Show the key holders and their problems, which give exit status 1. Sends them the enrolled count."""
     from fedlap.operations.diagnosis import diagnose_cluster, format_report
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
     from fedlap.protocol.encoding import encode_message

@@ -48,7 +48,9 @@ MaxEpsilonOption = Annotated[
 ]
 MaxTotalEpsilonOption = Annotated[
     float | None,
-    typer.Option(help="Largest epsilon of a client over all jobs. Default: a stated --max-epsilon, else inf."),
+    typer.Option(
+        help="Largest epsilon of a client over all jobs. Default: a stated --max-epsilon, else inf."
+    ),
 ]
 RotationStepArgument = Annotated[
     Literal["add", "activate", "retire"], typer.Argument(help="Run them in this order.")

@@ -32,7 +32,9 @@ async def register_job(
     """Return `job` with its masking parameters. Raise InvalidInputError if the policy forbids it."""
     if job.spec.secure_aggregation:
         reply, key = await key_holders.get_policy(), await key_holders.create_key(job.job_id)
-        job = await asyncio.to_thread(add_masking, job, reply.policy, key, reply.enrolled_count, origin)
+        job = await asyncio.to_thread(
+            add_masking, job, reply.policy, key, reply.enrolled_count, origin, reply.operator_holds_keys
+        )
         await key_holders.register_job(encode_message(job))
     elif key_holders.is_configured:
         # Clients enforce the policy themselves, so a plain job need not wait for unreachable key holders.

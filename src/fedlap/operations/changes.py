@@ -59,7 +59,9 @@ def create_cluster(
     )
     options = policy_options or PolicyOptions()
     if (directory / KEY_HOLDER_DIRECTORY_NAME).exists() and not has_topology(directory):
-        raise ConflictError(f"{directory} holds key holders' keys; move {KEY_HOLDER_DIRECTORY_NAME} out of it")
+        raise ConflictError(
+            f"{directory} holds key holders' keys; move {KEY_HOLDER_DIRECTORY_NAME} out of it"
+        )
     if key_holders == "0" or not (key_holders or topology.is_loopback or operator_holds_keys):
         if options != PolicyOptions() or operator_holds_keys:
             raise InvalidInputError(

@@ -4,14 +4,21 @@ import os
 from pathlib import Path
 from typing import Literal
 
+from msgspec.structs import replace
+
+from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.policy import find_policy_violation
 from fedlap.model.importer import InspectModel, WriteBlob, import_checkpoint
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_descriptor
+from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.storage.toml_files import load_toml_file
+
+UNSUBMITTED_JOB_ID = "unsubmitted"
 
 
 class _JobFile(WrittenJobSpec, frozen=True, kw_only=True):
@@ -42,13 +49,31 @@ def import_job_model(path: Path, write_blob: WriteBlob, inspect_model: InspectMo
     return import_checkpoint(model, write_blob, None if is_custom else inspect_model)
 
 
-def validate_job_file(path: Path, inspect_model: InspectModel | None = None) -> JobDescriptor:
-    """Check the file and read its whole model, without a cluster. Return the job with its defaults."""
+def choose_default_policy(spec: JobSpec) -> PolicyReply:
+    """Return the policy that a job is assumed to meet: the default, or for a small cohort the demo's."""
+    policy = PrivacyPolicy() if spec.clients_per_round >= DEFAULT_MIN_SUM_SIZE else DEMO_POLICY
+    return PolicyReply(replace(policy, allow_plain_updates=not spec.secure_aggregation), ())
+
+
+def preview_job(job: JobDescriptor, reply: PolicyReply, origin: Origin | None = None) -> JobDescriptor:
+    """Return `job`, with a blank key, as it would run under `reply`. Raise InvalidInputError if it cannot."""
+    if job.spec.secure_aggregation:
+        return add_masking(
+            job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys
+        )
+    if violation := find_policy_violation(job, reply.policy, ()):
+        raise InvalidInputError(violation)
+    return job
+
+
+def validate_job_file(
+    path: Path, inspect_model: InspectModel | None = None, policy: PolicyReply | None = None
+) -> JobDescriptor:
+    """Check the file and read its whole model. Return the job as it would run under `policy`."""
     spec, _ = load_job_file(path)
     imported_model = import_job_model(path, compute_chunks_digest, inspect_model)
-    job = create_descriptor("unsubmitted", spec, imported_model.layout)
-    policy = PrivacyPolicy() if spec.clients_per_round >= DEFAULT_MIN_SUM_SIZE else DEMO_POLICY
-    return add_masking(job, policy, BLANK_KEY) if spec.secure_aggregation else job
+    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, imported_model.layout)
+    return preview_job(job, policy or choose_default_policy(spec))
 
 
 def parse_version_reference(reference: str) -> tuple[str, int | None]:

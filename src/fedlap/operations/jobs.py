@@ -7,14 +7,23 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.importer import InspectModel
 from fedlap.model.tensor_file import Chunk
-from fedlap.operations.job_file import import_job_model, load_job_file, parse_version_reference, require_model
+from fedlap.operations.job_file import (
+    UNSUBMITTED_JOB_ID,
+    import_job_model,
+    load_job_file,
+    parse_version_reference,
+    preview_job,
+    require_model,
+)
 from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import NotFoundError
-from fedlap.protocol.job import create_descriptor
+from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import JobStatus, JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore
@@ -44,6 +53,26 @@ async def _resolve_version(client: OperatorClient, reference: str) -> tuple[JobS
     if version is not None and version > status.latest_version:
         raise NotFoundError(f"job {job_id} has versions 0 to {status.latest_version}, not {version}")
     return status, status.latest_version if version is None else version
+
+
+async def _preview_on_cluster(
+    client: OperatorClient, job: JobDescriptor, origin: Origin | None = None
+) -> JobDescriptor:
+    """A plain job needs no key holders."""
+    return preview_job(job, await client.get_policy(), origin) if job.spec.secure_aggregation else job
+
+
+async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
+    """Return the job in `path` as it would run if it were submitted with `origin`."""
+    status, version = await _resolve_version(client, origin)
+    with tempfile.TemporaryDirectory(prefix="fedlap-origin-") as directory:
+        await client.download_blob(
+            status.descriptor_digest, store := BlobStore(Path(directory), is_durable=False)
+        )
+        earlier = decode_message(store.read_blob(status.descriptor_digest), JobDescriptor)
+    spec, _ = load_job_file(path)
+    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.layout, f"{status.job_id}@{version}")
+    return await _preview_on_cluster(client, job, Origin(earlier, status.latest_version))
 
 
 async def submit_job_file(
@@ -80,7 +109,8 @@ async def submit_job_file(
             return store.get_path(digest)
 
         imported_model = await asyncio.to_thread(import_job_model, path, write_blob, inspect_model)
-        create_descriptor(job_id, spec, imported_model.layout)  # Refuses a bad combination before the upload.
+        # A job that cannot run is refused before the upload.
+        await _preview_on_cluster(client, create_descriptor(job_id, spec, imported_model.layout))
         return await client.submit_job(JobSubmission(job_id, spec, model=imported_model), get_blob_path)
 
 

@@ -1,6 +1,7 @@
 """Set-up of key holders. Their directory is a cluster directory with an authority of its own."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Iterable, Sequence
@@ -20,12 +21,14 @@ from fedlap.operations.provisioning import (
     OPERATOR_PROFILE_NAME,
     Topology,
     create_cluster_directory,
+    has_topology,
     is_inside_cluster,
     load_authority,
     load_topology,
     write_cluster,
 )
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
+from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
@@ -159,6 +162,19 @@ async def send_enrolled_count(directory: Path) -> bool:
         except (FedlapError, TimeoutError):
             return False
     return True
+
+
+async def find_policy(profile_path: Path) -> tuple[PolicyReply, str] | None:
+    """Return the policy of the cluster of `profile_path`, and where it was found."""
+    if not profile_path.exists():
+        return None
+    profile = load_access_profile(profile_path)
+    with contextlib.suppress(FedlapError, TimeoutError):
+        async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
+            return await client.get_policy(), "the cluster's key holders"
+    if not has_topology(directory := profile_path.parent / KEY_HOLDER_DIRECTORY_NAME):
+        return None
+    return PolicyReply(load_policy(directory), (), record_enrolments(directory), True), str(directory)
 
 
 def describe_policy(policy: PrivacyPolicy) -> str:

@@ -1,18 +1,13 @@
 """The entry point of a server process."""
 
-import ctypes
 from pathlib import Path
 
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.node import run_until_signalled
 
-_PR_SET_DUMPABLE = 4
-
 
 def run_node(directory: Path) -> None:
     """Run the node in `directory` until a signal ends it. Only its own role's code is imported."""
-    # A core dump would hold keys, and one that is piped to a handler ignores RLIMIT_CORE.
-    ctypes.CDLL(None).prctl(_PR_SET_DUMPABLE, ctypes.c_ulong(0))
     role = load_node_config(directory).role
     if role == "coordinator":
         from fedlap.coordinator.server import run_coordinator

@@ -12,6 +12,7 @@ JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobLi
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
 JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or cancel -> JobStatus
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
+POLICY_PATH = "/operator/v1/policy"  # GET -> the key holders' PolicyReply
 REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
 NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers

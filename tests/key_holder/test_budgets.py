@@ -1,0 +1,144 @@
+"""The key holders count each client's budget themselves, in writes that follow the cohort alone."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.budget import Origin
+from fedlap.key_holder.budgets import JobBudgets, SpendingChains
+from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.log import LogReference
+from fedlap.protocol.operator_messages import Revocation
+from fedlap.protocol.privacy import PrivacyPolicy
+from tests.key_holder.service import MemoryRecord, run_key_holders
+from tests.support.masking import MaskedJob
+
+POLICY = PrivacyPolicy(min_sum_size=2)
+SETTINGS = {"rounds": 12, "fleet_size": 48}
+
+
+def count_affordable_rounds(job):
+    cost, charged = 0.0, ()
+    for number in range(1, job.spec.rounds + 1):
+        cost += compute_round_cost(job, charged, number)
+        if cost > compute_max_cost(job.guarantee.epsilon):
+            return number - 1
+        charged = add_round(charged, number)
+    raise AssertionError("the budget lasts for the whole job")
+
+
+async def check_clients(holders, round_number, indices=(0, 2)):
+    updates = [holders.create_update(index, round_number=round_number) for index in indices]
+    return await holders.check_updates(updates, round_number)
+
+
+async def spend_budgets(holders):
+    """Clients 0 and 1 send all that they can pay for. Their last round stays open, and is returned."""
+    last_round = count_affordable_rounds(holders.job.descriptor)
+    for number in range(1, last_round):
+        await holders.release_round(await holders.accept_updates(2, number), number)
+        await holders.restart()
+    await holders.accept_updates(2, last_round)
+    return last_round
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_budget_holds_across_open_rounds_releases_and_restarts(is_restarted):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        last_round = await spend_budgets(holders)
+        if is_restarted:
+            await holders.restart()
+        assert await check_clients(holders, last_round + 1) == ["budget", "accepted"]
+        assert await check_clients(holders, last_round) == ["accepted", "accepted"]
+
+
+async def test_later_open_round_that_arrives_first_takes_the_last_of_the_budget():
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        last_round = count_affordable_rounds(holders.job.descriptor)
+        for number in range(1, last_round):
+            await holders.release_round(await holders.accept_updates(2, number), number)
+        assert await check_clients(holders, last_round + 1) == ["accepted", "accepted"]
+        assert await check_clients(holders, last_round) == ["budget", "accepted"]
+
+
+async def test_round_that_is_never_released_stays_charged():
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        last_round = await spend_budgets(holders)
+        number = last_round + 1
+        updates = [holders.create_update(index, round_number=number) for index in (2, 3)]
+        await holders.check_updates(updates, number)
+        await holders.release_round(updates, number)
+        await holders.restart()
+        assert await check_clients(holders, number + 1, (0, 4)) == ["budget", "accepted"]
+
+
+@pytest.mark.parametrize("is_ended", [False, True])
+@pytest.mark.parametrize(
+    ("policy", "is_continued", "expected"),
+    [
+        (POLICY, True, "budget"),
+        (POLICY, False, "accepted"),
+        (replace(POLICY, max_total_epsilon=8), False, "budget"),
+    ],
+)
+async def test_jobs_share_a_budget_by_account_or_by_policy(policy, is_continued, expected, is_ended):
+    async with run_key_holders(policy, **SETTINGS) as holders:
+        await spend_budgets(holders)
+        first = holders.job.descriptor
+        if is_ended:
+            await holders.leader.end_jobs(api.EndRequest((first.masking.envelope_key,)))
+            assert b"private_key" not in holders.record.payload
+        # The operator's plan claims that the first job has spent nothing.
+        await holders.start_job("second", origin=Origin(first, 0) if is_continued else None, **SETTINGS)
+        assert await check_clients(holders, 1) == [expected, "accepted"]
+        await holders.restart()
+        assert await check_clients(holders, 2) == [expected, "accepted"]
+
+
+async def test_spending_is_written_in_proportion_to_the_cohort_and_loads_whole():
+    job, record = MaskedJob(3000, POLICY, rounds=400).descriptor, MemoryRecord()
+    budgets, chains, sizes = JobBudgets(job), SpendingChains(), []
+    for number in range(1, 401):
+        for index in range(50 * number, 50 * number + 50):
+            assert budgets.charge_round(f"client-{index % 5000:04}", number, 1e9)
+        record.written_bytes = 0
+        chains = await budgets.save_changes(record, chains)
+        await record.write(b"", (), filter(None, (chains.previous, chains.current)))
+        sizes.append(record.written_bytes)
+        if number % 37 == 0:
+            expected, budgets = budgets.costs, JobBudgets(job)
+            await budgets.load_chains(record, chains)
+            assert budgets.costs == expected
+    assert max(sizes) < 4 * sizes[0]
+    assert len(record.blobs) <= 2 * 5000 / 50
+
+
+async def test_record_of_0_2_0_keeps_its_revocations_and_they_add_little_to_a_round():
+    written_bytes = []
+    for count in (0, 20_000):
+        async with run_key_holders(POLICY) as holders:
+            revocations = [f"subject:revoked-{index}" for index in range(count)]
+            holders.record.payload = encode_message({"format_version": 1, "revocations": revocations})
+            await holders.restart()
+            await holders.start_job()
+            holders.record.written_bytes = 0
+            await holders.leader.add_revocation(Revocation("subject:last"))
+            await holders.release_round(await holders.accept_updates(4))
+            written_bytes.append(holders.record.written_bytes)
+    assert written_bytes[1] < written_bytes[0] + 10_000
+    async with run_key_holders(POLICY, record=holders.record, job_id="second") as holders:
+        assert holders.leader.store.state.revocation_log != LogReference()
+        subjects = ("revoked-0", "revoked-19999", "last", "other")
+        updates = [holders.create_update(0, subject=subject) for subject in subjects]
+        assert await holders.check_updates(updates) == [*3 * ["envelope"], "accepted"]
+
+
+async def test_enrolled_count_is_the_largest_one_seen_less_the_revoked_subjects():
+    async with run_key_holders() as holders:
+        for count in (7, 5):
+            await holders.leader.record_enrolled_count(api.EnrolledCount(count))
+        for entry in ("subject:a", "subject:a", "token:b"):
+            await holders.leader.add_revocation(Revocation(entry))
+        await holders.restart()
+        assert (await holders.leader.get_policy(None)).enrolled_count == 6
