@@ -31,6 +31,8 @@ def run_scenario(name, seed, arguments):
 
     report = json.loads(report_path.read_text())
     maxima = {"max_selection_factor": 1.3, **GOALS.get(name, {}).get("max", {})}
+    if report["eval_loss_initial"] is None:
+        maxima["privacy_epsilon"] = 8.0
     minima = GOALS.get(name, {}).get("min", {})
     figures = [f"{key}={report[key]}" for key in ("shaping", "secure_aggregation")]
     for key in dict.fromkeys([*COMMON_KEYS, *maxima, *minima, *arguments.key]):

@@ -54,13 +54,13 @@ class RoundTrained(_ClientRecord, frozen=True):
 
 
 class UpdateMasking(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    first_stripe: int
+    time_share: int
     levels_per_unit: float
     """The factor on the values before their rounding, which includes the clipping of the norm."""
     chi_squared: float
     """Of the frequencies of the first bytes after the envelope."""
-    last_bytes: bytes
-    """The end of the check row, which is the mask itself."""
+    mask_bytes: bytes
+    """The first check words, which are the mask itself."""
 
 
 class UpdateCreated(_ClientRecord, frozen=True):
@@ -188,14 +188,11 @@ class ReleaseServed(TimedRecord, frozen=True):
 
 
 class MaskSumServed(TimedRecord, frozen=True):
-    """A key holder answered with a range of a round's sum of masks. The fields describe its first row."""
+    """A key holder answered with these words of a round's sum of masks, from the sum `start` on."""
 
     round: int
     start: int
-    stripes: tuple[int, ...]
-    """Those that are not zero."""
-    row_digest: str
-    noise_seed: bytes
+    words: bytes
     descriptor_digest: str = ""
 
 

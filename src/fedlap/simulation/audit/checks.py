@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 
-from fedlap.simulation.audit import counting, durability, phones, privacy
+from fedlap.simulation.audit import budget, counting, durability, phones, privacy
 from fedlap.simulation.audit.ledger import Ledger, Violation, load_ledger
 from fedlap.simulation.audit.recompute import Recomputation
 from fedlap.simulation.history_files import History
@@ -50,6 +50,7 @@ def audit_history(
         counting.check_answers(ledger, history, majority_times, clock_tolerance_seconds),
         phones.check_checksums(ledger, history),
         phones.check_resyncs(ledger, history),
+        budget.check_budgets(ledger, history),
     ]
     if ledger.job.masking is not None:
         checks += [privacy.check_releases(ledger, history), privacy.check_masked_bytes(history)]

@@ -19,8 +19,7 @@ def check_contributors(ledger: Ledger, unobserved_ids: Container[str]) -> Iterat
         if (contributors.round, contributors.base) != (number, base_digest):
             yield Violation("P4", f"the contributor list of version {number} names another round or base")
         client_counts = Counter(item.client_id for item in contributors.contributions)
-        # A masked round whose release cannot be completed leaves its block unchanged.
-        if len(client_counts) < ledger.job.min_updates and (client_counts or ledger.job.masking is None):
+        if len(client_counts) < ledger.job.min_updates:
             yield Violation("P2", f"version {number} has {len(client_counts)} clients, below min_updates")
         for client_id, count in client_counts.items():
             if count > 1:
@@ -48,16 +47,12 @@ def _check_contribution(
         yield Violation("P4", f"{subject} with a wrong base")
     elif update.defect:
         yield Violation("P2", f"{subject} with the defect {update.defect!r}")
-    elif (1 if update.masking else update.weight, update.step_count) != (
-        contribution.weight,
-        contribution.step_count,
+    elif (contribution.weight, contribution.step_count, contribution.stripe_count) != (
+        (1, max(round(ledger.job.spec.local_steps * update.masking.time_share / 16), 1), update.width)
+        if update.masking
+        else (update.weight, update.step_count, 0)
     ):
-        yield Violation("P2", f"{subject} with another weight or step_count than it has")
-    elif update.masking and (update.masking.first_stripe, update.width) != (
-        contribution.first_stripe,
-        contribution.stripe_count,
-    ):
-        yield Violation("P2", f"{subject} in other stripes than it has")
+        yield Violation("P2", f"{subject} with another weight, step_count or stripe_count than it has")
 
 
 def check_answers(

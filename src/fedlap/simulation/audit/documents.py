@@ -25,6 +25,12 @@ class ModelShape(msgspec.Struct, frozen=True):
     blocks: tuple[BlockShape, ...]
 
 
+class GuaranteeDocument(msgspec.Struct, frozen=True):
+    epsilon: float
+    noise_correlation: float
+    statistics_share: float
+
+
 class MaskingDocument(msgspec.Struct, frozen=True):
     ring_bits: int
     scale: float
@@ -35,7 +41,7 @@ class MaskingDocument(msgspec.Struct, frozen=True):
     noise_multiplier: float
     rate_factor: float
     vector_rate_factor: float = 1.0
-    guarantee: dict[str, float] | None = None
+    guarantee: GuaranteeDocument | None = None
 
 
 class JobDocument(msgspec.Struct, frozen=True):
@@ -48,6 +54,10 @@ class JobDocument(msgspec.Struct, frozen=True):
     quanta: tuple[tuple[float, ...], ...] = ()
     dithers: tuple[tuple[float, ...], ...] = ()
     masking: MaskingDocument | None = None
+
+    @property
+    def guarantee(self) -> GuaranteeDocument | None:
+        return self.masking.guarantee if self.masking else None
 
     @property
     def server_learning_rate(self) -> float:
@@ -83,8 +93,7 @@ class ContributionDocument(msgspec.Struct, frozen=True):
     digest: str
     weight: int
     step_count: int
-    first_stripe: int = 0
-    stripe_count: int = 16
+    stripe_count: int = 0
 
 
 class ContributorsDocument(msgspec.Struct, frozen=True):

@@ -13,7 +13,7 @@ MISSING_EVIDENCE = "evidence"
 
 class Violation(msgspec.Struct, frozen=True):
     promise: str
-    """One of P1 to P5, or MISSING_EVIDENCE for a check that the records do not allow."""
+    """One of P1 to P6, or MISSING_EVIDENCE for a check that the records do not allow."""
     detail: str
 
 

@@ -17,12 +17,12 @@ from types import TracebackType
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.simulation.audit import arithmetic, masking
-from fedlap.simulation.audit.arithmetic import CHUNK_PARAMETERS
+from fedlap.simulation.audit import arithmetic
 from fedlap.simulation.audit.documents import ContributorsDocument
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
 from fedlap.simulation.audit.round_sums import RoundInput, RoundSums, sum_round
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
+from fedlap.simulation.audit.unmasking import RoundMeans, Unmasker
 from fedlap.simulation.history import MaskSumServed, RevisionSampled, get_payload_directory
 from fedlap.simulation.history_files import History
 
@@ -40,7 +40,7 @@ class Recomputation(AbstractContextManager["Recomputation"]):
         self._sample_digests = {
             item.digest: item.sample_digest for item in history.get_records(RevisionSampled)
         }
-        self._noise_seeds = {item.round: item.noise_seed for item in history.get_records(MaskSumServed)}
+        self._unmasker = ledger.job.masking and Unmasker(ledger.job, history.get_records(MaskSumServed))
         self._masters: dict[int, NDArray[np.float32]] = {}
         self._inputs = [_plan_round(ledger, history, *item) for item in ledger.list_rounds()]
         self._executor = _create_executor(self._inputs)
@@ -59,61 +59,82 @@ class Recomputation(AbstractContextManager["Recomputation"]):
         ):
             block = self._ledger.job.schedule[number - 1]
             yield from result.findings
-            is_noise_unknown = source.job.masking and source.updates and number not in self._noise_seeds
-            if is_noise_unknown:
-                yield Violation(MISSING_EVIDENCE, f"no key holder recorded the noise of round {number}")
             # Other checks report missing updates. Every later version of the block depends on them.
-            if result.findings or is_noise_unknown or len(source.updates) < len(contributors.contributions):
+            if result.findings or len(source.updates) < max(len(contributors.contributions), 1):
                 unknown_blocks.add(block)
-            if block not in unknown_blocks and (
-                finding := self._check_version(number, block, source, result)
+                continue
+            means = self._compute_means(number, source, result)
+            yield from means.findings
+            self._record_error(source, result, means.noiseless)
+            if means.committed is None:
+                unknown_blocks.add(block)
+            elif block not in unknown_blocks and (
+                finding := self._check_version(number, block, source, means.committed)
             ):
                 yield finding
                 if finding.promise != MISSING_EVIDENCE:
                     unknown_blocks.add(block)
+        if self._unmasker:
+            yield from self._unmasker.check_statistics()
+
+    def _compute_means(self, number: int, source: RoundInput, result: RoundSums) -> RoundMeans:
+        if self._unmasker:
+            return self._unmasker.unmask_round(number, source, result)
+        job = source.job
+        fraction_bits = arithmetic.compute_fraction_bits(job.max_update_weight, job.max_update_magnitude)
+        mean = arithmetic.compute_mean(
+            result.sums, sum(item.weight for item in source.updates), fraction_bits
+        )
+        return RoundMeans(mean, mean)
+
+    def _record_error(self, source: RoundInput, result: RoundSums, mean: NDArray[np.float32]) -> None:
+        order, words = source.order, source.order.list_words(source.order.error_chunks)
+        words = words[order.find_indices(words) < source.parameter_count]
+        errors = mean[order.list_words(source.chunks).searchsorted(words)] - result.exact_mean
+        self.aggregation_errors.append(math.sqrt(np.mean(errors**2) / (result.mean_square or 1)))
 
     def _check_version(
-        self, number: int, block: int, source: RoundInput, result: RoundSums
+        self, number: int, block: int, source: RoundInput, mean: NDArray[np.float32]
     ) -> Violation | None:
         subject, manifest = f"block {block} of version {number}", self._ledger.versions[number].manifest
-        if not source.updates:
-            is_unchanged = manifest.blocks == self._ledger.versions[number - 1].manifest.blocks
-            return None if is_unchanged else Violation("P2", f"{subject} changed without contributors")
-        if block not in self._masters:
-            self._masters[block] = self._create_first_master(block, source)
-        parent, rate = self._masters[block], _list_rates(source, block)
-        mean = noiseless_mean = _compute_mean(source, result.sums)
-        errors = source.select_error_chunks(mean) - result.exact_mean
-        self.aggregation_errors.append(math.sqrt(np.mean(errors**2) / (result.mean_square or 1)))
-        if source.job.masking and source.job.masking.noise_multiplier:
-            mean = _compute_mean(source, result.sums + _generate_noise(source, self._noise_seeds[number]))
-        self._masters[block] = parent + rate * mean
-        if source.is_sampled and manifest.blocks[block] not in self._sample_digests:
-            return Violation(MISSING_EVIDENCE, f"no phone verified {subject}")
-        if self._is_published(number, block, source, self._masters[block]):
-            return None
-        if self._is_published(number, block, source, parent + rate * noiseless_mean):
-            return Violation("P5", f"{subject} lacks its noise")
-        return Violation("P2", f"{subject} is not the sum of its contributors")
-
-    def _create_first_master(self, block: int, source: RoundInput) -> NDArray[np.float32]:
-        digest, indices = self._ledger.versions[0].manifest.blocks[block], _list_indices(source)
-        bits = np.memmap(self._initial_blob_directory / digest, "<u2", "r")[indices]
-        master = arithmetic.widen_bits(bits, source.job.layout.dtype)
-        widths = _expand_tensor_values(source, block, source.job.dithers)
-        return np.where(widths > 0, master + arithmetic.compute_dither(indices, digest, widths), master)
-
-    def _is_published(self, number: int, block: int, source: RoundInput, master: NDArray[np.float32]) -> bool:
-        manifest = self._ledger.versions[number].manifest
         assert manifest.change is not None
-        values = arithmetic.snap_to_grid(master, _expand_tensor_values(source, block, source.job.quanta))
-        digest = hashlib.sha256(arithmetic.round_master(values, source.job.layout.dtype).data).hexdigest()
-        if source.is_sampled:
-            return digest == self._sample_digests[manifest.blocks[block]]
-        return (digest, hashlib.sha256(master.data).hexdigest()) == (
-            manifest.blocks[block],
-            manifest.change.master,
+        job, order = source.job, source.order
+        indices = order.find_indices(order.list_words(source.chunks))
+        mean, indices = mean[indices < source.parameter_count], indices[indices < source.parameter_count]
+        initial_digest = self._ledger.versions[0].manifest.blocks[block]
+        initial_bits = np.memmap(self._initial_blob_directory / initial_digest, "<u2", "r")
+        tensors = job.layout.blocks[block].tensors
+        tensor_indices = np.cumsum([math.prod(item.shape) for item in tensors]).searchsorted(indices, "right")
+
+        def expand_table(table: Sequence[Sequence[float]]) -> NDArray[np.float64]:
+            return np.asarray(table[block] if table else [0.0] * len(tensors), np.float64)[tensor_indices]
+
+        if (master := self._masters.get(block)) is None:
+            master, widths = (
+                arithmetic.widen_bits(initial_bits[indices], job.layout.dtype),
+                expand_table(job.dithers),
+            )
+            dither = arithmetic.compute_dither(order.find_positions(indices), initial_digest, widths)
+            master = np.where(widths > 0, master + dither, master)
+        vector_factor = job.masking.vector_rate_factor if job.masking else 1.0
+        rates = [job.server_learning_rate * (vector_factor if len(item.shape) < 2 else 1) for item in tensors]
+        self._masters[block] = master = master + np.asarray(rates, np.float32)[tensor_indices] * mean
+        bits = arithmetic.round_master(
+            arithmetic.snap_to_grid(master, expand_table(job.quanta)), job.layout.dtype
         )
+        if not source.is_sampled:
+            revision = np.array(initial_bits)
+            revision[indices] = bits
+            arrays = [revision, master[np.argsort(indices, kind="stable")]]
+            expected_digests = [manifest.blocks[block], manifest.change.master]
+        elif manifest.blocks[block] in self._sample_digests:
+            arrays = [np.concatenate((bits, initial_bits[order.compared_indices[bits.size :]]))]
+            expected_digests = [self._sample_digests[manifest.blocks[block]]]
+        else:
+            return Violation(MISSING_EVIDENCE, f"no phone verified {subject}")
+        if [hashlib.sha256(array.data).hexdigest() for array in arrays] != expected_digests:
+            return Violation("P2", f"{subject} is not the sum of its contributors")
+        return None
 
 
 def _plan_round(
@@ -123,7 +144,7 @@ def _plan_round(
     listed = (ledger.updates.get((item.client_id, item.digest)) for item in contributors.contributions)
     updates = [item for item in listed if item and not item.defect and item.round == number]
     parameter_count = job.layout.blocks[job.schedule[number - 1]].parameter_count
-    is_synthetic = next((update.seed is not None for update in ledger.updates.values()), False)
+    is_synthetic = not get_payload_directory(history.directory).exists()
     return RoundInput(
         *(job, ledger.descriptor_text),
         updates=[update for update in updates if (update.masking is None) == (job.masking is None)],
@@ -134,57 +155,9 @@ def _plan_round(
 
 
 def _create_executor(inputs: Sequence[RoundInput]) -> Executor:
-    if sum(len(source.updates) * source.count_values() for source in inputs) < _MIN_PARALLEL_PARAMETERS:
+    if (
+        sum(len(source.updates) * len(source.chunks) * arithmetic.CHUNK_PARAMETERS for source in inputs)
+        < _MIN_PARALLEL_PARAMETERS
+    ):
         return ThreadPoolExecutor(1)
     return ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn"))
-
-
-def _compute_mean(source: RoundInput, sums: NDArray[np.int64]) -> NDArray[np.float32]:
-    job = source.job
-    if job.masking is not None:
-        return masking.compute_mean(
-            job, sums, masking.count_summed_updates(source.updates, job.masking.min_sum_size)
-        )
-    fraction_bits = arithmetic.compute_fraction_bits(job.max_update_weight, job.max_update_magnitude)
-    return arithmetic.compute_mean(sums, sum(update.weight for update in source.updates), fraction_bits)
-
-
-def _generate_noise(source: RoundInput, seed: bytes) -> NDArray[np.int64]:
-    assert source.job.masking is not None
-    return np.concatenate(
-        [
-            masking.generate_noise(
-                source.job.masking, seed, source.parameter_count, chunk, source.count_chunk_values(chunk)
-            )
-            for chunk in source.list_chunks()
-        ]
-    )
-
-
-def _list_rates(source: RoundInput, block: int) -> NDArray[np.float32]:
-    """Return the server learning rate of each recomputed value."""
-    job = source.job
-    vector_factor = job.masking.vector_rate_factor if job.masking else 1.0
-    factors = [
-        [vector_factor if len(tensor.shape) < 2 else 1.0 for tensor in item.tensors]
-        for item in job.layout.blocks
-    ]
-    return (job.server_learning_rate * _expand_tensor_values(source, block, factors)).astype(np.float32)
-
-
-def _list_indices(source: RoundInput) -> NDArray[np.int64]:
-    """Return the index in its block of each recomputed value."""
-    starts = np.array(source.list_chunks()) * CHUNK_PARAMETERS
-    return np.ravel(starts[:, None] + np.arange(CHUNK_PARAMETERS))[: source.count_values()]
-
-
-def _expand_tensor_values(
-    source: RoundInput, block: int, table: Sequence[Sequence[float]]
-) -> NDArray[np.float64]:
-    """Return, for each recomputed value, its tensor's entry of `table`: the job's quanta or dithers."""
-    if not table:
-        return np.zeros(source.count_values())
-    stops = np.cumsum([math.prod(tensor.shape) for tensor in source.job.layout.blocks[block].tensors])
-    return np.asarray(
-        np.take(table[block], np.searchsorted(stops, _list_indices(source), side="right")), np.float64
-    )

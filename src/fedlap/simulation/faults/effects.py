@@ -61,7 +61,9 @@ class FaultEffects:
             case "slow_link":
                 assert server.namespace is not None
                 namespace = server.namespace
-                async with self._impair_network(lambda: SlowLink(namespace, self.fault.link_mbit_s)):
+                async with self._impair_network(
+                    lambda: SlowLink(namespace, self.peer_addresses, self.fault.link_mbit_s)
+                ):
                     yield
             case "hang_fsync":
                 server.hang_fsync(self.index)

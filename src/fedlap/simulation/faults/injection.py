@@ -8,6 +8,8 @@ import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 
 from fedlap.protocol.operator_messages import JobStatus
+from fedlap.simulation.audit.masking import list_sum_ranges
+from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS, UploadOrder
 from fedlap.simulation.faults import disks, schedule
 from fedlap.simulation.faults.effects import FaultEffects, get_old_disk_path
 from fedlap.simulation.faults.schedule import FaultGroup
@@ -42,6 +44,7 @@ class FaultInjector:
         self._monitor, self._writer, self._tasks = monitor, writer, tasks
         self._faults = plan.scenario.faults
         self._pending_groups = schedule.create_fault_groups(plan)
+        self._sum_ranges = _list_audited_sums(plan)
         self._copied_fault_indices: set[int] = set()
 
     async def start_servers(self) -> None:
@@ -80,7 +83,7 @@ class FaultInjector:
 
     async def _start_server(self, server: Server) -> None:
         triggers = [group.trigger for group in self._pending_groups if server.name in group.reporter_ids]
-        await server.start_server(triggers, self._handle_trigger, self._tasks)
+        await server.start_server(triggers, self._sum_ranges, self._handle_trigger, self._tasks)
 
     async def _handle_trigger(self, reporter: Server, trigger: Trigger) -> None:
         for group in [group for group in self._pending_groups if group.trigger == trigger]:
@@ -142,6 +145,15 @@ class FaultInjector:
         if server.pid is None and not server.fault_count:
             await server.kill_processes()
             await self._start_server(server)
+
+
+def _list_audited_sums(plan: RunPlan) -> tuple[tuple[int, int], ...]:
+    """Return the ranges of a round's sums that the audit samples, or nothing if it needs all."""
+    parameter_count = plan.scenario.model.block_parameters
+    if parameter_count <= MAX_SMALL_BLOCK_PARAMETERS:
+        return ()
+    order = UploadOrder(parameter_count, plan.create_job_descriptor().stripe_count)
+    return tuple(list_sum_ranges(order, order.sampled_chunks))
 
 
 async def _hold_effect(effect: _Effect, duration_seconds: float, is_in_force: asyncio.Event) -> None:

@@ -113,7 +113,7 @@ def choose_targets(
 def choose_peer_addresses(
     plan: RunPlan, fault_index: int, leader_ids: Collection[str], target_ids: Collection[str]
 ) -> list[str]:
-    """Return the addresses or networks that the targets of a partition lose."""
+    """Return the addresses or networks whose traffic with the targets a partition or a slow link affects."""
     peer = plan.scenario.faults[fault_index].peer
     if peer is None or peer == "clients":
         return [str(PHONE_NETWORK) if peer else _ANY_ADDRESS]

@@ -8,7 +8,7 @@ from fedlap.client.interfaces import Learner, ModelStore, UpdatePayload
 from fedlap.simulation.fleet.evidence import Encoding
 from fedlap.simulation.fleet.memory_store import MemoryStore
 from fedlap.simulation.fleet.shared_blobs import SharedBlobs
-from fedlap.simulation.fleet.spec import PhoneSpec
+from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.synthetic_learner import SyntheticLearner
 from fedlap.simulation.fleet.updates import SyntheticPayload
 
@@ -19,8 +19,8 @@ class Device(Protocol):
     def boot_device(self) -> AbstractContextManager[tuple[ModelStore, Learner]]:
         """Return the store on the device's disk, and a learner without a model."""
 
-    def preserve_payload(self, payload: UpdatePayload) -> Encoding:
-        """Make `payload`, which the learner has just returned, available to the audit."""
+    def preserve_payload(self, payload: UpdatePayload) -> Encoding | None:
+        """Make `payload` available to the audit. Return None unless the learner has encoded it."""
 
     def pause_training(self, duration_seconds: float) -> None: ...
 
@@ -29,18 +29,17 @@ class Device(Protocol):
 
 
 class SyntheticDevice:
-    def __init__(self, phone: PhoneSpec, seed: int, blobs: SharedBlobs) -> None:
+    def __init__(self, worker: WorkerSpec, phone: PhoneSpec, blobs: SharedBlobs) -> None:
         self._phone = phone
-        self._seed = seed
+        self._worker = worker
         self._store = MemoryStore(blobs)
 
     def boot_device(self) -> AbstractContextManager[tuple[ModelStore, Learner]]:
-        self._learner = SyntheticLearner(self._phone, self._seed, self._store)
+        self._learner = SyntheticLearner(self._worker, self._phone, self._store)
         return nullcontext((self._store, self._learner))
 
-    def preserve_payload(self, payload: UpdatePayload) -> Encoding:
-        assert isinstance(payload, SyntheticPayload)
-        return payload.encoding
+    def preserve_payload(self, payload: UpdatePayload) -> Encoding | None:
+        return payload.encoding if isinstance(payload, SyntheticPayload) else None
 
     def pause_training(self, duration_seconds: float) -> None:
         self._learner.pause_training(duration_seconds)

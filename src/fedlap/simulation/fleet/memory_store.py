@@ -65,7 +65,9 @@ class MemoryStore:
         self._record = record
 
     async def create_chain(self, descriptor_digest: str) -> ManifestChain:
-        return _create_empty_chain(self.blobs.map_blob(descriptor_digest).tobytes()).copy_prefix(0)
+        chain = _create_empty_chain(self.blobs.map_blob(descriptor_digest).tobytes())
+        self.blobs.stripe_count = chain.descriptor.stripe_count if chain.descriptor.masking else None
+        return chain.copy_prefix(0)
 
     def get_blob_digests(self) -> Set[str]:
         return self._digests

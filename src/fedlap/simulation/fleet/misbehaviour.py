@@ -7,7 +7,7 @@ import math
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 
-from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, count_rows, get_row_offset
+from fedlap.aggregation.masked_format import FIRST_VALUE_SUM, PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.codec.update import HEADER_SIZE_BYTES, encode_header, parse_header
 from fedlap.simulation.history import Defect
@@ -16,8 +16,8 @@ _READ_SIZE_BYTES = 256 * 1024
 # The first value after the header is a bfloat16 at every bit width: a scale or a plain value.
 _FIRST_VALUES = {"nan": b"\xc0\x7f", "norm": b"\x49\x71"}
 _HUGE_WEIGHT = 2**40
-_HUGE_STEP_COUNT = 2**31
-_RANDOM_ROW_SHARE = 0.05
+_HUGE_TIME_SHARE = 2**31
+_RANDOM_VALUE_SHARE = 0.05
 
 PLAIN_DEFECTS: tuple[Defect, ...] = ("nan", "norm", "weight", "length", "base")
 MASKED_DEFECTS: tuple[Defect, ...] = ("random_values", "envelope", "weight", "length", "base")
@@ -80,15 +80,11 @@ async def _create_masked_prefix(payload: UpdatePayload, defect: Defect) -> bytes
     if defect == "envelope":
         return header.encode() + secrets.token_bytes(PREFIX_SIZE_BYTES - len(header.encode()))
     if defect == "random_values":
-        start, stop = (
-            get_row_offset(row, header.stripe_count, header.ring_bits)
-            for row in (0, math.ceil(_RANDOM_ROW_SHARE * count_rows(header.parameter_count)))
-        )
-        prefix = bytes(await payload.read(0, PREFIX_SIZE_BYTES))
-        blinding = await payload.read(PREFIX_SIZE_BYTES, start - PREFIX_SIZE_BYTES)
-        return prefix + blinding + secrets.token_bytes(stop - start)
+        start = get_sum_offset(FIRST_VALUE_SUM, header.ring_bits)
+        prefix = bytes(await payload.read(0, start))
+        return prefix + secrets.token_bytes(math.ceil(_RANDOM_VALUE_SHARE * (payload.size_bytes - start)))
     if defect == "weight":
-        header = dataclasses.replace(header, step_count=_HUGE_STEP_COUNT)
+        header = dataclasses.replace(header, time_share=_HUGE_TIME_SHARE)
     elif defect == "base":
         header = dataclasses.replace(header, base_digest=header.base_digest[::-1])
     return header.encode()

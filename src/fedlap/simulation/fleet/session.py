@@ -11,12 +11,14 @@ from typing import Any, Literal, cast
 
 import msgspec
 
+from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.client import events
 from fedlap.client.client import Client
-from fedlap.client.interfaces import Learner, ModelStore, PendingUpdate
+from fedlap.client.compute.payload import MemoryPayload
+from fedlap.client.interfaces import Learner, ModelStore, PendingUpdate, RoundPlan, TrainedRound
 from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.fleet.devices import Device
-from fedlap.simulation.fleet.evidence import describe_update
+from fedlap.simulation.fleet.evidence import Encoding, describe_update
 from fedlap.simulation.fleet.link import PhoneSockets
 from fedlap.simulation.fleet.misbehaviour import (
     MASKED_DEFECTS,
@@ -50,6 +52,8 @@ class PhoneContext:
     disk_full_until: float = 0.0
     load_fault: tuple[int, float] | None = None
     """The index of a hang_load fault, and the monotonic time until which load_model blocks."""
+    encoders: dict[int, tuple[UpdateEncoder, bytes]] = dataclasses.field(default_factory=dict)
+    """By round, the last encoder that was created, and its secret."""
 
 
 class Session:
@@ -91,9 +95,13 @@ class Session:
         if isinstance(event, events.TrainingStarted):
             self._on_training_start()
         elif isinstance(event, events.UpdateEncoded):
-            encoding = self._context.device.preserve_payload(event.update.payload)
+            payload, last_encoder = event.update.payload, self._context.encoders.pop(event.update.round)
+            if (encoding := self._context.device.preserve_payload(payload)) is None:
+                # The client itself encodes the update of an empty or diverged round: any recipe times 0.
+                assert isinstance(payload, MemoryPayload)
+                encoding = Encoding(*last_encoder, payload.data, self._context.worker.seed)
             self._unsaved_updates[event.update.round] = describe_update(
-                self._context.phone.client_id, event.metadata, event.update.payload, encoding
+                self._context.phone.client_id, event.metadata, payload, encoding
             )
 
     async def _save_update(self, store: ModelStore, update: PendingUpdate) -> PendingUpdate:
@@ -139,7 +147,7 @@ class Session:
 
 
 class _InterceptedLearner:
-    """Forwards to a Learner, and blocks its load_model during a hang_load fault."""
+    """Forwards to a Learner, observes the encoders, and blocks load_model during a hang_load fault."""
 
     def __init__(self, learner: Learner, context: PhoneContext) -> None:
         self._learner = learner
@@ -147,6 +155,17 @@ class _InterceptedLearner:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._learner, name)
+
+    async def train_round(self, plan: RoundPlan) -> TrainedRound:
+        scheme, encoders = plan.scheme, self._context.encoders
+
+        def create_encoder(metadata: UpdateMetadata, secret: bytes) -> UpdateEncoder:
+            encoder = type(scheme).create_encoder(scheme, metadata, secret)
+            encoders[metadata.terms.round] = encoder, secret
+            return encoder
+
+        vars(scheme)["create_encoder"] = create_encoder
+        return await self._learner.train_round(plan)
 
     async def load_model(self, *arguments: Any) -> Any:
         if (fault := self._context.load_fault) and (remaining_seconds := fault[1] - time.monotonic()) > 0:

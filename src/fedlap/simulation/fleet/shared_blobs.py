@@ -12,12 +12,11 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from fedlap.client.interfaces import Download
-from fedlap.codec.kernels import Bits, Bytes
+from fedlap.codec.kernels import Bytes
 from fedlap.codec.patch import apply_patch
-from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
-from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS, list_sampled_chunks
+from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS, get_upload_order
 from fedlap.simulation.history import Record, RevisionSampled
 
 _MAPPED_FILE_COUNT = 64
@@ -50,6 +49,8 @@ class SharedBlobs:
     ) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.initial_digests = frozenset(os.listdir(initial_directory))
+        self.stripe_count: int | None = None
+        """That of the job if it is masked, which determines the audit's samples."""
         self._initial_directory = initial_directory
         self._directory = directory
         self._write_record = write_record
@@ -89,7 +90,9 @@ class SharedBlobs:
         if is_large:
             self._decoded_bodies.add(identity)
             if is_new:
-                self._write_record(RevisionSampled(time.time(), digest, _hash_samples(blob.view(np.uint16))))
+                order = get_upload_order(download.parameter_count, self.stripe_count)
+                sample = blob.view(np.uint16)[order.compared_indices]
+                self._write_record(RevisionSampled(time.time(), digest, compute_digest(sample.data)))
 
     def _decode_body(self, download: Download, body: bytearray) -> Bytes:
         if download.kind in ("blob", "raw"):
@@ -113,8 +116,3 @@ class SharedBlobs:
             partial_path.write_bytes(blob.data)
             partial_path.rename(path)
         return True
-
-
-def _hash_samples(revision: Bits) -> str:
-    starts = (chunk * UPDATE_CHUNK_PARAMETERS for chunk in list_sampled_chunks(revision.size))
-    return compute_digest(b"".join(revision[start:][:UPDATE_CHUNK_PARAMETERS].tobytes() for start in starts))

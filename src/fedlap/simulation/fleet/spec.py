@@ -36,6 +36,8 @@ class Behaviour(msgspec.Struct, frozen=True, kw_only=True):
 
     train_seconds: float
     """T, the unit of charging windows and absences."""
+    median_example_count: float = 0.0
+    """If it is set, a phone stops after one pass over its examples."""
     reconnect_fraction: float = 0.0
     delayed_fraction: float = 0.0
     dropout_fraction: float = 0.0

@@ -8,14 +8,16 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedlap.aggregation.scheme import UpdateMetadata
 from fedlap.client.interfaces import RoundPlan, UpdatePayload
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.kernels import Floats
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
 from fedlap.simulation.fleet.memory_store import MemoryStore
-from fedlap.simulation.fleet.spec import PhoneSpec
+from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.updates import SyntheticPayload, UpdateRecipe
 
 _TIMER_RESOLUTION_SECONDS = 0.001
@@ -33,9 +35,9 @@ class _GeneratedUpdate:
 class SyntheticLearner:
     """A Learner whose tensors are the shared, verified and read-only revisions."""
 
-    def __init__(self, phone: PhoneSpec, seed: int, store: MemoryStore) -> None:
+    def __init__(self, worker: WorkerSpec, phone: PhoneSpec, store: MemoryStore) -> None:
         self._phone = phone
-        self._seed = seed
+        self._worker = worker
         self._store = store
         self._block_digests: list[str] = []
         self.last_width: int | None = None
@@ -61,19 +63,28 @@ class SyntheticLearner:
         """Step k ends k step times after the start, so a late timer does not delay the following steps."""
         spec = self._job.spec
         self._next_step_time = max(time.monotonic(), self._resume_time)
-        generation_step = int(random.Random(plan.seed).random() * _GENERATION_WINDOW * spec.local_steps)
-        expected_width = self.last_width or plan.scheme.widths[0]
-        generation = None
+        max_step_count = spec.local_steps
+        if self._worker.behaviour.median_example_count:
+            max_step_count = min(-(-self._phone.example_count // spec.batch_size), max_step_count)
+        generation_step = int(random.Random(plan.seed).random() * _GENERATION_WINDOW * max_step_count)
+        generations = {}
         step_count = 0
-        while plan.should_continue(step_count):
+        while plan.should_continue(step_count) and step_count < max_step_count:
             if step_count == generation_step:
-                generation = self.start_generation(plan, spec.local_steps, expected_width)
+                expected_metadata = replace(
+                    plan.metadata,
+                    width=self.last_width or plan.scheme.widths[0],
+                    step_count=max_step_count,
+                    allowed_step_count=spec.local_steps,
+                    weight=self._compute_weight(max_step_count),
+                )
+                generations[expected_metadata] = self.start_generation(plan, expected_metadata)
             self._next_step_time += self._phone.train_seconds / spec.local_steps
             while (remaining_seconds := self._next_step_time - time.monotonic()) > 0:
                 await asyncio.sleep(max(remaining_seconds, _TIMER_RESOLUTION_SECONDS))
             step_count += 1
-        generations = {expected_width: generation} if generation and step_count == spec.local_steps else {}
-        return _SyntheticRound(self, plan, step_count, self._compute_weight(step_count), generations)
+        weight = self._compute_weight(step_count)
+        return _SyntheticRound(self, plan, spec.local_steps, step_count, weight, generations)
 
     async def evaluate_held_out(self) -> float | None:
         return None
@@ -82,58 +93,58 @@ class SyntheticLearner:
         self._next_step_time += duration_seconds
         self._resume_time = time.monotonic() + duration_seconds
 
-    def start_generation(
-        self, plan: RoundPlan, step_count: int, width: int
-    ) -> asyncio.Future[_GeneratedUpdate]:
-        """Compute the update and the provisional block of `step_count` steps in the worker's thread pool."""
-        return asyncio.get_running_loop().run_in_executor(
-            None, self._generate_update, plan, step_count, width
-        )
+    def start_generation(self, plan: RoundPlan, metadata: UpdateMetadata) -> asyncio.Future[_GeneratedUpdate]:
+        """Compute the update and the provisional block in the worker's thread pool."""
+        return asyncio.get_running_loop().run_in_executor(None, self._generate_update, plan, metadata)
 
     def _compute_weight(self, step_count: int) -> int:
         return min(self._phone.example_count, step_count * self._job.spec.batch_size)
 
-    def _generate_update(self, plan: RoundPlan, step_count: int, width: int) -> _GeneratedUpdate:
-        job, parameter_count = self._job, self._job.count_parameters(plan.round)
-        metadata = replace(
-            plan.metadata, width=width, step_count=step_count, weight=self._compute_weight(step_count)
-        )
-        step_share = step_count / job.spec.local_steps
-        recipe = UpdateRecipe(self._seed, self._phone.client_id, plan.round, parameter_count, step_share)
-        delta = recipe.generate_delta() if parameter_count <= MAX_SMALL_BLOCK_PARAMETERS else None
-        if job.spec.overlap and delta is not None:
-            self._compute_provisional_block(plan.block, delta)
+    def _generate_update(self, plan: RoundPlan, metadata: UpdateMetadata) -> _GeneratedUpdate:
+        job, trained = self._job, get_block_values(self._job, plan.block)
+        word_count = trained.count_words(trained.stripe_count) if job.masking else trained.count
+        step_share = metadata.step_count / job.spec.local_steps
+        recipe = UpdateRecipe(self._worker.seed, self._phone.client_id, plan.round, word_count, step_share)
+        delta = None
+        if trained.parameter_count <= MAX_SMALL_BLOCK_PARAMETERS:
+            delta = recipe.generate_delta(trained if job.masking else None)
+            if job.spec.overlap:
+                self._compute_provisional_block(plan.block, delta)
         start_seconds = time.thread_time()
-        payload = SyntheticPayload(job, plan.scheme, metadata, recipe, delta)
+        payload = SyntheticPayload(plan.scheme, metadata, recipe, delta)
         return _GeneratedUpdate(payload, time.thread_time() - start_seconds)
 
     def _compute_provisional_block(self, block: int, delta: Floats) -> None:
         """No synthetic step reads the result, so the phone does not keep it."""
         revision = self._store.blobs.map_blob(self._block_digests[block]).view(np.uint16)
-        add_scaled_delta(
-            revision, delta, self._job.server_learning_rate, self._job.layout.dtype, np.empty_like(revision)
-        )
+        bits = get_block_values(self._job, block).gather(revision)
+        add_scaled_delta(bits, delta, self._job.provisional_rate, self._job.layout.dtype, np.empty_like(bits))
 
 
 @dataclass(frozen=True)
 class _SyntheticRound:
     learner: SyntheticLearner
     plan: RoundPlan
+    local_steps: int
     step_count: int
     weight: int
-    generations: dict[int, asyncio.Future[_GeneratedUpdate]]
-    """Updates for step_count that were generated during the round, by their width."""
+    generations: dict[UpdateMetadata, asyncio.Future[_GeneratedUpdate]]
+    """The update that was generated during the round, if any."""
     train_loss: float | None = None
     is_finite: bool = True
 
     async def find_corrupt_blocks(self) -> Collection[int]:
         return ()
 
-    async def encode_update(self, width: int) -> UpdatePayload:
+    async def encode_update(self, metadata: UpdateMetadata) -> UpdatePayload:
         """Take as long as the encoding did, also if it ran ahead of time."""
         start_time = time.monotonic()
-        generation = self.generations.pop(width, None)
-        self.learner.last_width = width
-        update = await (generation or self.learner.start_generation(self.plan, self.step_count, width))
+        metadata = replace(metadata, allowed_step_count=metadata.allowed_step_count or self.local_steps)
+        generation = self.generations.pop(metadata, None) or self.learner.start_generation(
+            self.plan, metadata
+        )
+        self.generations.clear()
+        self.learner.last_width = metadata.width
+        update = await generation
         await asyncio.sleep(max(start_time + update.encode_seconds - time.monotonic(), 0))
         return update.payload

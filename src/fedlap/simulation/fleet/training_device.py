@@ -16,6 +16,7 @@ from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, UpdatePayload
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import Trainer
+from fedlap.simulation.audit.sampling import get_upload_order
 from fedlap.simulation.fleet.devices import DiskDamage
 from fedlap.simulation.fleet.evidence import Encoding, PayloadArchive
 from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
@@ -41,9 +42,14 @@ class _ArchivingLearner(TrainerLearner):
     archive: PayloadArchive
 
     async def train_round(self, plan: RoundPlan) -> Any:
+        masking = self._job.masking
+        order = get_upload_order(self._job.count_parameters(plan.round), masking and masking.max_stripes)
+
         def create_encoder(metadata: UpdateMetadata, secret: bytes) -> SimpleNamespace:
             return SimpleNamespace(
-                encode_update=functools.partial(self.archive.encode_update, plan.scheme, metadata, secret)
+                encode_update=functools.partial(
+                    self.archive.encode_update, order, plan.scheme, metadata, secret
+                )
             )
 
         scheme = cast(AggregationScheme, SimpleNamespace(create_encoder=create_encoder))
@@ -67,7 +73,7 @@ class TrainingDevice:
             learner.archive = self._archive
             yield store, learner
 
-    def preserve_payload(self, payload: UpdatePayload) -> Encoding:
+    def preserve_payload(self, payload: UpdatePayload) -> Encoding | None:
         return self._archive.pop_encoding(payload)
 
     def pause_training(self, duration_seconds: float) -> None:

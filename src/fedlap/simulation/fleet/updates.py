@@ -9,13 +9,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masked import MaskedEncoder
+from fedlap.aggregation.masked_encoder import MaskedEncoder
 from fedlap.aggregation.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata, UpdateTerms
-from fedlap.codec.kernels import Floats
+from fedlap.codec.kernels import Floats, Integers
+from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor
-from fedlap.simulation.audit.sampling import count_chunks
 from fedlap.simulation.fleet.evidence import Encoding
 from fedlap.simulation.history import UpdateCreated
 from fedlap.simulation.scenario import (
@@ -25,27 +25,25 @@ from fedlap.simulation.scenario import (
 )
 
 _NOISE_OFFSET_COUNT = 2**21
-_MAX_ROUNDING_VARIANCE = 0.25
+# The RMS of a large update is within this factor of SYNTHETIC_UPDATE_RMS.
+_RMS_MARGIN = 1.005
 
 
 @dataclass(frozen=True)
 class UpdateRecipe:
-    """Determines every value of a synthetic update."""
+    """Determines every value of a synthetic update. Its chunks are in upload order."""
 
     seed: int
     client_id: str
     round: int
-    parameter_count: int
+    word_count: int
+    """The values of an update with all of the job's stripes, padding included."""
     step_share: float
     """The update's steps over the job's local_steps."""
 
-    @property
-    def chunk_count(self) -> int:
-        return count_chunks(self.parameter_count)
-
     def generate_chunk(self, chunk: int, output: Floats | None = None) -> Floats:
         """Return the round's common component plus the phone's own, in proportion to the steps done."""
-        size = min(UPDATE_CHUNK_PARAMETERS, self.parameter_count - chunk * UPDATE_CHUNK_PARAMETERS)
+        size = min(UPDATE_CHUNK_PARAMETERS, self.word_count - chunk * UPDATE_CHUNK_PARAMETERS)
         common_noise, own_noise = create_noise_tables(self.seed)
         common_offset = _hash_fields(self.seed, self.round, chunk) % _NOISE_OFFSET_COUNT
         own_offset = _hash_fields(self.seed, self.round, chunk, self.client_id) % _NOISE_OFFSET_COUNT
@@ -56,11 +54,22 @@ class UpdateRecipe:
             values *= np.float32(self.step_share)
         return values
 
-    def generate_delta(self) -> Floats:
-        delta = np.empty(self.parameter_count, np.float32)
-        for chunk in range(self.chunk_count):
-            self.generate_chunk(chunk, delta[chunk * UPDATE_CHUNK_PARAMETERS :][:UPDATE_CHUNK_PARAMETERS])
-        return delta
+    def generate_delta(self, trained: TrainedValues | None = None) -> Floats:
+        """Return the `trained` values of a masked job in block order, or those of a plain job."""
+        words = np.empty(self.word_count, np.float32)
+        for chunk, start in enumerate(range(0, self.word_count, UPDATE_CHUNK_PARAMETERS)):
+            self.generate_chunk(chunk, words[start:][:UPDATE_CHUNK_PARAMETERS])
+        if trained is None:
+            return words
+        runs = words.reshape(-1, RUN_PARAMETERS).take(_list_upload_positions(trained), axis=0)
+        return runs.reshape(-1)[: trained.count]
+
+
+@functools.lru_cache(4)
+def _list_upload_positions(trained: TrainedValues) -> Integers:
+    """Return, for each trained run in block order, its position in upload order."""
+    positions = trained.arrange_for_upload(np.arange(trained.count), trained.stripe_count)
+    return np.argsort(positions[::RUN_PARAMETERS])
 
 
 class SyntheticPayload:
@@ -71,29 +80,29 @@ class SyntheticPayload:
     """
 
     def __init__(
-        self,
-        job: JobDescriptor,
-        scheme: AggregationScheme,
-        metadata: UpdateMetadata,
-        recipe: UpdateRecipe,
-        delta: Floats | None,
+        self, scheme: AggregationScheme, metadata: UpdateMetadata, recipe: UpdateRecipe, delta: Floats | None
     ) -> None:
         secret = secrets.token_bytes(32)
         self._recipe, self._encoder = recipe, scheme.create_encoder(metadata, secret)
-        self.size_bytes = self._encoder.size_bytes
+        self.size_bytes, self._word_count = self._encoder.size_bytes, recipe.word_count
+        if isinstance(self._encoder, MaskedEncoder):
+            self._word_count = self._encoder.header.value_word_count
+            # encode_update measures the norm. That of a large synthetic update is known.
+            rms = _RMS_MARGIN * SYNTHETIC_UPDATE_RMS * recipe.step_share
+            self._encoder.set_norm(rms * math.sqrt(self._word_count))
+        self._chunk_count = -(-self._word_count // UPDATE_CHUNK_PARAMETERS)
         if delta is not None:
-            leading_bytes = trailing_bytes = self._encoder.encode_update(delta)
+            leading_bytes = self._encoder.encode_update(delta)
             checksum = hashlib.sha256(leading_bytes)
         else:
-            self._limit_norm(job)
-            leading_bytes = trailing_bytes = bytearray(self._encoder.prefix + self._encode_chunk(0))
+            leading_bytes = bytearray(self._encoder.prefix + self._encode_chunk(0))
             checksum = hashlib.sha256(leading_bytes)
-            for chunk in range(1, recipe.chunk_count):
-                checksum.update(trailing_bytes := bytearray(self._encode_chunk(chunk)))
+            for chunk in range(1, self._chunk_count):
+                checksum.update(self._encode_chunk(chunk))
         self._held_bytes: bytes | bytearray = leading_bytes if delta is not None else self._encoder.prefix
         self._unread_size_bytes = self.size_bytes
         self.digest = checksum.hexdigest()
-        self.encoding = Encoding(self._encoder, secret, leading_bytes, trailing_bytes, recipe.seed)
+        self.encoding = Encoding(self._encoder, secret, leading_bytes, recipe.seed)
 
     async def read(self, offset: int, length: int) -> memoryview:
         if data := memoryview(self._held_bytes)[offset : offset + length]:
@@ -101,28 +110,22 @@ class SyntheticPayload:
             if self._unread_size_bytes <= 0:
                 self._held_bytes = self._encoder.prefix
             return data
-        first_offset, chunk_count = self._encoder.get_chunk_offset(0), self._recipe.chunk_count
+        first_offset, chunk_count = self._encoder.get_chunk_offset(0), self._chunk_count
         chunk_size_bytes = self._encoder.get_chunk_offset(1) - first_offset
         first_chunk = min((offset - first_offset) // chunk_size_bytes, chunk_count - 1)
         stop_chunk = min(first_chunk + max(length // chunk_size_bytes, 1), chunk_count)
         data = memoryview(b"".join(map(self._encode_chunk, range(first_chunk, stop_chunk))))
         return data[offset - self._encoder.get_chunk_offset(first_chunk) :][:length]
 
-    def _limit_norm(self, job: JobDescriptor) -> None:
-        """encode_update would measure the norm. That of a large synthetic update is known."""
-        if isinstance(encoder := self._encoder, MaskedEncoder):
-            max_level_rms = math.sqrt(job.get_masking().clip_level ** 2 - _MAX_ROUNDING_VARIANCE)
-            max_levels_per_unit = max_level_rms / (SYNTHETIC_UPDATE_RMS * self._recipe.step_share)
-            encoder.levels_per_unit = min(encoder.levels_per_unit, max_levels_per_unit)
-
     def _encode_chunk(self, chunk: int) -> bytes:
-        return self._encoder.encode_chunk(chunk, self._recipe.generate_chunk(chunk))
+        values = self._recipe.generate_chunk(chunk)[: self._word_count - chunk * UPDATE_CHUNK_PARAMETERS]
+        return self._encoder.encode_chunk(chunk, values)
 
 
-def restore_recipe(update: UpdateCreated, parameter_count: int, local_steps: int) -> UpdateRecipe:
+def restore_recipe(update: UpdateCreated, word_count: int, local_steps: int) -> UpdateRecipe:
     assert update.seed is not None, "the record of a real update has no recipe"
     step_share = update.step_count / local_steps
-    return UpdateRecipe(update.seed, update.client_id, update.round, parameter_count, step_share)
+    return UpdateRecipe(update.seed, update.client_id, update.round, word_count, step_share)
 
 
 def restore_plain_encoder(descriptor_text: str, update: UpdateCreated) -> UpdateEncoder:

@@ -42,7 +42,7 @@ def create_phones(spec: WorkerSpec, writer: HistoryWriter) -> dict[str, Phone]:
         create_noise_tables(spec.seed)
         directories = Path(spec.initial_blob_directory), Path(spec.scratch_directory) / "revisions"
         blobs = SharedBlobs(*directories, writer.write_record)
-        devices = [SyntheticDevice(phone, spec.seed, blobs) for phone in spec.phones]
+        devices = [SyntheticDevice(spec, phone, blobs) for phone in spec.phones]
     return {
         phone.client_id: Phone(spec, phone, device, writer.write_record)
         for phone, device in zip(spec.phones, devices, strict=True)

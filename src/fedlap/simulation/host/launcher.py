@@ -37,6 +37,8 @@ class LauncherOptions(msgspec.Struct, frozen=True):
     node_directory: str
     history_directory: str
     triggers: frozenset[Trigger]
+    sum_ranges: tuple[tuple[int, int], ...] = ()
+    """The parts of each sum of masks that a key holder records. Empty for all."""
 
 
 class ContinueStep(msgspec.Struct, frozen=True, tag=True):
@@ -107,7 +109,7 @@ def main() -> None:
         from fedlap.key_holder.server import ENDPOINTS
         from fedlap.simulation.host.release_recorder import create_recording_endpoints
 
-        ENDPOINTS.update(create_recording_endpoints(writer))
+        ENDPOINTS.update(create_recording_endpoints(writer, options.sum_ranges))
     run_node(Path(options.node_directory))
 
 

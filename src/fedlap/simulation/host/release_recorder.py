@@ -2,29 +2,27 @@
 
 import functools
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
-
-import numpy as np
 
 from fedlap.codec.ring import Words
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.server import ENDPOINTS
 from fedlap.protocol import key_holder_messages as api
-from fedlap.protocol.encoding import compute_digest
-from fedlap.protocol.privacy import ROW_PARAMETERS, STRIPE_COUNT, STRIPE_WIDTH
 from fedlap.simulation.history import SHORT_DIGEST_LENGTH, MaskSumServed, ReleaseServed
 from fedlap.simulation.history_files import HistoryWriter
 
 _Method = Callable[[KeyHolderLeader, Any], Awaitable[Any]]
 
 
-def create_recording_endpoints(writer: HistoryWriter) -> dict[str, Any]:
-    """Return replacements for entries of ENDPOINTS."""
+def create_recording_endpoints(
+    writer: HistoryWriter, sum_ranges: Sequence[tuple[int, int]] = ()
+) -> dict[str, Any]:
+    """Return replacements for entries of ENDPOINTS. They record the sums of `sum_ranges`, or else all."""
     recorders: dict[str, Callable[..., Awaitable[object]]] = {
         api.RELEASE_PATH: _record_release,
         api.RECORDED_RELEASE_PATH: _record_release,
-        api.MASK_SUM_PATH: _record_mask_sum,
+        api.MASK_SUM_PATH: functools.partial(_record_mask_sum, sum_ranges),
     }
     return {
         path: (message_type, functools.partial(recorders[path], writer, method), roles)
@@ -50,25 +48,19 @@ async def _record_release(
 
 
 async def _record_mask_sum(
-    writer: HistoryWriter, method: _Method, leader: KeyHolderLeader, request: api.MaskSumRequest
+    sum_ranges: Sequence[tuple[int, int]],
+    writer: HistoryWriter,
+    method: _Method,
+    leader: KeyHolderLeader,
+    request: api.MaskSumRequest,
 ) -> Words:
-    number = request.round.round
-    job = leader.store.state.find_job(request.round.descriptor_digest)
     words: Words = await method(leader, request)
-    assert job is not None
-    row = words[:ROW_PARAMETERS]
-    stripes = np.unique((request.start + np.flatnonzero(row)) // STRIPE_WIDTH % STRIPE_COUNT).tolist()
-    row_digest = compute_digest(row.tobytes())[:SHORT_DIGEST_LENGTH]
-    noise_seed = job.rounds[number].noise_seed
-    writer.flush_records(
-        MaskSumServed(
-            time.time(),
-            number,
-            request.start,
-            tuple(stripes),
-            row_digest,
-            noise_seed,
-            request.round.descriptor_digest,
-        )
-    )
+    reference = request.round
+    for first, last in sum_ranges or [(request.start, request.stop)]:
+        if (start := max(first, request.start)) < min(last, request.stop):
+            data = words[start - request.start : last - request.start].tobytes()
+            writer.write_record(
+                MaskSumServed(time.time(), reference.round, start, data, reference.descriptor_digest)
+            )
+    writer.flush_records()
     return words

@@ -21,6 +21,7 @@ from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, OPERATOR_PROFILE_NAME
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.runtime.node import raise_open_file_limit
 from fedlap.simulation import real_training
 from fedlap.simulation.audit.replicas import watch_replicas
@@ -160,15 +161,17 @@ class HostRunner:
             await real_training.export_models(operators["coordinator"], self._run)
 
     async def _follow_job(self, monitor: JobMonitor, injector: FaultInjector) -> None:
-        last_round, have_phones_started = 0, not self._plan.host_addresses
+        summaries: dict[int, RoundSummary] = {}
+        have_phones_started = not self._plan.host_addresses
         async for status in monitor.follow_job():
             if not have_phones_started:
                 # Idle check-ins would slow the submission of a large model, and then sleep through its start.
                 have_phones_started = True
                 await self._fleet.start_phones()
             for summary in status.history:
-                if summary.round > last_round:
-                    last_round = summary.round
+                # The times of a commit's last steps arrive later.
+                if self._options.host_index == 0 and summaries.get(summary.round) != summary:
+                    summaries[summary.round] = summary
                     self._writer.write_record(RoundSummarised(time.time(), summary))
             _print_progress(Progress("training", status))
             await injector.observe_status(status)

@@ -32,6 +32,7 @@ class Server(ChildProcess):
     async def start_server(
         self,
         triggers: Collection[launcher.Trigger],
+        sum_ranges: tuple[tuple[int, int], ...],
         handle_trigger: Callable[["Server", launcher.Trigger], Awaitable[None]],
         tasks: asyncio.TaskGroup,
     ) -> None:
@@ -43,7 +44,7 @@ class Server(ChildProcess):
                 self.write_line(msgspec.json.encode(launcher.ContinueStep()))
 
         directories = str(self._node_directory), str(self._history_directory)
-        options = launcher.LauncherOptions(self.plan.role, *directories, frozenset(triggers))
+        options = launcher.LauncherOptions(self.plan.role, *directories, frozenset(triggers), sum_ranges)
         await self.start_module(launcher.__name__, [msgspec.json.encode(options).decode()])
         tasks.create_task(read_triggers())
 

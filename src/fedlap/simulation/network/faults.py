@@ -53,24 +53,34 @@ def _list_selectors(address: str, peer: str, direction: CutDirection) -> Iterato
 
 
 class SlowLink:
-    """Limits a server's link in both directions."""
+    """Limits a server's traffic with `peers`, in both directions."""
 
-    def __init__(self, namespace: Namespace, mbit_per_second: float) -> None:
-        self._devices = [([], namespace.router_device), (namespace.command_prefix, DEVICE)]
-        self._run_on_both_ends(
-            "replace", f"root tbf rate {mbit_per_second * 1e6:.0f}bit {_SLOW_LINK_OPTIONS}"
-        )
+    def __init__(self, namespace: Namespace, peers: Collection[str], mbit_per_second: float) -> None:
+        self._ends = [([], namespace.router_device, "src"), (namespace.command_prefix, DEVICE, "dst")]
+        self.repair_network()
+        for prefix, device, field in self._ends:
+            # HTB only classifies, and sends packets without a class at once.
+            commands = [
+                f"qdisc replace dev {device} root handle 1: htb",
+                f"class add dev {device} parent 1: classid 1:1 htb rate 100gbit burst 1m cburst 1m",
+                f"qdisc add dev {device} parent 1:1 tbf rate {mbit_per_second}mbit {_SLOW_LINK_OPTIONS}",
+                *(
+                    f"filter add dev {device} parent 1: protocol ip u32 match ip {field} {peer} flowid 1:1"
+                    for peer in peers
+                ),
+            ]
+            run_tool([*prefix, "tc", "-batch", "-"], commands)
 
     def count_packets(self) -> int:
         """Return how often a packet had to wait for the rate."""
-        outputs = self._run_on_both_ends("show")
-        return sum(queue["overlimits"] for output in outputs for queue in json.loads(output))
+        queues = [queue for output in self._run_on_both_ends("show") for queue in json.loads(output)]
+        return sum(queue["overlimits"] for queue in queues if queue["kind"] == "tbf")
 
     def repair_network(self) -> None:
-        self._run_on_both_ends("replace", "root pfifo")
+        self._run_on_both_ends("replace", "root", "pfifo")
 
-    def _run_on_both_ends(self, verb: str, options: str = "") -> list[str]:
+    def _run_on_both_ends(self, verb: str, *options: str) -> list[str]:
         return [
-            run_tool([*prefix, "tc", "-json", "-stats", "qdisc", verb, "dev", device, *options.split()])
-            for prefix, device in self._devices
+            run_tool([*prefix, "tc", "-json", "-stats", "qdisc", verb, "dev", device, *options])
+            for prefix, device, _ in self._ends
         ]

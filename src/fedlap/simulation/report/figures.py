@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -16,6 +16,7 @@ from fedlap.simulation.history import (
     AssignmentReceived,
     BlockResynced,
     DownloadFinished,
+    ManifestAccepted,
     UpdateCreated,
     UploadAnswered,
     VersionInstalled,
@@ -59,7 +60,9 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     rounds_committed: int
     round_seconds: Percentiles
     commit_seconds: Percentiles
+    commit_step_seconds: dict[str, Percentiles]
     secure_aggregation: bool
+    privacy_epsilon: float | None
     aggregation_error: float | None
     mean_upload_bits: float | None
     mean_patch_bits: float | None
@@ -140,7 +143,11 @@ def create_report(
         rounds_committed=rounds_committed,
         round_seconds=_compute_percentiles([period.seconds for period in periods]),
         commit_seconds=_compute_percentiles(commit_seconds),
+        commit_step_seconds=_measure_commit_steps(summaries, announcements),
         secure_aggregation=_is_masked(audit.ledger),
+        privacy_epsilon=guarantee.epsilon
+        if (guarantee := audit.ledger and audit.ledger.job.guarantee)
+        else None,
         aggregation_error=audit.aggregation_error,
         mean_upload_bits=compute_ratio(sum(upload_bits), len(upload_bits)),
         mean_patch_bits=16.0
@@ -186,6 +193,21 @@ def _is_masked(ledger: Ledger | None) -> bool:
     return plain_keys.isdisjoint(
         (item.client_id, item.digest) for _, listed in rounds for item in listed.contributions
     )
+
+
+def _measure_commit_steps(
+    summaries: Sequence[RoundSummary], announcements: Mapping[int, ManifestAccepted]
+) -> dict[str, Percentiles]:
+    durations: defaultdict[str, list[float]] = defaultdict(list)
+    for summary in summaries:
+        steps = dict(summary.step_seconds)
+        # The last two steps follow committed_unix_seconds. A leader that fails does not record them.
+        if "replicate" in steps and summary.round in announcements:
+            durable_time = summary.committed_unix_seconds + steps.get("store", 0.0) + steps["replicate"]
+            steps["announce"] = max(announcements[summary.round].time - durable_time, 0.0)
+        for name, seconds in steps.items():
+            durations[name].append(seconds)
+    return {name: _compute_percentiles(values) for name, values in durations.items()}
 
 
 def list_round_summaries(history: History) -> list[RoundSummary]:

@@ -35,8 +35,13 @@ def measure_work(
     steps_by_phone: Counter[str] = Counter()
     largest_step_counts: list[int] = []
     update_count = 0
+    updates = ledger.updates if ledger else {}
     for _, contributors in ledger.list_rounds() if ledger else ():
-        step_counts = {item.client_id: item.step_count for item in contributors.contributions}
+        # Only its phone knows the steps of a masked update.
+        step_counts = {
+            item.client_id: (updates.get((item.client_id, item.digest)) or item).step_count
+            for item in contributors.contributions
+        }
         steps_by_phone.update(step_counts)
         largest_step_counts += sorted(step_counts.values(), reverse=True)[: spec.clients_per_round]
         update_count += len(step_counts)

@@ -11,7 +11,7 @@ import msgspec
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, WrittenJobSpec
 from fedlap.protocol.layout import MAX_BLOCK_PARAMETERS
-from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, DEMO_MIN_SUM_SIZE, PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.protocol.validation import explain_error
 from fedlap.storage.toml_files import convert_document, read_toml_file
 
@@ -43,8 +43,6 @@ CutDirection = Literal["both", "outgoing", "incoming"]
 
 SYNTHETIC_COMMON_DEVIATION, SYNTHETIC_OWN_DEVIATION = 1e-4, 2.5e-4
 SYNTHETIC_UPDATE_RMS = math.hypot(SYNTHETIC_COMMON_DEVIATION, SYNTHETIC_OWN_DEVIATION)
-# That of the main job: 2,000 phones a round under the default policy.
-_COHORT_PER_MIN_SUM_SIZE = 20
 
 _Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
 _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
@@ -92,6 +90,7 @@ class FleetTable(_Table, frozen=True):
     link_sigma: _Sigma = 0.0
     compute_sigma: _Sigma = 0.0
     examples_zipf: _Sigma = 0.0
+    median_example_count: _NonNegative = 0.0
     reconnect_fraction: _Fraction = 0.0
     delayed_fraction: _Fraction = 0.0
     dropout_fraction: _Fraction = 0.0
@@ -109,15 +108,17 @@ class Fault(_Table, frozen=True):
     duration_seconds: _NonNegative = 10.0
     """Time until the target is restarted, resumed or healed. 0 is never."""
     peer: FaultTarget | None = None
-    """For a partition: whom the target loses. None is everyone."""
+    """For partition and slow_link: whose traffic with the target is affected. None is everyone's."""
     direction: CutDirection = "both"
     """For a partition: which of the target's connections are cut, by the side that opened them."""
     link_mbit_s: Annotated[float, msgspec.Meta(ge=0.01, le=1e5)] = 1.0
     """For slow_link."""
 
     def __post_init__(self) -> None:
-        if self.action != "partition" and (self.peer or self.direction != "both"):
-            raise ValueError(f'peer and direction need action = "partition", not "{self.action}"')
+        if self.peer and self.action not in ("partition", "slow_link"):
+            raise ValueError(f'peer needs action = "partition" or "slow_link", not "{self.action}"')
+        if self.direction != "both" and self.action != "partition":
+            raise ValueError(f'direction needs action = "partition", not "{self.action}"')
         if self.action in (("slow_link", "hang_fsync") if self.target == "clients" else ("hang_load",)):
             raise ValueError(f'action "{self.action}" does not apply to target "{self.target}"')
 
@@ -141,6 +142,10 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
     def __post_init__(self) -> None:
         if self.is_synthetic and (self.data.train or self.data.eval):
             raise ValueError("[data] needs model.name; a synthetic model trains on no data")
+        if not self.is_synthetic and self.fleet.median_example_count:
+            raise ValueError(
+                "fleet.median_example_count needs a synthetic model; data.train has the examples"
+            )
         if not self.is_synthetic and self.data.train is None:
             raise ValueError("model.name needs data.train")
         for key in ("rounds", "clients_per_round"):
@@ -159,21 +164,28 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
 
     def create_job_spec(self) -> JobSpec:
         sizes = {"rounds": self.rounds, "clients_per_round": self.fleet.clients_per_round}
-        defaults: dict[str, Any] = {"seed": self.seed}
+        # The whole population is enrolled.
+        fleet_size = max(self.fleet.population, self.fleet.clients_per_round)
+        defaults: dict[str, Any] = {"seed": self.seed, "fleet_size": fleet_size}
         if self.is_synthetic:
-            # The default server rate would make the patches of a long scenario smaller.
+            # A plain job's default server rate would make the patches of a long scenario smaller.
             defaults |= {"update_rms": SYNTHETIC_UPDATE_RMS, "server_learning_rate": 1.0}
-        if "privacy_epsilon" in self.job:
-            defaults["fleet_size"] = self.fleet.population
         return msgspec.convert(defaults | self.job | sizes, WrittenJobSpec).get_spec()
 
     def create_policy(self) -> PrivacyPolicy:
-        """Return the default policy, with the minimum sum size scaled down for a small cohort."""
-        min_sum_size = self.fleet.clients_per_round // _COHORT_PER_MIN_SUM_SIZE
-        return PrivacyPolicy(
-            min_sum_size=min(max(min_sum_size, DEMO_MIN_SUM_SIZE), DEFAULT_MIN_SUM_SIZE),
-            allow_plain_updates=not self.create_job_spec().secure_aggregation,
-        )
+        """Return the production policy, or for real training the demo's. It permits what [job] states."""
+        spec, policy = self.create_job_spec(), DEMO_POLICY
+        if self.is_synthetic:
+            policy = PrivacyPolicy()
+            if spec.clients_per_round < policy.min_sum_size:
+                policy = PrivacyPolicy(
+                    min_sum_size=max(spec.clients_per_round // 2, DEMO_POLICY.min_sum_size)
+                )
+        if float(spec.privacy_epsilon or 0) > policy.job_epsilon:
+            policy = msgspec.structs.replace(policy, max_epsilon=spec.privacy_epsilon)
+        if not spec.secure_aggregation:
+            policy = msgspec.structs.replace(policy, max_epsilon="inf", allow_plain_updates=True)
+        return policy
 
     def _check_fault(self, index: int, fault: Fault) -> None:
         if fault.round > self.rounds:

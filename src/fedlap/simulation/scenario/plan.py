@@ -10,12 +10,14 @@ from typing import Literal
 
 import msgspec
 
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.simulation.scenario import Scenario
 
 JOB_ID = "simulation"
+_EXAMPLE_SIGMA = 1.0
 
 ServerRole = Literal["coordinator", "aggregator", "key_holder"]
 
@@ -78,7 +80,11 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         return len(self.worker_host_indices)
 
     def create_job_descriptor(self) -> JobDescriptor:
-        return create_descriptor(JOB_ID, self.scenario.create_job_spec(), self.model.layout)
+        """Return the job as the service will plan it, apart from its key and its grid."""
+        job = create_descriptor(JOB_ID, self.scenario.create_job_spec(), self.model.layout)
+        return (
+            add_masking(job, self.scenario.create_policy(), BLANK_KEY) if job.spec.secure_aggregation else job
+        )
 
     def get_host_index(self, address: str) -> int:
         if address not in self.host_addresses:
@@ -115,6 +121,10 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         ranks = generator.sample(range(1, phone_count + 1), phone_count)
         # The median phone has exactly the examples of one full round.
         example_scale = spec.local_steps * spec.batch_size * (phone_count / 2) ** fleet.examples_zipf
+        example_counts = [example_scale / rank**fleet.examples_zipf for rank in ranks]
+        if fleet.median_example_count:
+            factors = _draw_log_normal(generator, phone_count, _EXAMPLE_SIGMA)
+            example_counts = [max(round(fleet.median_example_count * factor), 1) for factor in factors]
         median_rate = self._compute_median_downlink_rate()
         return [
             PhoneProfile(
@@ -124,7 +134,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
                 downlink_bytes_per_second=median_rate * link_factors[index],
                 uplink_bytes_per_second=median_rate * link_factors[index] * fleet.uplink_factor,
                 speed=speeds[index],
-                example_count=min(2**31, math.ceil(example_scale / ranks[index] ** fleet.examples_zipf)),
+                example_count=min(2**31, math.ceil(example_counts[index])),
             )
             for index in range(phone_count)
         ]
