@@ -4,11 +4,12 @@ import { randomInt } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { Budget } from "./budget.mjs";
 import { computeDigest, ManifestChain } from "./chain.mjs";
 import { decodeBlock } from "./floats.mjs";
 import { encodeMaskedUpdate } from "./masked.mjs";
 import { Model } from "./model.mjs";
-import { findPolicyViolation } from "./policy.mjs";
+import { findPolicyViolation, getTotalEpsilon } from "./policy.mjs";
 import { RequestError, Transport } from "./transport.mjs";
 import { encodeUpdate } from "./update.mjs";
 import { Upload } from "./upload.mjs";
@@ -28,6 +29,7 @@ function precedes(position, other) {
 export class Client extends EventEmitter {
   #coordinatorUrls;
   #privacy;
+  #ledgerPath;
   #transport;
   #trainer;
   #abortController = new AbortController();
@@ -40,12 +42,13 @@ export class Client extends EventEmitter {
   #uploadSeconds = 0;
 
   /** `trainer` has `exampleCount` and `async trainStep(weights, { blocks, assignment, descriptor })`. */
-  constructor(profile, trainer, transport = new Transport(profile)) {
+  constructor(profile, trainer, ledgerPath, transport = new Transport(profile)) {
     super();
     this.clientId = JSON.parse(Buffer.from(profile.token.split(".")[1], "base64url")).sub;
     this.#coordinatorUrls = profile.coordinator_urls;
     this.#checkInUrl = profile.coordinator_urls[0];
     this.#privacy = profile.privacy;
+    this.#ledgerPath = ledgerPath;
     this.#trainer = trainer;
     this.#transport = transport;
   }
@@ -99,9 +102,10 @@ export class Client extends EventEmitter {
       });
       const job = this.#job;
       const isBehind = job && reply.job?.job_id === job.id && reply.job.latest_version < job.chain.latestVersion;
-      if (isBehind || precedes(reply.position, this.#position)) {
+      if ((isBehind && !reply.job.is_finished) || precedes(reply.position, this.#position)) {
         throw new RequestError(`${this.#checkInUrl} answered from an outdated record`);
       }
+      if (isBehind) [this.#job, reply.job] = [null, null]; // A restore has ended the job.
       this.#position = reply.position ?? this.#position;
       const urls = (reply.aggregators ?? []).filter((item) => !item.is_draining).map((item) => item.url);
       if (urls.length && !urls.includes(this.#checkInUrl)) this.#checkInUrl = urls[randomInt(urls.length)];
@@ -118,9 +122,13 @@ export class Client extends EventEmitter {
 
   #createCheckIn() {
     const [job, reply] = [this.#job, this.#reply];
-    if (job?.violation) {
-      const refusal = { reason: "policy", message: job.violation };
-      return { job_id: job.id, is_available: false, refusal, wait_seconds: 0 };
+    const budget = job?.budget?.createReport();
+    // The last update is delivered first. Without another round, the client may see the job's end.
+    const isDue = !reply.job || reply.assignments?.some((item) => !job?.trainedRounds.has(item.round));
+    const isSpent = job?.budget?.isExhausted && !job.uploads.size && isDue;
+    if (job?.violation || isSpent) {
+      const refusal = { reason: "policy", message: job.violation ?? "the privacy budget is spent" };
+      return { job_id: job.id, is_available: false, refusal, budget, wait_seconds: 0 };
     }
     return {
       job_id: job?.id,
@@ -128,6 +136,7 @@ export class Client extends EventEmitter {
       pending_bytes: job?.model.computePendingBytes(),
       is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished),
       contributed_rounds: job?.contributedRounds.size,
+      budget,
       pace: job?.pace,
       state_tag: reply.state_tag,
       wait_seconds: (reply.next_announcement_seconds ?? this.#stallSeconds) + this.#stallSeconds / 4,
@@ -164,7 +173,9 @@ export class Client extends EventEmitter {
     const model = new Model(chain, (path, maxBytes) => this.#downloadFile(path, maxBytes), this);
     const [trainedRounds, contributedRounds, uploads] = [new Set(), new Set(), new Set()];
     const violation = findPolicyViolation(chain.descriptor, this.#privacy);
-    return { id: reply.job.job_id, violation, chain, model, trainedRounds, contributedRounds, uploads, pace: null };
+    const hasBudget = !violation && chain.descriptor.masking?.guarantee;
+    const budget = hasBudget ? new Budget(this.#ledgerPath, chain, getTotalEpsilon(this.#privacy)) : null;
+    return { id: reply.job.job_id, violation, budget, chain, model, trainedRounds, contributedRounds, uploads };
   }
 
   #downloadFile(path, maxBytes) {
@@ -178,7 +189,8 @@ export class Client extends EventEmitter {
     const upload = [...(job?.uploads ?? [])].find((item) => item.incarnation === null);
     if (upload) return this.#deliverUpdate(job, upload);
     if (job && !job.violation && reply.job?.latest_version === job.chain.latestVersion) {
-      const assignment = reply.assignments?.find((item) => !job.trainedRounds.has(item.round));
+      const canTrain = ({ round }) => !job.trainedRounds.has(round) && (job.budget?.canAfford(round) ?? true);
+      const assignment = reply.assignments?.find(canTrain);
       const isBehind = job.model.version < job.chain.latestVersion;
       if (assignment) return this.#trainRound(job, assignment);
       if (isBehind && (reply.is_invited || reply.job.is_finished)) {
@@ -200,9 +212,10 @@ export class Client extends EventEmitter {
     const weights = base.slice();
     let stepCount = 0;
     let stepSeconds = 0;
+    let trainLoss;
     // The first step runs even after the deadline, which moves if the round has too few updates.
     do {
-      await this.#trainer.trainStep(weights, { blocks, assignment, descriptor });
+      trainLoss = await this.#trainer.trainStep(weights, { blocks, assignment, descriptor });
       stepSeconds = (getSeconds() - startTime) / ++stepCount;
       job.pace = { round: assignment.round, train_seconds: stepSeconds * maxStepCount };
     } while (
@@ -211,13 +224,19 @@ export class Client extends EventEmitter {
     );
     job.trainedRounds.add(assignment.round);
     const delta = weights.map((value, index) => value - base[index]);
-    if (!delta.every(Number.isFinite)) return;
+    if (!delta.every(Number.isFinite) || !Number.isFinite(trainLoss ?? 0)) {
+      // Under a guarantee the absence of an update must not depend on the client's data.
+      if (!job.budget) return;
+      delta.fill(0);
+      trainLoss = Infinity;
+    }
+    job.budget?.chargeRound(assignment.round);
     const { masking } = descriptor;
     const header = { stepCount, baseDigest: assignment.base_digest };
     let payload;
     if (masking) {
-      const stripes = { firstStripe: assignment.first_stripe ?? 0, stripeCount: masking.max_stripes };
-      Object.assign(header, stripes, { round: assignment.round });
+      const timeShare = Math.max(Math.round((16 * stepCount) / maxStepCount), 1);
+      Object.assign(header, { stripeCount: masking.max_stripes, timeShare, round: assignment.round, trainLoss });
       payload = encodeMaskedUpdate(delta, header, job.chain, this.#privacy.credential);
     } else {
       header.bits = uploadBits === "auto" ? 4 : uploadBits;
@@ -245,7 +264,7 @@ export class Client extends EventEmitter {
       answer = { status: "forbidden" };
     }
     if (answer.status === "partial")
-      throw new RequestError(`the upload stopped at offset ${answer.offset ?? 0}`);
+      throw new RequestError(`the upload stopped at offset ${answer.offset ?? 0}`, undefined, answer);
     if (answer.status === "received") {
       this.#uploadSeconds = getSeconds() - startTime;
       job.contributedRounds.add(upload.assignment.round);

@@ -1,12 +1,17 @@
-// Usage: node main.mjs device.toml
+// Usage: node main.mjs PROFILE [--enrolment FILE] [--ledger FILE]
+
+import { parseArgs } from "node:util";
 
 import { Client } from "./client.mjs";
 import { readProfile } from "./profile.mjs";
 import { weightDecayTrainer } from "./trainer.mjs";
 
 try {
-  if (process.argv.length !== 3) throw new Error("usage: node main.mjs PROFILE");
-  const client = new Client(readProfile(process.argv[2]), weightDecayTrainer);
+  const options = { enrolment: { type: "string" }, ledger: { type: "string" } };
+  const { values, positionals } = parseArgs({ options, allowPositionals: true });
+  if (positionals.length !== 1) throw new Error("usage: node main.mjs PROFILE [--enrolment FILE] [--ledger FILE]");
+  const profile = readProfile(positionals[0], values.enrolment);
+  const client = new Client(profile, weightDecayTrainer, values.ledger ?? `${positionals[0]}.ledger.json`);
   client.on("installed", ({ version }) => console.log(`installed version ${version}`));
   client.on("answered", ({ upload, answer }) =>
     console.log(`round ${upload.assignment.round}: ${answer.status}`),

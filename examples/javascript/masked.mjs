@@ -3,11 +3,11 @@
 import { createCipheriv, randomBytes } from "node:crypto";
 
 import { sealEnvelope } from "./envelope.mjs";
+import { arrangeForUpload, listTrainedIndices } from "./stripes.mjs";
 
 const HEADER_BYTES = 64;
-const STRIPE_COUNT = 16;
-const STRIPE_VALUES = 64;
-const ROW_VALUES = STRIPE_COUNT * STRIPE_VALUES;
+const CHECK_WORDS = 64;
+const LOSS_COPIES = 16;
 const BLINDING_WORDS = 32;
 const BLINDING_DEVIATION = 1.5 * Math.sqrt((1024 * 2) / 3);
 
@@ -21,21 +21,12 @@ function drawUniforms(count) {
   return Float64Array.from({ length: count }, (_, index) => (bytes.readUInt32LE(4 * index) + 0.5) / 2 ** 32);
 }
 
-/** Return the values of the update's stripes, row by row, with zeros past the end of the block. */
-export function selectStripes(values, { firstStripe, stripeCount }) {
-  const length = Math.ceil(values.length / ROW_VALUES) * stripeCount * STRIPE_VALUES;
-  return Float64Array.from({ length }, (_, index) => {
-    const run = Math.floor(index / STRIPE_VALUES);
-    const stripe = (firstStripe + (run % stripeCount)) % STRIPE_COUNT;
-    return values[Math.floor(run / stripeCount) * ROW_VALUES + stripe * STRIPE_VALUES + (index % STRIPE_VALUES)] ?? 0;
-  });
-}
-
-/** Round `values` without bias, scaled down until the RMS of the levels is at most clip_level. */
-export function roundToLevels(values, { scale, max_level: maxLevel, clip_level: clipLevel }) {
-  const maxNorm = clipLevel * Math.sqrt(values.length);
+/** Round `values` without bias, to levels of a norm of at most `maxNorm`. Noise makes a smaller norm wasteful. */
+export function roundToLevels(values, maxNorm, { scale, max_level: maxLevel, clip_level: clipLevel, guarantee }) {
   const uniforms = drawUniforms(values.length);
-  for (let factor = Math.min(1 / scale, maxNorm / computeNorm(values)); ; factor *= 0.98) {
+  const norm = computeNorm(values);
+  const fullFactor = norm && (maxNorm * Math.sqrt(Math.max(1 - 0.25 / clipLevel ** 2, 0))) / norm;
+  for (let factor = guarantee ? fullFactor : Math.min(1 / scale, fullFactor); ; factor *= 0.98) {
     const levels = values.map((value, index) =>
       Math.max(-maxLevel, Math.min(Math.floor(value * factor + uniforms[index]), maxLevel)),
     );
@@ -51,20 +42,28 @@ function drawBlinding(clipLevel) {
   );
 }
 
-export function encodeHeader({ ringBits, firstStripe, stripeCount, parameterCount, stepCount, round, baseDigest }) {
+/** Return the 32 statistics words of one loss, which is null if it was not measured. */
+export function encodeLoss(loss, maxLevel) {
+  const angle = Number.isFinite(loss) ? 2 * Math.atan(Math.max(loss / 2.5, -0.5)) : Math.PI;
+  const radius = loss === null ? 0 : Math.max(maxLevel - 1.5, 0) * LOSS_COPIES;
+  return [Math.cos(angle), Math.sin(angle)].flatMap((coordinate) =>
+    Array.from({ length: LOSS_COPIES }, (_, copy) => Math.floor((Math.round(radius * coordinate) + copy) / LOSS_COPIES)),
+  );
+}
+
+export function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }) {
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
-  header.set([2, ringBits, firstStripe, stripeCount], 4);
-  [parameterCount, stepCount, round].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
+  header.set([3, ringBits], 4);
+  header.writeUInt16LE(stripeCount, 6);
+  [parameterCount, timeShare, round].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
   header.write(baseDigest, 24, "hex");
   return header;
 }
 
-/** Return the blinding values, the levels and the check row, masked and packed. */
-export function maskWords(blinding, levels, { ringBits, stripeCount }, maskSeed) {
-  const words = new Int32Array(BLINDING_WORDS + levels.length + stripeCount * STRIPE_VALUES);
-  words.set(blinding);
-  words.set(levels, BLINDING_WORDS);
+/** Return the blinding values, the check words, the statistics and the levels, masked and packed. */
+export function maskWords(blinding, statistics, levels, ringBits, maskSeed) {
+  const words = Int32Array.from([...blinding, ...new Int32Array(CHECK_WORDS), ...statistics, ...levels]);
   const [wordBytes, modulus] = [ringBits <= 16 ? 2 : 4, 2 ** ringBits];
   const keystream = generateKeystream(maskSeed, wordBytes * words.length);
   const packed = Buffer.alloc((words.length * ringBits) / 8);
@@ -80,7 +79,7 @@ export function maskWords(blinding, levels, { ringBits, stripeCount }, maskSeed)
   return packed;
 }
 
-/** Encode the Float32Array `delta` under a new mask. */
+/** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the losses. */
 export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, descriptorDigest }, credential) {
   fields = { ...fields, ringBits: masking.ring_bits, parameterCount: delta.length };
   const [header, maskSeed] = [encodeHeader(fields), randomBytes(16)];
@@ -88,6 +87,9 @@ export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, des
     { mask_seed: maskSeed.toString("hex"), credential },
     { publicKey: masking.envelope_key.public_key, descriptorDigest, header },
   );
-  const levels = roundToLevels(selectStripes(delta, fields), masking);
-  return Buffer.concat([header, envelope, maskWords(drawBlinding(masking.clip_level), levels, fields, maskSeed)]);
+  const maxNorm = masking.clip_level * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
+  const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, masking);
+  const statistics = [fields.trainLoss, fields.heldOutLoss].flatMap((loss) => encodeLoss(loss ?? null, masking.max_level));
+  const words = maskWords(drawBlinding(masking.clip_level), statistics, levels, masking.ring_bits, maskSeed);
+  return Buffer.concat([header, envelope, words]);
 }

@@ -1,6 +1,7 @@
 // The patch decoder (docs/formats.md, "Patch", and docs/patch-coding.md).
 
 import { getMantissaBits } from "./floats.mjs";
+import { listTrainedIndices, STRIPE_COUNT } from "./stripes.mjs";
 
 const HEADER_BYTES = 12;
 const CHUNK_VALUES = 262144;
@@ -22,20 +23,27 @@ export function computeMaxPatchSize(parameterCount) {
 /** Return the bytes of the new revision. `source` is the old one's, or null. Verify the result's checksum. */
 export function applyPatch(patch, source, parameterCount, dtype) {
   const mantissaBits = getMantissaBits(dtype);
-  const version = patch[4] === 2 ? 2 : 1;
-  const header = Buffer.from([...Buffer.from("FLPA"), version, mantissaBits, source ? 1 : 0, 0, 0, 0, 0, 0]);
+  const version = [2, 3].includes(patch[4]) ? patch[4] : 1;
+  const stripeCount = version === 3 ? patch[7] : 0;
+  requireCondition(version !== 3 || (source && stripeCount), "format 3 needs a source and a stripe count");
+  const header = Buffer.alloc(HEADER_BYTES);
+  header.set([...Buffer.from("FLPA"), version, mantissaBits, source ? 1 : 0, stripeCount]);
   header.writeUInt32LE(parameterCount, 8);
   requireCondition(header.equals(patch.subarray(0, HEADER_BYTES)), "the header does not match the block");
-  const revision = Buffer.alloc(2 * parameterCount);
+  const revision = source ? Buffer.from(source) : Buffer.alloc(2 * parameterCount);
   let offset = HEADER_BYTES;
-  for (let start = 0; start < revision.length; start += 2 * CHUNK_VALUES) {
-    const output = revision.subarray(start, start + 2 * CHUNK_VALUES);
+  for (let start = 0; start < parameterCount; start += CHUNK_VALUES) {
+    const stop = Math.min(start + CHUNK_VALUES, parameterCount);
+    const indices = listTrainedIndices(start, stop, stripeCount || STRIPE_COUNT);
+    const [old, output] = [source && Buffer.alloc(2 * indices.length), Buffer.alloc(2 * indices.length)];
+    if (old) indices.forEach((index, position) => old.writeUInt16LE(source.readUInt16LE(2 * index), 2 * position));
     requireCondition(offset + 4 <= patch.length, `no frame at offset ${offset}`);
     const size = patch.readUInt32LE(offset);
     const body = patch.subarray(offset + 4, offset + 4 + size);
     requireCondition(size <= output.length && size === body.length, `invalid frame size ${size}`);
     if (size === output.length) body.copy(output);
-    else (version === 2 ? decodeSegments : decodeBits)(body, source?.subarray(start), output, mantissaBits);
+    else (version === 1 ? decodeBits : decodeSegments)(body, old, output, mantissaBits);
+    indices.forEach((index, position) => revision.writeUInt16LE(output.readUInt16LE(2 * position), 2 * index));
     offset += 4 + size;
   }
   requireCondition(offset === patch.length, "bytes follow the last frame");

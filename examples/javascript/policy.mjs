@@ -1,20 +1,59 @@
 // The client's own check of a job (docs/protocol.md, "Privacy policy").
+// Each comparison is written so that a missing or malformed number fails it.
 
 import { verify } from "node:crypto";
 
 import { importPublicKey } from "./envelope.mjs";
+import { listTrainedIndices } from "./stripes.mjs";
 
-/** Return why the profile's `privacy` table forbids the job, or null. */
-export function findPolicyViolation({ job_id: jobId, masking }, privacy) {
+const DEFAULT_EPSILON = 8;
+
+const parseEpsilon = (value) => (value === "inf" ? Infinity : value);
+
+/** Return the limit over all jobs of the client. */
+export const getTotalEpsilon = (privacy) => parseEpsilon(privacy.max_total_epsilon ?? privacy.max_epsilon ?? "inf");
+
+/** Return why the `privacy` table forbids the job, or null. */
+export function findPolicyViolation(descriptor, privacy) {
+  const { job_id: jobId, masking } = descriptor;
   if (!privacy) return "the profile has no [privacy] table";
-  if (privacy.max_epsilon || masking?.guarantee) return "this client keeps no durable ledger, which an epsilon needs";
-  if (!masking) return privacy.allow_plain_updates ? null : "the policy does not allow plain updates";
+  if (!masking) {
+    const isAllowed = privacy.allow_plain_updates && getTotalEpsilon(privacy) === Infinity;
+    return isAllowed ? null : "the policy does not allow plain updates";
+  }
+  if (descriptor.format_version !== 3) return "the job has the masking of fedlap 0.2.0";
   const { public_key: publicKey, signature } = masking.envelope_key;
   const message = Buffer.from(`fedlap envelope key 1 ${jobId} ${publicKey}`);
   const isSigner = (key) => verify(null, message, importPublicKey("Ed25519", key), Buffer.from(signature, "hex"));
   if (!privacy.identity_keys?.some(isSigner)) return "the job's envelope key is not certified by the key holders";
-  // A missing or malformed number fails these comparisons.
   if (!(masking.min_sum_size >= (privacy.min_sum_size ?? 100))) return "the job's minimum sum size is too low";
   if (!(masking.noise_multiplier >= (privacy.min_noise ?? 0))) return "the job's noise multiplier is too low";
-  return null;
+  const maxEpsilon = Math.min(parseEpsilon(privacy.max_epsilon ?? DEFAULT_EPSILON), getTotalEpsilon(privacy));
+  if (!((masking.guarantee ? masking.guarantee.epsilon : Infinity) <= maxEpsilon)) {
+    return `the policy requires a privacy_epsilon of at most ${maxEpsilon}`;
+  }
+  if (Boolean(masking.guarantee) !== masking.noise_multiplier > 0) {
+    return "the job must have both noise and a guarantee, or neither";
+  }
+  return findMechanismViolation(descriptor);
+}
+
+/** Check what the accounting and the key holders' sampler assume. */
+function findMechanismViolation({ spec, layout, schedule, masking }) {
+  const blockCount = layout.blocks.length;
+  const isCyclic = (block, index) => block in layout.blocks && schedule.indexOf(block) === index % blockCount;
+  if (schedule.length !== spec.rounds || !schedule.every(isCyclic)) {
+    return "the job's schedule does not repeat one order of the blocks";
+  }
+  if (!(masking.max_level <= 8 * masking.clip_level)) return "the job's max_level exceeds 8 x clip_level";
+  if (!masking.guarantee) return null;
+  const { noise_correlation: correlation = 0, statistics_share: share = 0.5 } = masking.guarantee;
+  const parameterCount = Math.max(...layout.blocks.map((block) => block.parameter_count));
+  const valueCount = listTrainedIndices(0, parameterCount, masking.max_stripes).length;
+  const valueVariance = (masking.clip_level ** 2 * valueCount * (1 + correlation ** 2)) / (1 - correlation ** 2);
+  const variance = Math.max(valueVariance / (1 - share), (32 * masking.max_level ** 2) / share);
+  const deviation = masking.noise_multiplier * Math.sqrt(variance);
+  return deviation <= 2 ** 24 && 7 * deviation < 2 ** (masking.ring_bits - 1)
+    ? null
+    : "the job's noise is too large for its ring_bits";
 }

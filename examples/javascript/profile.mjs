@@ -2,21 +2,22 @@
 
 import { readFileSync } from "node:fs";
 
-// Node has no TOML parser. Apart from multi-line strings, the values of a profile are also JSON.
+// Node has no TOML parser. Apart from multi-line strings and inf, the values of a profile are also JSON.
 const ENTRY_PATTERN = /^(\w+) *= *(?:"""\r?\n([^]*?)"""|(".*"|\[[^]*?\]|[\w.+-]+)\r?$)/gm;
 
 function parseTable(text) {
   const entries = [...text.matchAll(ENTRY_PATTERN)].map(([, key, multiLineText, value]) => [
     key,
-    multiLineText ?? JSON.parse(value.replace(/,\s*\]$/, "]")),
+    multiLineText ?? JSON.parse(value.replace(/,\s*\]$/, "]").replace(/^inf$/, '"inf"')),
   ]);
   return Object.fromEntries(entries);
 }
 
-export function readProfile(path) {
-  const [profile, privacy] = readFileSync(path, "utf8")
-    .split(/^\[privacy\]\r?$/m)
-    .map(parseTable);
+const readTables = (path) => readFileSync(path, "utf8").split(/^\[privacy\]\r?$/m).map(parseTable);
+
+/** The [privacy] table of `enrolmentPath`, a file from independent key holders, replaces the profile's. */
+export function readProfile(path, enrolmentPath = path) {
+  const [[profile], [, privacy]] = [path, enrolmentPath].map(readTables);
   const missingKey = ["coordinator_urls", "ca_certificate", "token"].find((key) => !(key in profile));
   if (missingKey) throw new Error(`${path} has no ${missingKey}`);
   return { ...profile, privacy };

@@ -42,6 +42,8 @@ export class Upload {
         timeoutSeconds,
       });
     }
+    // An older round has priority. The next attempt asks the same aggregator.
+    if (answer.retry_after_seconds) this.#attemptCount = (this.#attemptCount - 1) | 1;
     if (answer.status === "received") this.incarnation = answer.incarnation;
     return { ...answer, nodeId: aggregator.node_id };
   }

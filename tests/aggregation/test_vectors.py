@@ -1,20 +1,30 @@
-"""docs/vectors/masked.json, which the JavaScript client reproduces, opens with the code of the servers."""
+"""The vectors masked.json and privacy.json, which the JavaScript client reproduces, fit the library."""
 
+import copy
+import functools
 import json
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
-from fedlap.aggregation.stripes import list_stripes
 
+from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.envelope import is_envelope_key_certified, open_envelope
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.statistics import encode_losses
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
-from fedlap.protocol.privacy import EnvelopeKey
+from fedlap.codec.stripes import get_trained_values
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 
-VECTORS = json.loads((Path(__file__).parents[2] / "docs" / "vectors" / "masked.json").read_text())
+VECTORS, PRIVACY = (
+    json.loads((Path(__file__).parents[2] / "docs" / "vectors" / f"{name}.json").read_text())
+    for name in ("masked", "privacy")
+)
 
 
 def test_envelope_key_is_certified() -> None:
@@ -31,13 +41,36 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
     content = open_envelope(envelope, private_key, VECTORS["descriptor_digest"], header.encode())
     assert msgspec.to_builtins(content) == vector["content"]
 
-    levels = np.pad(
-        7 * np.arange(header.parameter_count) % 11 - 5, (0, -header.parameter_count % 1024 + 1024)
-    )
-    stripes = levels.reshape(-1, 16, 64)[:, list_stripes(header.first_stripe, header.stripe_count)]
-    expected = np.concatenate([30 * np.arange(32) - 1000, stripes.reshape(-1)])
+    trained = get_trained_values(header.parameter_count, header.stripe_count)
+    levels = trained.gather(7 * np.arange(header.parameter_count) % 11 - 5)
+    losses = [None if loss is None else float(loss) for loss in vector["losses"]]
+    statistics = encode_losses(SimpleNamespace(max_level=vector["max_level"]), losses)
+    values = trained.arrange_for_upload(levels, header.stripe_count)
+    expected = np.concatenate([30 * np.arange(32) - 1000, np.zeros(64, int), statistics, values])
     words = gather_words(payload[PREFIX_SIZE_BYTES:], np.arange(expected.size), header.ring_bits)
     mask = generate_words(
         bytes.fromhex(content.mask_seed), 0, expected.size, get_word_dtype(header.ring_bits)
     )
     assert np.array_equal(centre_words(words - mask, header.ring_bits), expected)
+
+
+@pytest.mark.parametrize("vector", PRIVACY["policy_checks"], ids=lambda vector: vector["name"])
+def test_policy_check(vector: dict) -> None:
+    descriptor = copy.deepcopy(PRIVACY["descriptor"])
+    for path, value in vector["changes"].items():
+        *parents, key = path.split(".")
+        functools.reduce(dict.get, parents, descriptor)[key] = value
+    job, policy = msgspec.convert(descriptor, JobDescriptor), msgspec.convert(vector["policy"], PrivacyPolicy)
+    assert (find_policy_violation(job, policy, [VECTORS["identity_key"]]) is None) == vector["is_accepted"]
+
+
+def test_costs() -> None:
+    job = msgspec.convert(PRIVACY["descriptor"], JobDescriptor)
+    for vector in PRIVACY["max_costs"]:
+        assert compute_max_cost(vector["epsilon"]) == pytest.approx(vector["cost"], rel=1e-9)
+    for vector in PRIVACY["round_costs"]:
+        charged = functools.reduce(add_round, vector["charged_rounds"], ())
+        assert compute_round_cost(job, charged, vector["round"]) == pytest.approx(vector["cost"], rel=1e-9)
+    count = PRIVACY["affordable_round_count"]
+    costs = [compute_round_cost(job, ((1, last),) if last else (), last + 1) for last in range(count + 1)]
+    assert sum(costs[:-1]) <= compute_max_cost(job.guarantee.epsilon) < sum(costs)

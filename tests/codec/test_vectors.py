@@ -105,7 +105,7 @@ def test_patch_vector(vector):
         == new.tolist()
     )
     grid = tuple(Segment(*segment) for segment in vector.get("grid", ()))
-    assert encode_patch(old, new, dtype, grid) == patch
+    assert encode_patch(old, new, dtype, grid, vector.get("stripe_count", 256)) == patch
     if "master" in vector:
         master = np.frombuffer(bytes.fromhex(vector["master"]), np.float32)
         assert np.array_equal(round_to_revision(master, dtype, grid), new)

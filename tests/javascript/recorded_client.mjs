@@ -48,7 +48,7 @@ class RecordingTransport extends Transport {
 
 const [profilePath, payloadDirectory] = process.argv.slice(2);
 const profile = readProfile(profilePath);
-const client = new Client(profile, weightDecayTrainer, new RecordingTransport(profile));
+const client = new Client(profile, weightDecayTrainer, `${profilePath}.ledger.json`, new RecordingTransport(profile));
 const getUnixTime = () => (performance.timeOrigin + performance.now()) / 1000;
 const computeModelDigest = (blocks) => computeDigest(blocks.map(computeDigest).join("")).slice(0, 16);
 

@@ -11,7 +11,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.codec.floats import convert_to_float32
+from fedlap.codec.stripes import get_block_values
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor, JobSpec
@@ -22,7 +24,7 @@ from fedlap.simulation.audit.ledger import load_ledger
 from fedlap.simulation.fleet.spec import Behaviour
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.storage.blobs import BlobStore
-from fedlap.transport.config import write_access_profile
+from fedlap.transport.config import EnrolmentFile, write_access_profile, write_toml_file
 from tests.coordinator.fleet import wait_for_status
 from tests.javascript.openapi import Exchange, validate_request, validate_response
 from tests.support.cluster import run_cluster
@@ -122,14 +124,45 @@ async def test_masked_updates_are_accepted_and_move_the_model_by_their_mean(tmp_
         await asyncio.gather(read_output_lines(first), read_output_lines(second))
         status = await cluster.operator.get_job("example")
         stored = BlobStore(cluster.get_node_directory("coordinator-1") / "data" / "blobs")
-    assert decode_message(stored.read_blob(status.descriptor_digest), JobDescriptor).masking is not None
+    job = decode_message(stored.read_blob(status.descriptor_digest), JobDescriptor)
+    expected_decay = min(2e-3, job.masking.clip_level * job.masking.scale)
     change = decode_message(stored.read_blob(status.manifest_digests[1]), Manifest).change
-    old = convert_to_float32(
+    whole_block = convert_to_float32(
         np.frombuffer(blobs.read_blob(model.block_digests[change.block]), "u2"), "bfloat16"
     )
     new = np.frombuffer(stored.read_blob(change.master), np.float32)
-    decay = (np.abs(old) - np.abs(new))[np.abs(old) > 5e-3]
-    assert decay.mean() == pytest.approx(2e-3, rel=0.02) and decay.std() < 5e-4
+    old = get_block_values(job, change.block).gather(whole_block)
+    decay = (np.abs(old) - np.abs(new))[np.abs(old) > 5e-3] / job.server_learning_rate
+    assert decay.mean() == pytest.approx(expected_decay, rel=0.05) and decay.std() < expected_decay / 4
+    assert status.history[0].train_loss == pytest.approx(np.linalg.norm(whole_block), rel=0.15)
+
+
+async def test_enrolled_clients_finish_a_private_job_and_keep_their_ledgers(tmp_path):
+    blobs = open_model_store(tmp_path)
+    spec = JobSpec(rounds=5, clients_per_round=2, local_steps=2, privacy_epsilon=8.0, fleet_size=2)
+    async with run_cluster(tmp_path / "cluster", 1, 1) as cluster:
+        profile = create_access_profile(cluster.directory, "device", "first")
+        enrolment = msgspec.structs.replace(profile.privacy, max_epsilon=None)
+        write_toml_file(tmp_path / "enrolment.toml", EnrolmentFile(enrolment))
+        options = ("--enrolment", tmp_path / "enrolment.toml", "--ledger", tmp_path / "ledger.json")
+        async with (
+            start_script(MAIN_SCRIPT, cluster.directory, "first", *options) as first,
+            start_script(MAIN_SCRIPT, cluster.directory, "second") as second,
+        ):
+            submission = JobSubmission("example", spec, create_tiny_model(blobs))
+            await cluster.operator.submit_job(submission, blobs.get_path)
+            outputs = await asyncio.gather(read_output_lines(first), read_output_lines(second))
+        assert all("finished at version 5" in lines[-1] for lines in outputs)
+        for path in (tmp_path / "ledger.json", cluster.directory / "second.toml.ledger.json"):
+            (charges,) = json.loads(path.read_text())["jobs"].values()
+            assert charges["rounds"] == [1, 2, 3, 4, 5]
+            assert charges["cost"] == pytest.approx(compute_max_cost(8.0), rel=1e-4)
+
+        async with start_script(MAIN_SCRIPT, cluster.directory, "first", *options) as first:
+            spec = msgspec.structs.replace(spec, privacy_epsilon="inf")
+            await cluster.operator.submit_job(JobSubmission("weaker", spec, submission.model), blobs.get_path)
+            status = await wait_for_status(cluster.operator, "weaker", lambda status: status.client_refusals)
+            assert "at most 8" in str(status.client_refusals) and await first.wait() == 1
 
 
 @pytest.mark.skipif(shutil.which("etcd") is None, reason="needs etcd")

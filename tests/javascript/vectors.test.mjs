@@ -2,15 +2,19 @@
 
 import assert from "node:assert/strict";
 import { createPrivateKey } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import test from "node:test";
 
+import { Budget, computeMaxCost, computeRoundCost } from "../../examples/javascript/budget.mjs";
 import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
 import { decodeBlock, decodeFloat, encodeFloat, roundHalfToEven } from "../../examples/javascript/floats.mjs";
-import { encodeHeader, maskWords, roundToLevels, selectStripes } from "../../examples/javascript/masked.mjs";
+import { encodeHeader, encodeLoss, maskWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
+import { arrangeForUpload } from "../../examples/javascript/stripes.mjs";
 import { encodeUpdate } from "../../examples/javascript/update.mjs";
 
 const readVectors = (name) =>
@@ -62,32 +66,67 @@ for (const vector of masked.updates) {
     );
     const levels = Array.from({ length: fields.parameterCount }, (_, index) => ((7 * index) % 11) - 5);
     const blinding = Array.from({ length: 32 }, (_, index) => 30 * index - 1000);
-    const words = maskWords(blinding, selectStripes(levels, fields), fields, parseHex(vector.content.mask_seed));
+    const statistics = vector.losses.flatMap((loss) => encodeLoss(loss === "inf" ? Infinity : loss, vector.max_level));
+    const [values, maskSeed] = [arrangeForUpload(levels, fields.stripeCount), parseHex(vector.content.mask_seed)];
+    const words = maskWords(blinding, statistics, values, fields.ringBits, maskSeed);
     assert.equal(Buffer.concat([header, envelope, words]).toString("hex"), vector.payload);
   });
 }
 
 test("levels are unbiased, and within the limits whatever the update", () => {
   const masking = { scale: 0.5, max_level: 20, clip_level: 4 };
-  const levels = roundToLevels(new Float64Array(40000).fill(-0.65), masking);
+  const levels = roundToLevels(new Float64Array(40000).fill(-0.65), 800, masking);
   assert.ok(Math.abs(levels.reduce((sum, level) => sum + level) / levels.length + 1.3) < 0.02);
   for (const values of [new Float64Array(1000).fill(1e9), Float64Array.of(1e9, ...Array(999).fill(0))]) {
-    const clipped = roundToLevels(values, masking);
+    const clipped = roundToLevels(values, 4 * Math.sqrt(1000), masking);
     assert.ok(Math.hypot(...clipped) <= 4 * Math.sqrt(1000) && clipped[0] > 0 && clipped[0] <= 20);
   }
 });
 
-test("the policy refuses each weaker job", () => {
-  const privacy = { identity_keys: [masked.identity_key], min_sum_size: 10, min_noise: 0.1 };
-  const masking = { envelope_key: masked.envelope_key, min_sum_size: 10, noise_multiplier: 0.1 };
-  const check = (changes, jobId = masked.job_id) =>
-    findPolicyViolation({ job_id: jobId, masking: changes && { ...masking, ...changes } }, privacy);
-  assert.equal(check({}), null);
-  assert.match(check(null), /plain/);
-  assert.match(check({}, "another"), /not certified/);
-  assert.match(check({ min_sum_size: 9 }), /sum size/);
-  assert.match(check({ noise_multiplier: 0.09 }), /noise/);
-  assert.match(check({ guarantee: { epsilon: 8 } }), /ledger/);
+test("under a guarantee a small update is scaled up to the norm, and zeros stay zeros", () => {
+  const masking = { scale: 0.5, max_level: 20, clip_level: 4, guarantee: {} };
+  const norms = [1e-20, 0].map((value) => Math.hypot(...roundToLevels(new Float64Array(400).fill(value), 80, masking)));
+  assert.ok(norms[0] > 72 && norms[0] <= 80 && norms[1] === 0);
+});
+
+const privacyVectors = readVectors("privacy");
+for (const { name, policy, changes, is_accepted: isAccepted } of privacyVectors.policy_checks) {
+  test(`policy: ${name}`, () => {
+    const descriptor = structuredClone(privacyVectors.descriptor);
+    for (const [path, value] of Object.entries(changes)) {
+      const keys = path.split(".");
+      keys.slice(0, -1).reduce((parent, key) => parent[key], descriptor)[keys.at(-1)] = value;
+    }
+    const violation = findPolicyViolation(descriptor, { identity_keys: [masked.identity_key], ...policy });
+    assert.equal(violation === null, isAccepted, violation);
+  });
+}
+
+test("costs", () => {
+  for (const { epsilon, cost } of privacyVectors.max_costs) assert.ok(Math.abs(computeMaxCost(epsilon) / cost - 1) < 1e-9);
+  for (const { charged_rounds: chargedRounds, round, cost } of privacyVectors.round_costs) {
+    assert.ok(Math.abs(computeRoundCost(privacyVectors.descriptor, chargedRounds, round) - cost) < 1e-12);
+  }
+});
+
+test("the ledger limits an account and all jobs, across restarts", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "ledger-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const ledgerPath = join(directory, "ledger.json");
+  function spendBudget(descriptorDigest, account, totalEpsilon) {
+    const descriptor = structuredClone(privacyVectors.descriptor);
+    descriptor.masking.guarantee.account = account;
+    const openBudget = () => new Budget(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon);
+    for (let round = 1; openBudget().canAfford(round); round++) openBudget().chargeRound(round);
+    return openBudget().createReport().charged_rounds;
+  }
+  const expectedRanges = [[1, privacyVectors.affordable_round_count]];
+  assert.deepEqual(spendBudget("first", "a", Infinity), expectedRanges);
+  assert.deepEqual(spendBudget("continued", "a", Infinity), []);
+  assert.deepEqual(spendBudget("limited", "b", 8), []);
+  assert.deepEqual(spendBudget("other", "b", Infinity), expectedRanges);
+  writeFileSync(ledgerPath, "{");
+  assert.throws(() => spendBudget("damaged", "c", Infinity), SyntaxError);
 });
 
 const { updates, fold } = readVectors("update");

@@ -172,24 +172,33 @@ def _decode_segments(body: bytes, old: Sequence[int] | None, count: int, mantiss
     return new
 
 
+def compute_stripe(index: int) -> int:
+    return (159 * (index // 64) + index // 64 // 256) % 256
+
+
 def decode_patch(old: Sequence[int] | None, patch: bytes, count: int, dtype: str) -> list[int]:
     """Return the new revision's bit patterns. Raise ValueError if `patch` is malformed."""
     mantissa_bits = {"bfloat16": 7, "float16": 10}[dtype]
-    _require(len(patch) >= 12 and patch[4] in (1, 2) and patch[6] <= (old is not None))
-    _require(patch[:12] == b"FLPA" + struct.pack("<4BI", patch[4], mantissa_bits, patch[6], 0, count))
-    new, offset = [], 12
+    _require(len(patch) >= 12 and patch[4] in (1, 2, 3) and patch[6] <= (old is not None))
+    _require(patch[6] and patch[7] if patch[4] == 3 else not patch[7])
+    _require(patch[:12] == b"FLPA" + struct.pack("<4BI", patch[4], mantissa_bits, *patch[6:8], count))
+    new, offset = list(old) if patch[6] else [0] * count, 12
     for start in range(0, count, 262_144):
-        chunk_count = min(count - start, 262_144)
+        indices = range(start, min(start + 262_144, count))
+        if patch[7]:
+            indices = [index for index in indices if compute_stripe(index) < patch[7]]
         size = int.from_bytes(patch[offset : offset + 4], "little")
         body = patch[offset + 4 : offset + 4 + size]
         offset += 4 + size
-        _require(size <= 2 * chunk_count and offset <= len(patch))
-        source = old[start : start + chunk_count] if patch[6] else None
-        if size == 2 * chunk_count:
-            new += struct.unpack(f"<{chunk_count}H", body)
+        _require(size <= 2 * len(indices) and offset <= len(patch))
+        source = [old[index] for index in indices] if patch[6] else None
+        if size == 2 * len(indices):
+            values = struct.unpack(f"<{len(indices)}H", body)
         elif patch[4] == 1:
-            new += _decode_bits(body, source, chunk_count, mantissa_bits, grid_exponent=0)
+            values = _decode_bits(body, source, len(indices), mantissa_bits, grid_exponent=0)
         else:
-            new += _decode_segments(body, source, chunk_count, mantissa_bits)
+            values = _decode_segments(body, source, len(indices), mantissa_bits)
+        for index, value in zip(indices, values, strict=True):
+            new[index] = value
     _require(offset == len(patch))
     return new

@@ -1,0 +1,98 @@
+// The privacy budget and its durable ledger (docs/formats.md, "Budget").
+
+import { closeSync, existsSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { dirname } from "node:path";
+
+const DELTA = 1e-6;
+const MAX_REPORTED_RANGES = 32;
+const INTEGRATION_POINTS = 1000;
+
+const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+
+/** Return Phi(-x) by Craig's integral, because JavaScript has no erfc. */
+function computeNormalTail(x) {
+  const terms = Array.from({ length: INTEGRATION_POINTS }, (_, index) =>
+    Math.exp(-((x / Math.sin((Math.PI * (index + 0.5)) / (2 * INTEGRATION_POINTS))) ** 2) / 2),
+  );
+  const tail = sumValues(terms) / (2 * INTEGRATION_POINTS);
+  return x < 0 ? 1 - tail : tail;
+}
+
+export function computeMaxCost(epsilon) {
+  if (epsilon === Infinity) return Infinity;
+  let [lower, upper] = [0, 700];
+  for (let step = 0; step < 100; step++) {
+    const cost = (lower + upper) / 2;
+    const [ratio, half] = [epsilon / Math.sqrt(cost), Math.sqrt(cost) / 2];
+    const delta = computeNormalTail(ratio - half) - Math.exp(epsilon) * computeNormalTail(ratio + half);
+    [lower, upper] = delta <= DELTA ? [cost, upper] : [lower, cost];
+  }
+  return lower;
+}
+
+/** Return what an update for `round` adds to the cost of the rounds `chargedRounds`. */
+export function computeRoundCost({ layout, masking }, chargedRounds, round) {
+  if (chargedRounds.includes(round)) return 0;
+  const passes = chargedRounds.map((other) => Math.abs(other - round) / layout.blocks.length);
+  const overlaps = passes.filter(Number.isInteger).map((count) => (masking.guarantee.noise_correlation ?? 0) ** count);
+  return (1 + 2 * sumValues(overlaps)) / masking.noise_multiplier ** 2;
+}
+
+function syncPath(path) {
+  const descriptor = openSync(path, "r");
+  fsyncSync(descriptor);
+  closeSync(descriptor);
+}
+
+/** The budget of one job with a guarantee. The file at `ledgerPath` covers all jobs; a damaged one throws. */
+export class Budget {
+  #ledgerPath;
+  #jobs;
+  #charges;
+  #descriptor;
+  #remainingCost;
+
+  constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon) {
+    const { epsilon, account = "" } = descriptor.masking.guarantee;
+    const ledger = existsSync(ledgerPath) ? JSON.parse(readFileSync(ledgerPath)) : { format_version: 1, jobs: {} };
+    if (ledger.format_version !== 1) throw new Error(`${ledgerPath} has an unknown format_version`);
+    [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, ledger.jobs, descriptor];
+    this.#charges = this.#jobs[descriptorDigest] ??= { account, cost: 0, rounds: [] };
+    const jobs = Object.values(this.#jobs);
+    this.#remainingCost = Math.min(
+      computeMaxCost(epsilon) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
+      computeMaxCost(totalEpsilon) - sumValues(jobs.map((job) => job.cost)),
+    );
+  }
+
+  get isExhausted() {
+    return computeRoundCost(this.#descriptor, [], 1) > this.#remainingCost;
+  }
+
+  canAfford(round) {
+    return computeRoundCost(this.#descriptor, this.#charges.rounds, round) <= Math.max(this.#remainingCost, 0);
+  }
+
+  /** Return once the charge is durable. */
+  chargeRound(round) {
+    const cost = computeRoundCost(this.#descriptor, this.#charges.rounds, round);
+    this.#remainingCost -= cost;
+    this.#charges.cost += cost;
+    this.#charges.rounds = [...new Set([...this.#charges.rounds, round])].sort((first, second) => first - second);
+    const temporaryPath = `${this.#ledgerPath}.new`;
+    writeFileSync(temporaryPath, JSON.stringify({ format_version: 1, jobs: this.#jobs }));
+    syncPath(temporaryPath);
+    renameSync(temporaryPath, this.#ledgerPath);
+    syncPath(dirname(this.#ledgerPath));
+  }
+
+  /** Return the `budget` of a check-in. */
+  createReport() {
+    const ranges = [];
+    for (const round of this.#charges.rounds) {
+      if (ranges.at(-1)?.[1] === round - 1) ranges.at(-1)[1] = round;
+      else ranges.push([round, round]);
+    }
+    return { remaining_cost: Math.max(this.#remainingCost, 0), charged_rounds: ranges.slice(-MAX_REPORTED_RANGES) };
+  }
+}
