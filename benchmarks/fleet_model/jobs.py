@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from fedlap.aggregation.planning import add_masking
-from fedlap.coordinator.scheduling.rounds import OpenRound
+from fedlap.coordinator.scheduling.round_machine import RoundMachine
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
@@ -55,7 +55,7 @@ def create_record(descriptor: JobDescriptor) -> JobRecord:
 
 
 def create_summary(
-    open_round: OpenRound, step_counts: Mapping[str, int], patch_bytes: float, end_time: float, now: float
+    open_round: RoundMachine, step_counts: Mapping[str, int], patch_bytes: float, end_time: float, now: float
 ) -> RoundSummary:
     return RoundSummary(
         round=open_round.number,

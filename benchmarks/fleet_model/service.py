@@ -13,7 +13,7 @@ from benchmarks.fleet_model.figures import Figures
 from benchmarks.fleet_model.jobs import create_change, create_plan, create_record, create_summary
 from fedlap.aggregation import create_scheme
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
-from fedlap.coordinator.scheduling.rounds import decide_round
+from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state.service_state import TimingHints, record_cohorts, record_version
 from fedlap.protocol.announcements import ClientReport
@@ -88,16 +88,13 @@ class Service:
             scheduler, now = self.scheduler, self.clock.now
             if not scheduler.open_rounds:
                 self.figures.start_time = now
-                self._record_cohorts(scheduler.plan_first_cohorts(now))
-                continue
-            decision = decide_round(scheduler.open_rounds[0], self.job.spec.clients_per_round, now)
-            if decision.action == "seal":
-                self._commit_round()
-            elif decision.action == "extend":
-                scheduler.open_rounds[0].extend_deadline(scheduler.invitations.stall_timeout_seconds, now)
-                self._announce_change()
-            if decision.reason_code in ("below_min_updates", "measuring"):
-                self._record_cohorts(scheduler.plan_additions(now))
+            match scheduler.decide_action(now):
+                case "seal":
+                    self._commit_round()
+                case "announce":
+                    self._announce_change()
+                case CohortChange() as change:
+                    self._record_cohorts(change)
         self.figures.end_time = self.clock.now + self.patch_bytes / self.figures.get_median_rate(self.clients)
         return self.figures
 
@@ -124,11 +121,9 @@ class Service:
         self._exchange_reports()
         for open_round in scheduler.open_rounds:
             updates, active_count = self.updates[open_round.number], len(self.uploading[open_round.number])
-            if (len(updates), active_count) != (
-                len(open_round.delivered_ids),
-                open_round.active_upload_count,
-            ):
-                scheduler.record_deliveries(open_round, set(updates), active_count, now)
+            progress = open_round.progress
+            if (len(updates), active_count) != (len(progress.delivered_ids), progress.active_upload_count):
+                scheduler.record_progress(open_round, ProgressReported(set(updates), active_count), now)
         if scheduler.refresh_plans(now):
             self._announce_change()
 
@@ -182,10 +177,9 @@ class Service:
         self._collect_reports()
 
     def _record_cohorts(self, change: CohortChange) -> None:
-        if change.cohorts:
-            self.job = record_cohorts(self.job, change.cohorts)
-            self.scheduler.apply_record(self.job, self.clock.now)
-            self._announce_change()
+        self.job = record_cohorts(self.job, change.cohorts)
+        self.scheduler.apply_record(self.job, self.clock.now, change.released_ids)
+        self._announce_change()
 
     def _commit_round(self) -> None:
         number, assumptions = self.scheduler.open_rounds[0].number, self._assumptions

@@ -5,7 +5,7 @@ A step injects nothing unless the process installs a handler. No production entr
 
 import time
 from collections.abc import Awaitable, Callable
-from contextvars import ContextVar
+from contextvars import Context, ContextVar, copy_context
 
 Handler = Callable[[str, int | None], Awaitable[None]]
 
@@ -15,7 +15,12 @@ STEPS_BY_PHASE: dict[str, tuple[str, ...]] = {
     # Reached by the leader.
     "seal": ("seal.started", "seal.frozen", "seal.selected", "seal.range_reduced"),
     # Reached by the leader after the seal of a masked round.
-    "release": ("release.sums_collected", "release.recorded", "release.range_unmasked"),
+    "release": (
+        "release.sums_collected",
+        "release.sums_durable",
+        "release.recorded",
+        "release.range_unmasked",
+    ),
     # Reached by the key holders' leader in the same phase.
     "key_holder_release": ("key_holder.selection_checked", "key_holder.release_recorded"),
     # Reached by the leader.
@@ -43,6 +48,14 @@ def install_handler(handler: Handler | None) -> None:
     """Call `handler(step, round_number)` at every step of this process. None removes the handler."""
     global _handler
     _handler = handler
+
+
+def create_unlabelled_context() -> Context:
+    """Return a copy of the current context whose steps belong to no round, and are not timed."""
+    context = copy_context()
+    context.run(current_round.set, None)
+    context.run(step_times.set, None)
+    return context
 
 
 async def reach_step(step: str, round_number: int | None = None) -> None:

@@ -7,15 +7,10 @@ import itertools
 import pytest
 
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
-from fedlap.protocol.announcements import (
-    EXCHANGE_PATH,
-    AnnouncedRound,
-    Announcement,
-    ExchangeRequest,
-    ReportBatch,
-)
+from fedlap.protocol.announcements import AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn, CheckInReply, JobRefusal, RecordPosition
 from fedlap.protocol.errors import FencedError, UnavailableError
+from fedlap.protocol.node_messages import ClusterView
 from tests.support.cluster import wait_until
 
 _NUMBERS = itertools.count(1)
@@ -27,10 +22,13 @@ async def exchange_reports(leader, epoch=1, invited_ids=(), **announced):
     announcement = Announcement(
         position=RecordPosition(epoch, 1), number=next(_NUMBERS), **fields | announced
     )
-    request = ExchangeRequest(
-        epoch=epoch, announcement=announcement if announced else None, invited_ids=invited_ids
+    return await leader.exchange_messages(
+        leader.urls[0],
+        epoch=epoch,
+        announcement=announcement if announced else None,
+        is_takeover=not announced,
+        invited_ids=invited_ids,
     )
-    return await leader.post_message(leader.urls[0], EXCHANGE_PATH, request, ReportBatch)
 
 
 async def send_check_in(leader, client_id, **fields):
@@ -97,12 +95,18 @@ async def test_an_aggregator_without_a_leader_sends_its_clients_elsewhere(leader
         await send_check_in(leader, "member")
 
 
-async def test_no_version_is_announced_before_the_aggregator_can_serve_it(leader, monkeypatch):
-    monkeypatch.setattr("fedlap.aggregator.check_in.service.VIEW_WAIT_SECONDS", 0.01)
+async def test_no_version_is_announced_before_the_aggregator_can_serve_it(leader):
     await exchange_reports(leader, latest_version=0)
     with pytest.raises(UnavailableError, match="view of version 1"):
         await exchange_reports(leader, latest_version=1)
     assert (await send_check_in(leader, "member")).job.latest_version == 0
+
+
+async def test_a_delayed_request_changes_nothing(leader):
+    await exchange_reports(leader, job_state="running")
+    with pytest.raises(FencedError):
+        await leader.exchange_messages(leader.urls[0], number=1, view=ClusterView(1))
+    assert (await leader.get_status(leader.urls[0])).rounds
 
 
 async def test_a_refusal_of_an_earlier_job_does_not_exclude_a_client(leader):

@@ -1,6 +1,7 @@
 from msgspec.structs import replace
 
-from fedlap.coordinator.scheduling.scheduler import Scheduler
+from fedlap.coordinator.scheduling.round_machine import ProgressReported
+from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state.service_state import record_cohorts, record_version
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, PaceReport
@@ -20,7 +21,7 @@ class ScheduledFleet:
         self.cohorts = []
         while not self.job.cohorts:
             self.advance_time(1.0)
-            self.record_change(self.scheduler.plan_first_cohorts(self.now))
+            self.record_change(self.scheduler.decide_action(self.now))
 
     def create_check_in(self, client_id):
         return CheckIn(
@@ -51,15 +52,15 @@ class ScheduledFleet:
             self.scheduler.refresh_plans(self.now)
 
     def record_change(self, change):
-        if change.cohorts:
+        if isinstance(change, CohortChange):
             self.cohorts += [set(cohort.client_ids) for cohort in change.cohorts]
             self.job = record_cohorts(self.job, change.cohorts)
-            self.scheduler.apply_record(self.job, self.now)
+            self.scheduler.apply_record(self.job, self.now, change.released_ids)
 
     def commit_round(self, absent_ids=(), failing_ids=()):
         open_round = self.scheduler.open_rounds[0]
         counted_ids = set(open_round.client_ids) - {*absent_ids, *failing_ids}
-        self.scheduler.record_deliveries(open_round, counted_ids, 0, self.now)
+        self.scheduler.record_progress(open_round, ProgressReported(counted_ids), self.now)
         for client_id in counted_ids:
             self.contributions[client_id] = self.contributions.get(client_id, 0) + 1
         self.advance_time(TRAIN_SECONDS - 1, absent_ids)

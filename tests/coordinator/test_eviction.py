@@ -9,18 +9,13 @@ import random
 import pytest
 
 from fedlap.aggregator.rounds import OpenRound
-from fedlap.coordinator.aggregators.eviction import (
-    LEADER_ID,
-    choose_evictions,
-    find_failed_links,
-    is_conclusive,
-)
+from fedlap.coordinator.links.verdict import LEADER_ID, Probe, choose_evictions, is_aggregator_lost
 from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.drain import drain_aggregator
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.seal_messages import KEY_HOLDERS_ID, LinkResult
+from fedlap.protocol.probe_messages import LinkResult
 from fedlap.runtime.config import load_node_config
 from fedlap.transport.http_client import HttpClient, get_origin
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_status
@@ -39,8 +34,7 @@ UPDATE_COUNTS = {"a": 5, "b": 3, "c": 4}
         (["ab", "cb"], {"b"}),
         (["ab", "ac", "ba", "ca"], {"a"}),
         (["ab", "ba", (LEADER_ID, "a")], {"a"}),
-        ([("c", KEY_HOLDERS_ID)], {"c"}),
-        (["ax"], set()),
+        ([("c", "key-holder-1")], {"c"}),
     ],
 )
 def test_the_aggregator_at_the_failed_links_is_evicted(failed_links, expected_ids):
@@ -61,12 +55,29 @@ def test_evictions_remove_every_failed_link_but_leave_one_aggregator_that_takes_
         assert len(remaining_ids - draining_ids) == 1 or not any(set(link) <= remaining_ids for link in links)
 
 
-def test_a_failure_that_all_aggregators_share_evicts_none():
-    failed, slow, fast = LinkResult(1.0, "timeout"), LinkResult(0.9), LinkResult(0.1)
-    assert not find_failed_links({("a", KEY_HOLDERS_ID): failed, ("b", KEY_HOLDERS_ID): slow}, 1.0)
-    assert find_failed_links({("a", KEY_HOLDERS_ID): failed, ("b", KEY_HOLDERS_ID): fast}, 1.0)
-    assert not is_conclusive({("a", "b"): failed, ("b", "a"): slow, ("a", KEY_HOLDERS_ID): fast}, 1.0)
-    assert is_conclusive({("a", "b"): failed, ("b", "a"): fast}, 1.0)
+FAILED, SLOW, FAST = LinkResult(1.0, "timeout"), LinkResult(0.9), LinkResult(0.1)
+
+
+@pytest.mark.parametrize(("other_result", "is_faulty"), [(FAILED, False), (SLOW, False), (FAST, True)])
+def test_a_failed_link_counts_only_beside_a_healthy_one(other_result, is_faulty):
+    assert bool(Probe({("a", "b"): FAILED, ("b", "a"): other_result}, 1.0).find_faulty_links()) == is_faulty
+    results = {("a", "k"): FAILED, ("b", "k"): other_result, (LEADER_ID, "k"): FAST}
+    assert bool(Probe(results, 1.0).find_faulty_links("k")) == is_faulty
+
+
+@pytest.mark.parametrize(
+    ("from_a", "from_b", "expected"), [(FAST, FAST, "follower"), (SLOW, FAST, None), (FAST, FAILED, None)]
+)
+def test_a_leader_hands_over_only_to_a_replica_with_better_links(from_a, from_b, expected):
+    results = {("a", "k"): FAILED, ("b", "k"): FAST, ("a", "follower"): from_a, ("b", "follower"): from_b}
+    assert Probe(results, 1.0).find_better_replica("k") == expected
+
+
+def test_an_aggregator_that_is_slow_like_all_others_is_not_lost():
+    assert not is_aggregator_lost(1, is_timeout=False, has_other_answered=True)
+    assert is_aggregator_lost(2, is_timeout=False, has_other_answered=False)
+    assert is_aggregator_lost(2, is_timeout=True, has_other_answered=True)
+    assert not is_aggregator_lost(3, is_timeout=True, has_other_answered=False)
 
 
 class FaultyNetwork:
@@ -99,7 +110,7 @@ class FaultyNetwork:
 
 
 async def test_rounds_continue_through_each_partial_failure_and_the_aggregator_returns(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedlap.coordinator.aggregators.monitor._MAX_READMISSION_EXPONENT", 0)
+    monkeypatch.setattr("fedlap.coordinator.links.monitor._MAX_READMISSION_TIMEOUTS", 1)
     network, first, second = FaultyNetwork(monkeypatch), "aggregator-1", "aggregator-2"
 
     async def get_problems():

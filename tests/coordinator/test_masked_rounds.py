@@ -1,14 +1,11 @@
 """Masked jobs on real servers and clients: one release per round, whatever interrupts the seal."""
 
 import asyncio
-import contextlib
 import shutil
 
 import pytest
 
 from fedlap import failpoints
-from fedlap.aggregator.server import run_aggregator
-from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.coordinator.commit.preparer import VersionPreparer
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
@@ -18,7 +15,6 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.manifest import Manifest
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.protocol.seal_messages import FreezeReply
 from fedlap.runtime.config import load_node_config
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.support.cluster import wait_until
@@ -94,43 +90,6 @@ async def test_an_interruption_at_each_step_changes_neither_the_release_nor_the_
         assert version.manifest_digest == status.manifest_digests[manifest.version]
         assert version.contributions == dict(recorder.releases)[manifest.version]
     assert 0 < status.history[-1].train_loss < status.history[0].train_loss
-
-
-async def test_released_updates_are_sent_again_or_the_block_stays_unchanged(tmp_path, recorder, monkeypatch):
-    tasks, freeze_round = {}, SealAttempt.freeze_round
-
-    async def restart_aggregators():
-        node_ids = ("aggregator-1", "aggregator-2")
-        for node_id in node_ids:
-            tasks[node_id].cancel()
-        await asyncio.wait([tasks[node_id] for node_id in node_ids])
-        await stack.enter_async_context(
-            run_tasks(run_aggregator(get_node_directory(tmp_path, node_id)) for node_id in node_ids)
-        )
-
-    async def freeze_without_lost_update(attempt):
-        lost = {contributions[0] for number, contributions in recorder.releases if number == 3}
-        return {
-            node_id: FreezeReply("", tuple(set(reply.contributions) - lost), reply.credential_tags)
-            for node_id, reply in (await freeze_round(attempt)).items()
-        }
-
-    monkeypatch.setattr(SealAttempt, "freeze_round", freeze_without_lost_update)
-    recorder.faults = {("release.recorded", 2): restart_aggregators, ("release.recorded", 3): None}
-    async with (
-        run_servers(tmp_path, lambda node_id: tasks.update({node_id: asyncio.current_task()})) as operator,
-        contextlib.AsyncExitStack() as stack,
-        run_clients(tmp_path, create_trainers()),
-    ):
-        await submit_tiny_job(operator, tmp_path / "model", create_spec(5))
-        status = await wait_for_phase(operator, "tiny", "finished")
-    releases, manifests = dict(recorder.releases), recorder.list_manifests()
-    assert len(recorder.releases) == 5
-    assert [version.contributions for version in recorder.versions] == [
-        () if number == 3 else releases[number] for number in range(1, 6)
-    ]
-    assert manifests[0].blocks != manifests[1].blocks == manifests[2].blocks != manifests[3].blocks
-    assert status.history[2].counted_count == 0
 
 
 async def test_a_job_that_the_policy_forbids_is_refused_with_the_fix(tmp_path):

@@ -58,12 +58,3 @@ def test_one_client_does_not_set_the_deadline(seed, client_count):
         assert plan.period_seconds == pytest.approx(TRAIN_SECONDS, rel=0.1)
         assert plan.window_seconds < 2 * TRAIN_SECONDS
         fleet.commit_round()
-
-
-def test_extensions_grow_until_a_slow_client_fits():
-    fleet = ScheduledFleet(11)
-    fleet.advance_time(0)
-    open_round = fleet.scheduler.open_rounds[0]
-    for _ in range(12):
-        open_round.extend_deadline(1.0, fleet.now)
-    assert open_round.deadline - fleet.now > 1000

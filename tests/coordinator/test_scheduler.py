@@ -4,14 +4,24 @@ import pickle
 import statistics
 
 import pytest
+from msgspec.structs import replace
 
-from fedlap.coordinator.scheduling.scheduler import Scheduler
+from fedlap.coordinator.scheduling.round_machine import ProgressReported
+from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.scheduling.selection import count_required_clients
 from fedlap.coordinator.state.service_state import control_job
 from fedlap.protocol.announcements import ClientReport
-from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.device_messages import CheckIn, PaceReport
 from tests.coordinator.jobs import create_job
 from tests.coordinator.scheduled_fleet import TRAIN_SECONDS, ScheduledFleet
+
+
+def wait_for_cohort_change(fleet, absent_ids):
+    for _ in range(3):
+        if isinstance(action := fleet.scheduler.decide_action(fleet.now), CohortChange):
+            break
+        fleet.advance_time(0.5, absent_ids)
+    return action
 
 
 def test_rotation_covers_the_fleet_in_consecutive_tenures():
@@ -26,6 +36,21 @@ def test_rotation_covers_the_fleet_in_consecutive_tenures():
 @pytest.mark.parametrize(("population", "expected_size"), [(40, 13), (11, 11), (7, 7)])
 def test_the_first_cohorts_are_as_large_as_the_limit_and_the_fleet_allow(population, expected_size):
     assert [len(cohort) for cohort in ScheduledFleet(population).cohorts] == [expected_size] * 2
+
+
+@pytest.mark.parametrize(("slow_count", "expected_sizes"), [(0, [233, 233]), (120, [233, 260])])
+def test_only_the_second_cohort_grows_and_only_if_the_first_plan_needs_it(slow_count, expected_sizes):
+    class UnevenFleet(ScheduledFleet):
+        def create_check_in(self, client_id):
+            check_in = super().create_check_in(client_id)
+            is_slow = check_in.pace and int(client_id.removeprefix("client-")) < slow_count / 3
+            return replace(check_in, pace=PaceReport(1, 3 * TRAIN_SECONDS)) if is_slow else check_in
+
+    fleet = UnevenFleet(400, clients_per_round=200)
+    for _ in range(3):
+        fleet.advance_time(0)
+        fleet.record_change(fleet.scheduler.decide_action(fleet.now))
+    assert [len(cohort.client_ids) for cohort in fleet.job.cohorts] == pytest.approx(expected_sizes, abs=6)
 
 
 def test_a_long_tenure_keeps_the_cohort():
@@ -51,7 +76,6 @@ def test_planning_changes_nothing_before_its_commit():
     scheduler, now = fleet.scheduler, fleet.now
     state = pickle.dumps(copy.deepcopy(scheduler))
     assert scheduler.plan_next_cohort(now).cohorts
-    assert scheduler.plan_additions(now).cohorts
     assert scheduler.list_reasons()
     assert pickle.dumps(copy.deepcopy(scheduler)) == state
 
@@ -70,7 +94,7 @@ def test_a_new_leader_continues_the_deadlines_from_inherited_reports(clock_offse
         fleet.commit_round()
     now = fleet.now + 1 + clock_offset_seconds
     successor = Scheduler(fleet.descriptor, fleet.job, now)
-    successor.record_deliveries(successor.open_rounds[0], fleet.cohorts[3], 0, now)
+    successor.record_progress(successor.open_rounds[0], ProgressReported(fleet.cohorts[3]), now)
     successor.refresh_plans(now + 0.2)
     assert successor.estimator.block_seconds == fleet.job.timing.block_seconds
     client_ids = list(fleet.scheduler.invitations.clients)
@@ -88,7 +112,9 @@ def test_clients_that_report_no_pace_get_a_deadline_from_their_deliveries():
     scheduler.invitations.record_reports(
         [ClientReport(key, CheckIn("job", 0, 0), True) for key in fleet.contributions], 9
     )
-    scheduler.record_deliveries(scheduler.open_rounds[0], set(list(fleet.contributions)[:3]), 0, 10.0)
+    scheduler.record_progress(
+        scheduler.open_rounds[0], ProgressReported(set(list(fleet.contributions)[:4])), 10.0
+    )
     assert scheduler.refresh_plans(10.0)
     assert 12 < scheduler.open_rounds[0].deadline < 20
 
@@ -114,8 +140,8 @@ def test_a_deserted_round_gets_other_clients_within_the_cohort_limit(
     old_ids = fleet.scheduler.open_rounds[0].client_ids
     for _ in range(2):
         fleet.advance_time(deserted_seconds, absent_ids=old_ids[1:])
-    fleet.scheduler.record_deliveries(fleet.scheduler.open_rounds[0], {old_ids[0]}, 0, fleet.now)
-    first, second = fleet.scheduler.plan_additions(fleet.now).cohorts
+    fleet.scheduler.record_progress(fleet.scheduler.open_rounds[0], ProgressReported({old_ids[0]}), fleet.now)
+    first, second = wait_for_cohort_change(fleet, old_ids[1:]).cohorts
     assert (len(first.client_ids), len(second.client_ids)) == (13, 13)
     assert len(set(first.client_ids) - set(old_ids)) == expected_addition_count
     assert first.client_ids[0] == old_ids[0]
@@ -126,11 +152,10 @@ def test_unfinished_uploads_of_absent_clients_do_not_prevent_additions():
     fleet.contributions |= {f"later-{index}": 0 for index in range(30)}
     fleet.advance_time(0)
     scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]
-    scheduler.record_deliveries(oldest, {oldest.client_ids[0]}, 8, fleet.now)
-    oldest.extend_deadline(scheduler.invitations.stall_timeout_seconds, fleet.now)
+    scheduler.record_progress(oldest, ProgressReported({oldest.client_ids[0]}, 8), fleet.now)
     for _ in range(2):
         fleet.advance_time(10, absent_ids=oldest.client_ids[1:])
-    assert scheduler.plan_additions(fleet.now).cohorts
+    assert wait_for_cohort_change(fleet, oldest.client_ids[1:]).cohorts
 
 
 def test_back_to_back_commits_keep_the_cohort():
@@ -197,7 +222,7 @@ def test_members_that_never_deliver_are_replaced():
 def test_members_that_deliver_only_the_newer_round_do_not_count_as_supply():
     fleet = ScheduledFleet(40)
     older, newer = fleet.scheduler.open_rounds
-    fleet.scheduler.record_deliveries(newer, set(newer.client_ids), 0, fleet.now)
+    fleet.scheduler.record_progress(newer, ProgressReported(set(newer.client_ids)), fleet.now)
     for _ in range(20):
         fleet.advance_time(0)
     ready_ids = {client.client_id for client in fleet.scheduler.invitations.readiness.ready}

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from fedlap.coordinator.commit.selection import SealError, assign_contributions, select_contributions
+from fedlap.coordinator.commit.selection import SelectionError, assign_contributions, select_contributions
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -38,13 +38,7 @@ def test_a_retry_on_two_aggregators_is_counted_once_with_its_most_steps():
     replies = {"one": create_reply(short, other), "two": create_reply(other, full)}
     for ordered_replies in itertools.permutations(replies.values()):
         assert select_contributions(PLAIN_JOB, ordered_replies) == [full, other]
-    assert assign_contributions([full, other], replies) == ({"one": [], "two": ["a", "b"]}, set())
-
-
-def test_a_recorded_update_is_not_replaced_by_another_of_its_client():
-    recorded = [create_contribution("a", 3), create_contribution("b")]
-    replies = {"one": create_reply(create_contribution("a"), recorded[1])}
-    assert assign_contributions(recorded, replies) == ({"one": ["b"]}, {"a"})
+    assert assign_contributions([full, other], replies) == {"one": [], "two": ["a", "b"]}
 
 
 def test_clients_with_one_credential_count_once():
@@ -54,17 +48,20 @@ def test_clients_with_one_credential_count_once():
     assert (len(selection), len(shared_ids & {item.client_id for item in selection})) == (9, 1)
 
 
-def test_too_few_updates_keep_the_round_open():
-    job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=100).descriptor
-    contributions = [create_contribution(f"client-{index}", stripe_count=4) for index in range(99)]
-    with pytest.raises(SealError, match="99 updates are fewer than min_updates") as error:
-        select_contributions(job, [create_reply(*contributions)])
-    assert error.value.reason_code == "below_min_updates"
-
-
 def test_a_sum_counts_clients_whatever_their_steps_and_never_wraps():
     job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=100).descriptor
     contributions = [create_contribution(f"client-{index:03}", 1 if index else 20) for index in range(140)]
     assert select_contributions(job, [create_reply(*contributions[:100])]) == contributions[:100]
     selection = select_contributions(job, [create_reply(*contributions)])
     assert len(selection) == job.masking.max_stripe_updates and contributions[0] in selection
+
+
+def test_a_refused_selection_names_the_updates_that_cannot_be_counted():
+    first, second = create_contribution("a", 3), create_contribution("b")
+    for job, contributions, uncounted_ids in (
+        (PLAIN_JOB, [first], set()),
+        (MASKED_JOB, [first, second], {"a"}),
+    ):
+        with pytest.raises(SelectionError, match="fewer than min_updates") as error:
+            select_contributions(job, [create_reply(*contributions, shared_tag_ids={"a", "b"})])
+        assert error.value.uncounted_ids == uncounted_ids

@@ -222,7 +222,7 @@ async def test_failure_case_08_each_kind_of_message_is_dropped_once(tmp_path, mo
         async with run_clients(tmp_path, create_trainers()):
             await wait_for_phase(operator, "tiny", "finished")
     seal_kinds = {f"/node/v1/seal/{name}" for name in ("freeze", "select", "reduce", "unfreeze")}
-    node_kinds = {"/node/v1/view", "/node/v1/status", "/node/v1/aggregators"}
+    node_kinds = {"/node/v1/exchange", "/node/v1/aggregators"}
     assert seal_kinds | node_kinds | {"/v1/check-in", "/v1/uploads"} <= dropped_kinds
 
 

@@ -22,6 +22,7 @@ STEPS = (
 )
 MASKED_STEPS = (
     "release.sums_collected",
+    "release.sums_durable",
     "release.recorded",
     "release.range_unmasked",
     "key_holder.selection_checked",

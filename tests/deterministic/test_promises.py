@@ -115,15 +115,20 @@ def create_release_schedule(fault):
         for host in victims:
             await cluster.kill_host(host)
         resumed.set()
-        async with fault(cluster, cluster.find_leader("key-holder")):
+        start_observers(cluster)
+        # The observers' request for another selection must precede the next leader's for the same one.
+        links = cluster.list_hosts("coordinator"), cluster.list_hosts("key-holder")
+        async with faults.cut(cluster, *links), fault(cluster, cluster.find_leader("key-holder")):
             for host in victims:
                 if not host.name.startswith("client"):
                     host.start_process()
             await asyncio.sleep(5.0)
-        start_observers(cluster)
         await cluster.finish_job()
-        # The lost client's update is in the only release of round 1, so that round can count nobody.
-        assert cluster.checker.violations or cluster.checker.get_contributors(1)["contributions"] == []
+        # No aggregator holds the lost client's update, so only the stored sums can count it.
+        assert (
+            cluster.checker.violations
+            or cluster.checker.get_contributors(1)["contributions"] == contributions
+        )
 
     return run_schedule
 

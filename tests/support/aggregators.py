@@ -26,7 +26,7 @@ from fedlap.coordinator.key_registration import register_job
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol import seal_messages as seals
-from fedlap.protocol.announcements import EXCHANGE_PATH, AnnouncedRound, Announcement, ExchangeRequest
+from fedlap.protocol.announcements import AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import (
     TICKET_HEADER,
     UPLOAD_LENGTH_HEADER,
@@ -80,6 +80,7 @@ class ScriptedLeader:
         self._stack = stack
         self.cohort_ids: list[str] = []
         self._views: dict[str, messages.ClusterView] = {}
+        self._exchange_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._announced: dict[str, object] = {}
         self._devices: dict[str, HttpClient] = {}
 
@@ -153,19 +154,22 @@ class ScriptedLeader:
             LogReference(tail=tuple(self.chain.digests)),
             open_rounds,
         )
-        view = messages.ClusterView(
-            self.epoch, next(self._counter), job, ended_job_ids=LogReference(tail=self.ended_job_ids)
-        )
-        await asyncio.gather(*(self.post_message(url, messages.VIEW_PATH, view) for url in urls or self.urls))
+        view = messages.ClusterView(self.epoch, job, ended_job_ids=LogReference(tail=self.ended_job_ids))
+        await asyncio.gather(*(self.exchange_messages(url, view=view) for url in urls or self.urls))
         self._views |= dict.fromkeys(urls or self.urls, view)
 
     async def post_message(self, url: str, path: str, message: object, reply_type: type | None = None):
         return await self.node.http.request_json("POST", url + path, message, reply_type, timeout_seconds=120)
 
+    async def exchange_messages(self, url: str, **fields: object) -> messages.ExchangeReply:
+        async with self._exchange_locks[url]:
+            request = messages.ExchangeRequest(
+                **{"epoch": self.epoch, "number": next(self._counter)} | fields
+            )
+            return await self.post_message(url, messages.EXCHANGE_PATH, request, messages.ExchangeReply)
+
     async def get_status(self, url: str) -> messages.AggregatorStatus:
-        return await self.post_message(
-            url, messages.STATUS_PATH, messages.StatusRequest(), messages.AggregatorStatus
-        )
+        return (await self.exchange_messages(url)).status
 
     async def freeze_round(self, round_number: int) -> Seal:
         """Freeze every aggregator and choose the first holder of each client's update."""
@@ -282,15 +286,14 @@ class ScriptedLeader:
         view, cohort_ids = self._views[url], tuple(self.cohort_ids)
         if self._announced.get(url) != (view, cohort_ids):
             announcement = Announcement(
-                position=RecordPosition(view.epoch, view.sequence),
+                position=RecordPosition(view.epoch, next(self._counter)),
                 number=next(self._counter),
                 job_id=view.job.job_id,
                 job_state="running",
                 latest_version=len(view.job.manifest_digests.tail) - 1,
                 rounds=tuple(AnnouncedRound(number, cohort_ids) for number in view.job.open_rounds),
             )
-            request = ExchangeRequest(epoch=max(view.epoch, self.epoch), announcement=announcement)
-            await self.post_message(url, EXCHANGE_PATH, request)
+            await self.exchange_messages(url, epoch=max(view.epoch, self.epoch), announcement=announcement)
             self._announced[url] = (view, cohort_ids)
 
     def get_device(self, client_id: str) -> HttpClient:

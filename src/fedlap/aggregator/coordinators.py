@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 import aiohttp
@@ -30,6 +30,11 @@ class CoordinatorClient:
     def __init__(self, node: NodeContext) -> None:
         self._http = node.http
         self._peers = list(node.config.coordinators)
+        self._offered_blobs: dict[str, bytes] = {}
+
+    def offer_blobs(self, blobs: Iterable[bytes]) -> None:
+        """Let `read_blob` return `blobs` without a request, until the next call."""
+        self._offered_blobs = {compute_digest(data): data for data in blobs}
 
     def prefer_coordinator(self, node_id: str) -> None:
         """Ask `node_id` first from now on."""
@@ -48,7 +53,7 @@ class CoordinatorClient:
                 raise IntegrityError(f"the body of {url} does not match its digest")
             return data
 
-        return await self._fetch_blob(digest, read_from)
+        return self._offered_blobs.get(digest) or await self._fetch_blob(digest, read_from)
 
     async def download_blob(self, digest: str, store: BlobStore) -> None:
         await self._fetch_blob(

@@ -1,4 +1,4 @@
-"""The aggregator process: wiring, the view and status endpoints, and background tasks."""
+"""The aggregator process: wiring and background tasks."""
 
 import asyncio
 import contextlib
@@ -7,31 +7,27 @@ import logging
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from aiohttp import web
-
 from fedlap.aggregator.cache import FileCache
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.contributors import ContributorCache
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.downloads import DownloadService
+from fedlap.aggregator.exchange import ExchangeService
 from fedlap.aggregator.metrics import AggregatorMetrics
-from fedlap.aggregator.probes import create_probe_routes
 from fedlap.aggregator.revisions import RevisionBuilder
 from fedlap.aggregator.seal.service import SealService
 from fedlap.aggregator.state import AggregatorState
 from fedlap.aggregator.uploads import UploadService
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.protocol.device_messages import AggregatorAddress
-from fedlap.protocol.node_messages import STATUS_PATH, VIEW_PATH, ClusterView, StatusRequest
+from fedlap.runtime.link_probe import create_probe_route, create_sample_route
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
-from fedlap.transport.server import create_response, get_identity, read_message
 
 logger = logging.getLogger(__name__)
 
 # This many fold faster than the transfer threads receive. More would only map more of the spool at once.
 _MAX_FOLD_THREADS = 4
-_MAX_VIEW_SIZE_BYTES = 64 * 2**20
 _YOUNG_OBJECT_THRESHOLD = 10_000
 
 
@@ -50,10 +46,11 @@ async def run_aggregator(directory: Path) -> None:
         check_ins = CheckInService(state)
         routes = [
             *check_ins.routes,
-            *_create_control_routes(state, coordinators),
+            *ExchangeService(state, check_ins, coordinators).routes,
             *UploadService(state, check_ins, ContributorCache(coordinators), metrics).routes,
             *SealService(node, state, metrics).routes,
-            *create_probe_routes(node, state, executor),
+            create_probe_route(node),
+            create_sample_route(executor),
             *downloads.routes,
         ]
         # A compilation during a seal would stall it, so the node registers only afterwards.
@@ -67,18 +64,3 @@ async def run_aggregator(directory: Path) -> None:
         async with serve_routes(node, routes, lambda: state.view is not None), asyncio.TaskGroup() as tasks:
             tasks.create_task(coordinators.register_continuously(address))
             tasks.create_task(downloads.prefetch_continuously())
-
-
-def _create_control_routes(state: AggregatorState, coordinators: CoordinatorClient) -> list[web.RouteDef]:
-    async def handle_view(request: web.Request) -> web.Response:
-        view = await read_message(request, ClusterView, max_size_bytes=_MAX_VIEW_SIZE_BYTES)
-        if state.is_newer(view):
-            # The sender is running and holds every blob that the view names.
-            coordinators.prefer_coordinator(get_identity(request).subject)
-            await state.apply_view(view)
-        return create_response()
-
-    async def handle_status(request: web.Request) -> web.Response:
-        return create_response(state.get_status(await read_message(request, StatusRequest)))
-
-    return [web.post(VIEW_PATH, handle_view), web.post(STATUS_PATH, handle_status)]

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import secrets
+from collections.abc import Mapping
 from concurrent.futures import Executor
 
 from fedlap.aggregator.catalog import JobCatalog
@@ -13,7 +14,7 @@ from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.seal.fence import SealFence
 from fedlap.aggregator.spool import Spool
 from fedlap.protocol.log import Log, LogLoader, LogSet
-from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobView, StatusRequest
+from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
@@ -47,7 +48,6 @@ class AggregatorState:
         self._key_holders = node.key_holders
         self._round_tasks: dict[int, asyncio.Task[None]] = {}
         self._loading_catalog: JobCatalog | None = None
-        self._view_lock = asyncio.Lock()
 
     def get_round(self, job_id: str, round_number: int) -> OpenRound | None:
         open_round = self.rounds.get(round_number)
@@ -56,38 +56,29 @@ class AggregatorState:
     def has_job_ended(self, job_id: str) -> bool:
         return job_id in self._ended_job_ids
 
-    def get_status(self, request: StatusRequest) -> AggregatorStatus:
-        view = self.view or ClusterView(epoch=0, sequence=0)
+    def get_status(self, cursors: Mapping[int, int]) -> AggregatorStatus:
         rounds = tuple(
-            open_round.get_progress(request.cursors.get(number, 0))
+            open_round.get_progress(cursors.get(number, 0))
             for number, open_round in sorted(self.rounds.items())
         )
         busy_share = self.load.measure_busy_share()
-        return AggregatorStatus(
-            self.incarnation, view.epoch, view.sequence, rounds, self.spool.reserved_bytes, busy_share
-        )
-
-    def is_newer(self, view: ClusterView) -> bool:
-        return self.view is None or (view.epoch, view.sequence) > (self.view.epoch, self.view.sequence)
+        return AggregatorStatus(self.incarnation, rounds, self.spool.reserved_bytes, busy_share)
 
     async def apply_view(self, view: ClusterView) -> None:
-        """Fetch what `view` names, then adopt it in one step, unless a newer view is already adopted."""
-        async with self._view_lock:
-            if not self.is_newer(view):
-                return
-            self._revocations.follow_log(await self._logs.load_log(view.revocations, str))
-            ended_job_ids = await self._logs.load_log(view.ended_job_ids, str)
-            catalog = None if view.job is None else await self._load_catalog(view.job)
-            # No await separates the catalog's newest manifests from the following changes.
-            self._update_rounds(catalog, view.job.open_rounds if view.job else ())
-            self._ended_job_ids.follow_log(ended_job_ids)
-            if catalog is not None:
-                catalog.is_complete = self.has_job_ended(catalog.job.job_id)
-            if catalog is not self.catalog:
-                self.previous_catalog, self.catalog = self.catalog, catalog
-            self.view = view
-            self.fence.observe_view(view.epoch, view.job.job_id if view.job else None, self.rounds)
-            self.changed.notify()
+        """Fetch what `view` names, then adopt it in one step. Calls must not overlap."""
+        self._revocations.follow_log(await self._logs.load_log(view.revocations, str))
+        ended_job_ids = await self._logs.load_log(view.ended_job_ids, str)
+        catalog = None if view.job is None else await self._load_catalog(view.job)
+        # No await separates the catalog's newest manifests from the following changes.
+        self._update_rounds(catalog, view.job.open_rounds if view.job else ())
+        self._ended_job_ids.follow_log(ended_job_ids)
+        if catalog is not None:
+            catalog.is_complete = self.has_job_ended(catalog.job.job_id)
+        if catalog is not self.catalog:
+            self.previous_catalog, self.catalog = self.catalog, catalog
+        self.view = view
+        self.fence.observe_view(view.epoch, view.job.job_id if view.job else None, self.rounds)
+        self.changed.notify()
 
     def close(self) -> None:
         self._update_rounds(None, ())

@@ -19,6 +19,8 @@ _RESIGNATION_FIXES = {
     "disk_failed": "Free space on that node's disk, or replace the node.",
     "unreachable_from_followers": "Check that the other replicas can connect to its replication port.",
     "no_aggregator_reachable": "Check the routes and firewalls between that node and the aggregators.",
+    "no_key_holder_reachable": "Check the routes and firewalls between that node and the key holders.",
+    "handover_requested": "Check the links from the coordinators and the aggregators to that node.",
 }
 
 
@@ -242,6 +244,13 @@ def _find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterat
                 health.node_id,
                 f"{health.node_id} blocked a round and is evicted: {health.eviction_reason}.",
                 "Repair its network or its disk. It is readmitted once its links pass a probe.",
+            )
+        elif health.is_check_overdue:
+            yield Problem(
+                "range_checks_overdue",
+                health.node_id,
+                f"The uploads at {health.node_id} await the key holders' range check, so none is counted.",
+                f"Check the key holders, and the routes and firewalls from {health.node_id} to them.",
             )
         elif not health.is_live and not health.is_draining:
             yield Problem(

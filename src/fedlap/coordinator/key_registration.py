@@ -4,14 +4,12 @@ import asyncio
 import contextlib
 import logging
 
-from msgspec.structs import replace
-
 from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import add_masking
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, control_job
+from fedlap.coordinator.state.service_state import JobRecord, pause_for_lost_key
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError, UnavailableError
@@ -53,8 +51,8 @@ class RegistrationKeeper:
     def __init__(
         self, store: StateStore, blobs: LocalBlobs, pool: AggregatorPool, key_holders: KeyHolderClient
     ) -> None:
-        self.errors: dict[str, str] = {}
-        """By job id: why the key holders do not answer for the running job."""
+        self.error: str | None = None
+        """Why the key holders do not answer for the running job."""
         self._store = store
         self._blobs = blobs
         self._pool = pool
@@ -75,9 +73,6 @@ class RegistrationKeeper:
         def has_stopped() -> bool:
             return (job := self._get_running_job()) is None or job.job_id != job_id
 
-        def pause_job(job: JobRecord) -> JobRecord:
-            return replace(control_job(job, "pause"), is_key_lost=True) if job.phase == "running" else job
-
         descriptor = await self._load_descriptor(descriptor_digest)
         # No round has this number, so the answer is short.
         reference = RoundReference(descriptor_digest, descriptor.spec.rounds + 1)
@@ -87,12 +82,12 @@ class RegistrationKeeper:
             try:
                 await self._key_holders.get_recorded_release(reference, self._pool.timeout_seconds / 4)
             except NotFoundError:
-                await self._store.update_job(job_id, pause_job)
+                await self._store.update_job(job_id, pause_for_lost_key)
             except FedlapError as error:
-                self.errors = {job_id: str(error)}
+                self.error = str(error)
             else:
-                self.errors = {}
-        self.errors = {}
+                self.error = None
+        self.error = None
 
     async def _end_jobs(self) -> None:
         """Have the key of each job that ends deleted. Every leader repeats that for the retained jobs."""

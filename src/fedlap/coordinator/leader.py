@@ -1,22 +1,24 @@
 """One term of leadership: runs the job queue and answers for the service."""
 
-import asyncio
 import contextlib
-import itertools
+import secrets
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
+from fedlap.coordinator.aggregators.channel import AggregatorChannels
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
-from fedlap.coordinator.announcer import Announcer
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.feedback.losses import find_divergence
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.key_registration import RegistrationKeeper
+from fedlap.coordinator.links.monitor import LinkMonitor
+from fedlap.coordinator.scheduling.round_machine import Reason
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, start_next_job
 from fedlap.coordinator.state.store import StateStore
-from fedlap.protocol.device_messages import RecordPosition
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
 from fedlap.replication.service import Leadership
@@ -33,31 +35,31 @@ class Leader:
         blobs: LocalBlobs,
         registry: AggregatorRegistry,
     ) -> None:
-        self._node = node
         self._leadership = leadership
-        self._is_loaded = asyncio.Event()
         self.blobs = blobs
         self.store = store
-        self.pool = AggregatorPool(registry, self.store, node.http)
-        self._sealer = Sealer(self.pool, blobs, node.http, node.key_holders, store.epoch, itertools.count(1))
-        self.monitor = self._sealer.monitor
         self.key_holders = node.key_holders
+        self.pool = AggregatorPool(registry, store)
+        self.runner: JobRunner | None = None
+        self._channels = AggregatorChannels(node, self.pool, store, lambda: self.runner)
+        self._monitor = LinkMonitor(node, leadership, self.pool)
+        self._sealer = Sealer(node, store, blobs, self.pool, self._monitor)
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders)
-        self.announcer = Announcer(node, self.pool, RecordPosition(store.epoch, store.sequence))
 
     @property
-    def runner(self) -> JobRunner | None:
-        return self.announcer.runner
+    def client_count(self) -> int:
+        """The invited clients, and the uninvited ones that are due to check in again."""
+        invited_count = len(self.runner.scheduler.invitations.clients) if self.runner else 0
+        return invited_count + self._channels.idle_client_count
 
     async def run(self, on_ready: Callable[["Leader"], None]) -> None:
         """Lead until the epoch ends. `on_ready` is called once requests can be answered."""
         await run_until_first_exit(
             self._leadership.wait_until_lost(),
-            self.pool.run(),
-            self.monitor.run(),
+            self._channels.run(),
+            self._monitor.run(),
             self._registrations.run(),
             self._run_jobs(on_ready),
-            self._run_announcer(),
         )
 
     def describe_job(self, job: JobRecord, *, has_history: bool = True) -> JobStatus:
@@ -66,9 +68,10 @@ class Leader:
             if job.phase == "running" and self.runner and self.runner.job_id == job.job_id
             else None
         )
-        reason_code, reason = runner.reason if runner else _describe_phase(job)
-        if runner and (error := self._registrations.errors.get(job.job_id)):
-            reason_code, reason = "no_key_holder", error
+        reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job)
+        refusals = runner.feedback.summarise_refusals() if runner else ()
+        if refusals and reason_code == "waiting_for_clients":
+            reason += f"; {sum(item.client_count for item in refusals)} clients cannot take part"
         now = get_time()
         return JobStatus(
             job_id=job.job_id,
@@ -89,31 +92,37 @@ class Leader:
                     round=item.number,
                     block=item.block,
                     assigned_count=len(item.client_ids),
-                    delivered_count=len(item.delivered_ids),
+                    delivered_count=len(item.progress.delivered_ids),
                     deadline_seconds=item.deadline and item.deadline - now,
                 )
                 for item in (runner.scheduler.open_rounds if runner else ())
             ),
             plan_reasons=runner.scheduler.list_reasons() if runner else (),
-            client_refusals=runner.feedback.summarise_refusals() if runner else (),
+            client_refusals=refusals,
         )
 
-    async def _run_announcer(self) -> None:
-        # An announcement without the current job would release its clients.
-        await self._is_loaded.wait()
-        await self.announcer.run()
+    def _find_outage(self) -> Reason | None:
+        if not self.pool.live:
+            return Reason("no_aggregator", "no aggregator is reachable; start one")
+        if error := self._registrations.error:
+            return Reason("no_key_holder", error)
+        if node_ids := self.pool.list_unchecked_ids():
+            return Reason(
+                "no_key_holder", f"the uploads at {', '.join(node_ids)} await the key holders' check"
+            )
+        return None
 
     async def _run_jobs(self, on_ready: Callable[["Leader"], None]) -> None:
-        await self.pool.wait_for_first_polls()
+        await self.store.update_state(
+            lambda state: replace(state, cluster_id=state.cluster_id or secrets.token_hex(8))
+        )
         while True:
             await self.store.update_state(lambda state: start_next_job(state, get_time()))
             job = self.store.state.get_current_job()
             if job is not None:
                 chain = await self.blobs.load_current_chain(job)
-                self.announcer.runner = JobRunner(
-                    chain, self.store, self.pool, self._sealer, self.announcer.changed
-                )
-            self._is_loaded.set()
+                self.runner = JobRunner(chain, self.store, self.pool, self._sealer, self._find_outage)
+            await self._channels.start_announcements()
             on_ready(self)
             if self.runner is not None and self.runner.job.phase == "running":
                 # A pause or a cancellation makes the runner's next transition fail.
@@ -131,7 +140,10 @@ def _describe_phase(job: JobRecord) -> tuple[str, str]:
         advice = "cancel the job, lower learning_rate, and submit again --from the last good version"
         return "diverged", f"{job.divergence_reason}; {advice}"
     if job.is_key_lost:
-        return "key_lost", "the key holders have lost the job's key; cancel it, and submit again --from it"
+        return (
+            "key_lost",
+            "the key holders lack the job's key or are past its round; cancel it, and submit again --from it",
+        )
     if job.phase == "finished" and (reason := find_divergence(job)):
         return "finished_diverged", f"all {job.spec.rounds} rounds are committed, but {reason}"
     reasons = {

@@ -14,7 +14,6 @@ from fedlap.coordinator.dashboard.overview import OverviewApi
 from fedlap.coordinator.dashboard.page_files import create_page_routes
 from fedlap.coordinator.key_holder_monitor import KeyHolderMonitor
 from fedlap.coordinator.leader import Leader
-from fedlap.coordinator.reachability import ReachabilityCheck
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import upgrade_record
 from fedlap.coordinator.state.store import StateStore
@@ -24,6 +23,7 @@ from fedlap.protocol.node_messages import REGISTER_PATH
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
 from fedlap.replication.service import Leadership, ReplicationService
 from fedlap.replication.terms import RETRY_AFTER_SECONDS, Terms
+from fedlap.runtime.link_probe import create_probe_route
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.runtime.tasks import run_until_first_exit
@@ -56,7 +56,6 @@ class Coordinator:
         self._node = node
         self._replication = ReplicationService(node, lambda digest: self._blobs.is_published(digest))
         self._registry = AggregatorRegistry()
-        self._reachability = ReachabilityCheck(node, self._registry)
         self._terms: Terms[Leader] = Terms(self._replication, node.config)
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
@@ -66,7 +65,7 @@ class Coordinator:
     async def run(self) -> None:
         routes = [
             *self._replication.routes,
-            *self._reachability.routes,
+            create_probe_route(self._node),
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
             *OperatorApi(
@@ -76,6 +75,7 @@ class Coordinator:
             ).routes,
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
+            web.get(REGISTER_PATH, self._list_registrations),
             web.get(NODE_STATUS_PATH, self._get_node_status, roles=USER_ROLES),
         ]
         async with serve_routes(
@@ -91,11 +91,7 @@ class Coordinator:
 
     async def _lead(self, leadership: Leadership) -> None:
         store = StateStore(leadership, self._blobs, await self._blobs.codec.decode_state(leadership.payload))
-        leader = Leader(self._node, leadership, store, self._blobs, self._registry)
-        await run_until_first_exit(
-            leader.run(self._terms.set_leader),
-            self._reachability.watch_leader(leadership, leader.pool, leader.monitor),
-        )
+        await Leader(self._node, leadership, store, self._blobs, self._registry).run(self._terms.set_leader)
 
     async def _redirect_check_in(self, request: web.Request) -> web.Response:
         """Send the client to an aggregator, in the way in which a follower names the leader."""
@@ -117,6 +113,9 @@ class Coordinator:
             raise ForbiddenError(f"{subject} cannot register as {address.node_id}")
         self._registry.register_aggregator(address)
         return create_response()
+
+    async def _list_registrations(self, request: web.Request) -> web.Response:
+        return create_response(self._registry.list_addresses())
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
         key_holders = await self._key_holders.probe_nodes() if self._terms.leader else ()

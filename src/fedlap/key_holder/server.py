@@ -31,6 +31,7 @@ from fedlap.replication.leadership import Leadership
 from fedlap.replication.service import ReplicationService
 from fedlap.replication.terms import Terms
 from fedlap.runtime.config import load_node_config
+from fedlap.runtime.link_probe import create_sample_route
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.runtime.tasks import run_until_first_exit
@@ -96,7 +97,10 @@ class KeyHolder:
         routes = [
             *self._replication.routes,
             *(self._create_route(path, *endpoint) for path, endpoint in ENDPOINTS.items()),
-            web.get(NODE_STATUS_PATH, self._get_node_status, roles=[*USER_ROLES, "coordinator"]),
+            web.get(
+                NODE_STATUS_PATH, self._get_node_status, roles=[*USER_ROLES, "coordinator", "aggregator"]
+            ),
+            create_sample_route(),
         ]
         async with serve_routes(
             self._node, routes, lambda: self._replication.get_status().role != "recovering"

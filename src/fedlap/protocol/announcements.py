@@ -1,4 +1,4 @@
-"""The exchange by which aggregators answer check-ins for the leader. docs/architecture.md describes it."""
+"""What aggregators need to answer check-ins for the leader, and what they report to it."""
 
 from typing import Literal
 
@@ -6,8 +6,6 @@ import msgspec
 
 from fedlap.protocol.device_messages import AggregatorAddress, CheckIn, LinkRates, RecordPosition
 from fedlap.protocol.encoding import Message
-
-EXCHANGE_PATH = "/node/v1/check-ins"  # Served by aggregators: POST ExchangeRequest -> ReportBatch
 
 JobState = Literal["idle", "running", "ended"]
 """Clients are invited only while the job is running. With no job, or a paused one, it is idle."""
@@ -23,7 +21,7 @@ class AnnouncedRound(Message, frozen=True):
 
 
 class Announcement(Message, frozen=True, kw_only=True):
-    """All that is needed to answer any invited client. An aggregator keeps the highest (epoch, number)."""
+    """All that is needed to answer any invited client. Each of an epoch has its own `number`."""
 
     position: RecordPosition
     number: int
@@ -41,16 +39,6 @@ class Announcement(Message, frozen=True, kw_only=True):
     """Longest hold of a check-in. The next one tells the leader that the client is still present."""
 
 
-class ExchangeRequest(Message, frozen=True, kw_only=True):
-    epoch: int
-    announcement: Announcement | None = None
-    """Sent when it differs from the one that the previous ReportBatch named."""
-    invited_ids: tuple[str, ...] = ()
-    """The clients of the previous batch that are invited, of those that awaited a decision."""
-    idle_check_ins_per_second: float = 100.0
-    """The rate at which each class of uninvited clients is to return to this aggregator."""
-
-
 class ClientReport(msgspec.Struct, frozen=True, array_like=True):
     client_id: str
     check_in: CheckIn
@@ -60,11 +48,3 @@ class ClientReport(msgspec.Struct, frozen=True, array_like=True):
     age_seconds: float = 0.0
     is_inherited: bool = False
     """A former leader invited the client."""
-
-
-class ReportBatch(Message, frozen=True):
-    announcement_id: tuple[int, int] = (0, 0)
-    """(epoch, number) of the announcement that the aggregator holds."""
-    reports: tuple[ClientReport, ...] = ()
-    idle_count: int = 0
-    """Uninvited clients that are due to return to this aggregator."""

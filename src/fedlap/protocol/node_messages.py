@@ -2,16 +2,15 @@
 
 import msgspec
 
+from fedlap.protocol.announcements import Announcement, ClientReport
 from fedlap.protocol.encoding import Digest, Identifier, Message
 from fedlap.protocol.log import LogReference
 
 # Served by every coordinator.
-REGISTER_PATH = "/node/v1/aggregators"  # POST AggregatorAddress, once a second
+REGISTER_PATH = "/node/v1/aggregators"  # POST AggregatorAddress, once a second; GET -> all of them
 NODE_BLOB_PATH = "/node/v1/blobs/{digest}"  # GET, with Range
 
-# Served by aggregators; all are POST.
-VIEW_PATH = "/node/v1/view"  # ClusterView -> empty
-STATUS_PATH = "/node/v1/status"  # StatusRequest -> AggregatorStatus
+EXCHANGE_PATH = "/node/v1/exchange"  # Served by aggregators: POST ExchangeRequest -> ExchangeReply
 
 
 class JobView(Message, frozen=True):
@@ -24,21 +23,15 @@ class JobView(Message, frozen=True):
 
 
 class ClusterView(Message, frozen=True):
-    """Committed state, pushed by the leader. An aggregator keeps the highest (epoch, sequence)."""
+    """Committed state."""
 
     epoch: int
-    sequence: int
     job: JobView | None = None
     """The running job, or the last one that ran."""
     revocations: LogReference[str] = msgspec.field(default_factory=LogReference)
     """Revoked token ids and subjects, as TokenVerifier.set_revocations takes them."""
     ended_job_ids: LogReference[Identifier] = msgspec.field(default_factory=LogReference)
     """Finished and cancelled jobs. Their rounds never open again."""
-
-
-class StatusRequest(Message, frozen=True):
-    cursors: dict[int, int] = msgspec.field(default_factory=dict)
-    """Per round, how many entries of the arrival order the leader already has."""
 
 
 class RoundProgress(Message, frozen=True):
@@ -58,9 +51,34 @@ class RoundProgress(Message, frozen=True):
 
 class AggregatorStatus(Message, frozen=True):
     incarnation: str
-    view_epoch: int = 0
-    view_sequence: int = 0
     rounds: tuple[RoundProgress, ...] = ()
     spool_bytes: int = 0
     busy_share: float = 0.0
     """Busy share of the host's CPUs or of the event loop since the previous status, whichever is higher."""
+
+
+class ExchangeRequest(Message, frozen=True, kw_only=True):
+    """An aggregator refuses an (epoch, number) that is not its highest. It applies the view first."""
+
+    epoch: int
+    number: int
+    view: ClusterView | None = None
+    """Sent until the aggregator has acknowledged it, like `announcement`."""
+    blobs: tuple[bytes, ...] = ()
+    """Small blobs that `view` names, which spares the aggregator their download."""
+    announcement: Announcement | None = None
+    is_takeover: bool = False
+    """Report the clients that a former leader invited."""
+    invited_ids: tuple[str, ...] = ()
+    """The clients of the previous reply that are invited, of those that awaited a decision."""
+    idle_check_ins_per_second: float = 100.0
+    """The rate at which each class of uninvited clients is to return to this aggregator."""
+    cursors: dict[int, int] = msgspec.field(default_factory=dict)
+    """Per round, how many entries of the arrival order the leader already has."""
+
+
+class ExchangeReply(Message, frozen=True):
+    status: AggregatorStatus
+    reports: tuple[ClientReport, ...] = ()
+    idle_count: int = 0
+    """Uninvited clients that are due to return to this aggregator."""

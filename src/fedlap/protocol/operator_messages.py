@@ -128,12 +128,21 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     """Updates of open rounds. A draining aggregator can stop once this is 0."""
     spool_bytes: int
     eviction_reason: str | None = None
+    is_check_overdue: bool = False
+    """A complete upload has awaited the key holders for more than a stall timeout."""
 
 
 class Resignation(msgspec.Struct, frozen=True):
     """Why a leader that a majority still followed gave up its epoch."""
 
-    code: Literal["disk_stalled", "disk_failed", "unreachable_from_followers", "no_aggregator_reachable"]
+    code: Literal[
+        "disk_stalled",
+        "disk_failed",
+        "unreachable_from_followers",
+        "no_aggregator_reachable",
+        "no_key_holder_reachable",
+        "handover_requested",
+    ]
     message: str
     age_seconds: float = 0.0
 

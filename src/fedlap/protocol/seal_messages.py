@@ -1,6 +1,4 @@
-"""Messages of a seal and of a link probe. Aggregators serve them all, as POST."""
-
-from typing import Annotated
+"""Messages of a seal. Aggregators serve them all, as POST."""
 
 import msgspec
 
@@ -12,15 +10,10 @@ FREEZE_PATH = "/node/v1/seal/freeze"  # SealLabel -> FreezeReply
 SELECT_PATH = "/node/v1/seal/select"  # SelectRequest -> SelectReply
 REDUCE_PATH = "/node/v1/seal/reduce"  # RangeRequest -> encoded sums over all holders, or PeerFailure as JSON
 UNFREEZE_PATH = "/node/v1/seal/unfreeze"  # SealLabel -> empty
-PROBE_PATH = "/node/v1/probe"  # ProbeRequest -> ProbeReply
 # For the other holders of the selection.
 PARTIAL_SUM_PATH = "/node/v1/seal/partial-sum"  # RangeRequest -> this aggregator's encoded sums
-# For the leader and for aggregators.
-SAMPLE_PATH = "/node/v1/probe/sample"  # SampleRequest -> zero bytes
 
 MAX_RANGE_SUM_COUNT = 2**20
-KEY_HOLDERS_ID = "the key holders"
-"""Their key in ProbeReply.results. No node can have this id."""
 
 
 class SealLabel(Message, frozen=True):
@@ -70,25 +63,3 @@ class PeerFailure(Message, frozen=True):
 
     node_id: str
     message: str
-
-
-class SampleRequest(Message, frozen=True):
-    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=2**34)]
-
-
-class ProbeRequest(Message, frozen=True):
-    """Fetch a sample from all of `peer_urls` at once."""
-
-    peer_urls: dict[str, str]
-    sample: SampleRequest
-    timeout_seconds: Seconds
-
-
-class LinkResult(Message, frozen=True):
-    seconds: float
-    error: str | None = None
-
-
-class ProbeReply(Message, frozen=True):
-    results: dict[str, LinkResult]
-    """By node id, and under KEY_HOLDERS_ID during a masked job."""

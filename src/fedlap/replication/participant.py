@@ -74,6 +74,10 @@ class Participant:
         if self._leadership is not None:
             await self._leadership.report_disk_failure(error)
 
+    async def resign(self, cause: Resignation) -> None:
+        if self._leadership is not None:
+            await self._leadership.resign(cause)
+
     def get_leader_id(self) -> str | None:
         if self._leadership is not None and self._leadership.is_active:
             return self._membership.own_id

@@ -10,7 +10,8 @@ from prometheus_client import Histogram
 
 from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
-from fedlap.protocol.operator_messages import ReplicaStatus
+from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
+from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
 from fedlap.replication.environment import Membership
 from fedlap.replication.etcd.election import EtcdElection
 from fedlap.replication.etcd.member import EtcdMember
@@ -36,6 +37,7 @@ __all__ = ["Leadership", "LeadershipLostError", "ReplicationService"]
 MAX_REQUEST_SIZE_BYTES = 64 * 2**20
 COMMIT_BUCKETS_SECONDS = (0.005, 0.02, 0.1, 0.5, 2.0, 10.0, 60.0)
 _COMMIT_SAVE_INTERVAL_SECONDS = 0.1
+_HANDOVER_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +56,7 @@ class ReplicationService:
         self.routes = [
             web.post(REPLICA_PATH, self._handle_request, roles=[config.role]),
             web.post(ETCD_GENERATION_PATH, self._merge_etcd_generation, roles=[config.role]),
+            web.post(HANDOVER_PATH, self._hand_over, roles=[config.role, "coordinator"]),
             web.get(NODE_BLOB_PATH, self._send_blob, roles=readers),
         ]
         membership = Membership(tuple(peer.node_id for peer in config.coordinators), config.node_id)
@@ -150,6 +153,17 @@ class ReplicationService:
     async def _handle_request(self, request: web.Request) -> web.Response:
         envelope = await read_message(request, Envelope, max_size_bytes=MAX_REQUEST_SIZE_BYTES)
         return create_response(await self._replica.handle_request(envelope.request))
+
+    async def _hand_over(self, request: web.Request) -> web.Response:
+        message = await read_message(request, HandoverRequest)
+        if message.leader_id == self._node.config.node_id:
+            cause = "a link to it was down or slow, unlike that to another replica"
+            await self._participant.resign(Resignation("handover_requested", cause))
+        elif message.leader_id == self._participant.get_leader_id() and (url := self.get_leader_url()):
+            await self._node.http.request_json(
+                "POST", url + HANDOVER_PATH, message, timeout_seconds=_HANDOVER_TIMEOUT_SECONDS
+            )
+        return create_response()
 
     async def _merge_etcd_generation(self, request: web.Request) -> web.Response:
         message = await read_message(request, EtcdGeneration)

@@ -1,8 +1,11 @@
 """The client with which coordinators and aggregators reach the key holders."""
 
 import asyncio
+import contextlib
 import hashlib
 import itertools
+import logging
+import time
 from collections.abc import Iterable
 from typing import TypeVar
 
@@ -12,7 +15,9 @@ from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableEr
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, ReplicaReport
 from fedlap.protocol.privacy import EnvelopeKey
+from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
 from fedlap.runtime.leader_finder import LeaderFinder
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.transport.config import AccessProfile
 from fedlap.transport.http_client import HttpClient, create_client_context
 
@@ -20,47 +25,76 @@ ResultT = TypeVar("ResultT")
 
 _ADMINISTRATION_TIMEOUT_SECONDS = 2.0
 _RETRY_TIMEOUTS = 5
+_MAX_LEADER_POLL_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
 
 
 class KeyHolderClient:
     """Calls retry through a failover, and then raise UnavailableError.
 
-    `timeout_seconds` applies to a call's first request, and doubles whenever it expires: a paused leader
-    is left quickly, and a busy one still gets to answer.
+    A slow leader is not a failed one. A request moves on as soon as another key holder leads, and otherwise
+    gets twice `timeout_seconds`, which doubles with each retry.
     """
 
     def __init__(self, profile: AccessProfile | None) -> None:
-        self._connection: tuple[HttpClient, LeaderFinder] | None = None
-        self._urls = () if profile is None else profile.coordinator_urls
+        self._http: HttpClient | None = None
+        self._start_times: list[float] = []
+        urls = profile.coordinator_urls if profile else ()
+        self.urls = {f"key-holder-{number}": url for number, url in enumerate(urls, start=1)}
         self.sample_key = b""
         """The range check's secret, which all nodes with one grant share."""
         if profile is not None:
             self.sample_key = hashlib.sha256(b"fedlap range check 1" + profile.token.encode()).digest()
-            http = HttpClient(create_client_context(profile.ca_certificate), profile.token)
-            self._connection = (http, LeaderFinder(profile.coordinator_urls, "key holder"))
+            self._http = HttpClient(create_client_context(profile.ca_certificate), profile.token)
+            self._leader_finder = LeaderFinder(urls, "key holder")
 
     @property
     def is_configured(self) -> bool:
-        return self._connection is not None
+        return self._http is not None
+
+    def get_http_client(self) -> HttpClient:
+        if self._http is None:
+            raise InvalidInputError(
+                "secure aggregation needs key holders, and this node's directory names none; "
+                "add key holders to the cluster, or set secure_aggregation = false"
+            )
+        return self._http
+
+    def get_wait_seconds(self) -> float:
+        """Return the age of the oldest call that has not ended."""
+        return time.monotonic() - self._start_times[0] if self._start_times else 0.0
 
     async def aclose(self) -> None:
-        if self._connection is not None:
-            await self._connection[0].close_connections()
+        if self._http is not None:
+            await self._http.close_connections()
 
     async def get_reports(self, timeout_seconds: float) -> tuple[ReplicaReport, ...]:
         """Ask every key holder once for its own status."""
 
-        async def get_report(number: int, url: str) -> ReplicaReport:
-            assert self._connection is not None
+        async def get_report(node_id: str, url: str) -> ReplicaReport:
             try:
-                status = await self._connection[0].request_json(
+                status = await self.get_http_client().request_json(
                     "GET", url + NODE_STATUS_PATH, None, CoordinatorStatus, timeout_seconds=timeout_seconds
                 )
             except FedlapError as error:
-                return ReplicaReport(f"key-holder-{number}", url, None, str(error))
-            return ReplicaReport(f"key-holder-{number}", url, status.replica, None)
+                return ReplicaReport(node_id, url, None, str(error))
+            return ReplicaReport(node_id, url, status.replica, None)
 
-        return tuple(await asyncio.gather(*itertools.starmap(get_report, enumerate(self._urls, start=1))))
+        return tuple(await asyncio.gather(*itertools.starmap(get_report, self.urls.items())))
+
+    async def find_leader_id(self, timeout_seconds: float) -> str | None:
+        """Return the leader of the highest epoch that some key holder follows or leads."""
+        replicas = [report.replica for report in await self.get_reports(timeout_seconds)]
+        leaders = [(item.promised_epoch, item.leader_id) for item in replicas if item and item.leader_id]
+        return max(leaders)[1] if leaders else None
+
+    async def request_handover(self, leader_id: str, follower_id: str, timeout_seconds: float) -> None:
+        """Ask `leader_id` to resign, through a follower because the direct link may be what has failed."""
+        logger.warning("%s is asked to hand over, because links to it fail", leader_id)
+        url, request = self.urls[follower_id] + HANDOVER_PATH, HandoverRequest(leader_id)
+        with contextlib.suppress(FedlapError):
+            await self.get_http_client().request_json("POST", url, request, timeout_seconds=timeout_seconds)
 
     async def get_policy(self, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS) -> api.PolicyReply:
         return await self._call(api.POLICY_PATH, None, api.PolicyReply, timeout_seconds)
@@ -108,24 +142,33 @@ class KeyHolderClient:
     async def _post(
         self, path: str, message: object, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS
     ) -> bytes:
-        if self._connection is None:
-            raise InvalidInputError(
-                "secure aggregation needs key holders, and this node's directory names none; "
-                "add key holders to the cluster, or set secure_aggregation = false"
-            )
-        http, leader_finder = self._connection
-        body = encode_message(message)
+        http, body = self.get_http_client(), encode_message(message)
+        poll_seconds = min(timeout_seconds, _MAX_LEADER_POLL_SECONDS)
 
-        async def post_to(url: str) -> bytes:
+        async def send_request(url: str) -> bytes:
             nonlocal timeout_seconds
             try:
                 async with (
-                    asyncio.timeout(timeout_seconds),
-                    http.request("POST", url + path, data=body) as response,
+                    asyncio.timeout(2 * timeout_seconds),
+                    http.request("POST", url + path, data=body) as reply,
                 ):
-                    return await response.read()
+                    return await reply.read()
             except TimeoutError:
                 timeout_seconds *= 2
-                raise UnavailableError(f"{url} did not answer within {timeout_seconds / 2:g} s") from None
+                raise UnavailableError(f"{url} did not answer within {timeout_seconds:g} s") from None
 
-        return await leader_finder.run_on_leader(post_to, _RETRY_TIMEOUTS * timeout_seconds)
+        async def raise_when_replaced(url: str) -> bytes:
+            while True:
+                await asyncio.sleep(poll_seconds)
+                leader_url = self.urls.get(await self.find_leader_id(poll_seconds) or "", url)
+                if leader_url != url:
+                    raise UnavailableError(f"{url} did not answer, and does not lead", leader_url=leader_url)
+
+        self._start_times.append(start_time := time.monotonic())
+        try:
+            return await self._leader_finder.run_on_leader(
+                lambda url: run_until_first_exit(send_request(url), raise_when_replaced(url)),
+                _RETRY_TIMEOUTS * timeout_seconds,
+            )
+        finally:
+            self._start_times.remove(start_time)

@@ -1,32 +1,76 @@
-"""The measurement of one link, which the leader and the aggregators both make."""
+"""The measurement of a node's links, and the endpoints that serve it."""
 
 import asyncio
 import time
-from collections.abc import Awaitable
+from concurrent.futures import Executor
 
+from aiohttp import web
+
+from fedlap.protocol import probe_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError
-from fedlap.protocol.seal_messages import SAMPLE_PATH, LinkResult, SampleRequest
+from fedlap.runtime.node import NodeContext
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.transport.http_client import HttpClient
+from fedlap.transport.server import create_response, read_message
+
+_SAMPLE_CHUNK_BYTES = 2**18
+# The timeout is counted in ticks, so that a stall of the measuring process does not count against a link.
+_TIMEOUT_TICK_COUNT = 8
 
 
-async def measure_request(request: Awaitable[object], timeout_seconds: float) -> LinkResult:
-    start_time, error = time.monotonic(), None
-    try:
-        async with asyncio.timeout(timeout_seconds):
-            await request
-    except TimeoutError:
-        error = f"no complete reply within {timeout_seconds:.1f} s"
-    except FedlapError as cause:
-        error = str(cause)
-    return LinkResult(time.monotonic() - start_time, error)
+async def measure_links(node: NodeContext, request: api.ProbeRequest) -> dict[str, api.LinkResult]:
+    http, urls = node.http, request.aggregator_urls
+    if urls is None:
+        http, urls = node.key_holders.get_http_client(), node.key_holders.urls
+    results = await asyncio.gather(*(_measure_link(http, url, request) for url in urls.values()))
+    return dict(zip(urls, results, strict=True))
 
 
-async def fetch_sample(http: HttpClient, url: str, sample: SampleRequest) -> None:
-    # A pooled connection would hide that no new one can be opened.
-    async with (
-        http.clone() as client,
-        client.request("POST", url + SAMPLE_PATH, data=encode_message(sample)) as response,
-    ):
-        while await response.content.readany():
-            pass
+def create_probe_route(node: NodeContext) -> web.RouteDef:
+    async def handle_probe(request: web.Request) -> web.Response:
+        probe = await read_message(request, api.ProbeRequest)
+        return create_response(api.ProbeReply(await measure_links(node, probe)))
+
+    return web.post(api.PROBE_PATH, handle_probe)
+
+
+def create_sample_route(executor: Executor | None = None) -> web.RouteDef:
+    """A blocked `executor` fails the probe too."""
+
+    async def handle_sample(request: web.Request) -> web.StreamResponse:
+        size_bytes = (await read_message(request, api.SampleRequest)).size_bytes
+        chunk = await asyncio.get_running_loop().run_in_executor(executor, bytes, _SAMPLE_CHUNK_BYTES)
+        response = web.StreamResponse()
+        response.content_length = size_bytes
+        await response.prepare(request)
+        for offset in range(0, size_bytes, len(chunk)):
+            await response.write(chunk[: size_bytes - offset])
+        return response
+
+    return web.post(api.SAMPLE_PATH, handle_sample, roles=["coordinator", "aggregator"])
+
+
+async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -> api.LinkResult:
+    async def fetch_sample() -> str | None:
+        body = encode_message(api.SampleRequest(request.size_bytes))
+        try:
+            # A pooled connection would hide that no new one can be opened.
+            async with (
+                http.clone() as client,
+                client.request("POST", url + api.SAMPLE_PATH, data=body) as reply,
+            ):
+                while await reply.content.readany():
+                    pass
+        except FedlapError as error:
+            return str(error)
+        return None
+
+    async def wait_for_timeout() -> str | None:
+        for _ in range(_TIMEOUT_TICK_COUNT):
+            await asyncio.sleep(request.timeout_seconds / _TIMEOUT_TICK_COUNT)
+        return f"no complete reply within {request.timeout_seconds:.1f} s"
+
+    start_time = time.monotonic()
+    error = await run_until_first_exit(fetch_sample(), wait_for_timeout())
+    return api.LinkResult(time.monotonic() - start_time, error)

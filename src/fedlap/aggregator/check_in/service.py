@@ -9,22 +9,16 @@ from msgspec.structs import replace
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
-from fedlap.protocol.announcements import (
-    EXCHANGE_PATH,
-    Announcement,
-    ClientReport,
-    ExchangeRequest,
-    ReportBatch,
-)
+from fedlap.protocol.announcements import Announcement, ClientReport
 from fedlap.protocol.device_messages import CHECK_IN_PATH, MAX_LOSS_REPORTS, CheckIn, CheckInReply, Ticket
-from fedlap.protocol.errors import FencedError, ForbiddenError, UnavailableError
+from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.server import create_response, get_identity, read_message
 
 _MAX_CHECK_IN_SIZE_BYTES = 8192
-_MAX_EXCHANGE_SIZE_BYTES = 64 * 2**20
-# Beyond this many undecided clients per batch, further ones are sent away without asking the leader.
+# Beyond this many undecided clients per batch, further ones are refused without asking the leader.
 _MAX_CANDIDATE_COUNT = 5000
 _DECISION_TIMEOUT_SECONDS = 0.75
 # Without an exchange for this many stall timeouts, this aggregator may be the one that is cut off.
@@ -39,7 +33,7 @@ class CheckInService:
     def __init__(self, state: AggregatorState) -> None:
         self._state = state
         self._replies: ReplyBuilder | None = None
-        self._exchange = ExchangeRequest(epoch=0)
+        self._idle_rate = 1.0
         self._exchanged_at = 0.0
         self._batch_count = 0
         self._invited_ids: set[str] = set()
@@ -51,10 +45,7 @@ class CheckInService:
         self._schedules = {False: RetrySchedule(), True: RetrySchedule()}
         self._announced, self._exchanged = ChangeSignal(), ChangeSignal()
         self._resumptions = asyncio.Semaphore(_RESUMPTIONS_PER_ITERATION)
-        self.routes = [
-            web.post(CHECK_IN_PATH, self._handle_check_in),
-            web.post(EXCHANGE_PATH, self._handle_exchange),
-        ]
+        self.routes = [web.post(CHECK_IN_PATH, self._handle_check_in)]
 
     async def authorise_upload(self, ticket_text: str, client_id: str) -> Ticket:
         """Return the terms of the named round. While it is open, only its announced cohort is admitted."""
@@ -112,31 +103,28 @@ class CheckInService:
                 raise UnavailableError("this aggregator has no contact with a leader", _RETRY_AFTER_SECONDS)
             return replies.create_invitation(client_id, check_in, now)
         schedule = self._schedules[check_in.contributed_rounds > 0 or check_in.refusal is not None]
-        retry_seconds = schedule.assign_retry_seconds(self._exchange.idle_check_ins_per_second, now)
+        retry_seconds = schedule.assign_retry_seconds(self._idle_rate, now)
         return replies.create_uninvited_reply(check_in, retry_seconds)
 
-    async def exchange_reports(self, request: ExchangeRequest) -> ReportBatch:
-        received_at = time.monotonic()
-        chain = await self._wait_for_chain(request.announcement) if request.announcement else None
-        known_epoch = max(self._exchange.epoch, self._state.view.epoch if self._state.view else 0)
-        if request.epoch < known_epoch:
-            raise FencedError(f"epoch {request.epoch} is below {known_epoch}")
-        if request.announcement is not None:
-            self._adopt_announcement(ReplyBuilder(request.announcement, chain, received_at))
+    def exchange_reports(
+        self, request: ExchangeRequest, received_at: float
+    ) -> tuple[tuple[ClientReport, ...], int]:
+        """Return the new reports, and the number of uninvited clients that are due to return."""
+        if (announcement := request.announcement) is not None:
+            self._adopt_announcement(ReplyBuilder(announcement, self._get_chain(announcement), received_at))
         if self._replies is not None and self._replies.announcement.job_state == "running":
             self._invited_ids.update(request.invited_ids)
         reports, self._new_reports, self._candidate_count = self._new_reports, {}, 0
-        if self._replies is not None and self._replies.announcement_id[0] < request.epoch:
+        if request.is_takeover and self._replies and self._replies.announcement_id[0] < request.epoch:
             inherited = self._latest_reports.items()
             reports |= {
                 key: (replace(report, is_inherited=True), time_) for key, (report, time_) in inherited
             }
-        self._exchange, self._exchanged_at = replace(request, announcement=None), time.monotonic()
+        self._idle_rate, self._exchanged_at = request.idle_check_ins_per_second, time.monotonic()
         self._batch_count += 1
         self._exchanged.notify()
         now, rate = self._exchanged_at, request.idle_check_ins_per_second
-        return ReportBatch(
-            self._replies.announcement_id if self._replies else (0, 0),
+        return (
             tuple(replace(report, age_seconds=round(now - time_, 3)) for report, time_ in reports.values()),
             sum(schedule.count_waiting_clients(rate, now) for schedule in self._schedules.values()),
         )
@@ -168,21 +156,21 @@ class CheckInService:
             async with self._resumptions:
                 await asyncio.sleep(0)
 
-    async def _wait_for_chain(self, announcement: Announcement) -> ManifestChain | None:
-        """Wait for the view of the announced version, so that clients can download what they hear of."""
-
-        def find_chain() -> ManifestChain | None:
-            catalog = self._state.catalog
-            if catalog is None or catalog.job.job_id != announcement.job_id:
-                return None
-            return catalog.chain if catalog.chain.latest_version >= announcement.latest_version else None
-
-        if announcement.job_id and not await self._state.changed.wait_until(find_chain, VIEW_WAIT_SECONDS):
+    def _get_chain(self, announcement: Announcement) -> ManifestChain | None:
+        """Require the view of the announced version, so that clients can download what they hear of."""
+        if announcement.job_id is None:
+            return None
+        chain = self._state.catalog.chain if self._state.catalog else None
+        if (
+            chain is None
+            or chain.descriptor.job_id != announcement.job_id
+            or chain.latest_version < announcement.latest_version
+        ):
             raise UnavailableError(f"the view of version {announcement.latest_version} has not arrived")
-        return find_chain()
+        return chain
 
     def _adopt_announcement(self, replies: ReplyBuilder) -> None:
-        if self._replies is not None and replies.announcement_id <= self._replies.announcement_id:
+        if self._replies is not None and replies.announcement_id == self._replies.announcement_id:
             return
         if self._replies is not None and self._replies.announcement.job_id != replies.announcement.job_id:
             self._new_reports, self._latest_reports = {}, {}
@@ -209,7 +197,3 @@ class CheckInService:
             # Successive manifests share all but one block digest.
             response.enable_compression()
         return response
-
-    async def _handle_exchange(self, request: web.Request) -> web.Response:
-        exchange = await read_message(request, ExchangeRequest, _MAX_EXCHANGE_SIZE_BYTES)
-        return create_response(await self.exchange_reports(exchange))

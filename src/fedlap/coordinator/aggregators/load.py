@@ -21,7 +21,7 @@ _WEIGHT_DECAY = 0.95
 # Bounds an aggregator's spool, the loss when it fails, and the effect of deliberately slow uploads.
 _WEIGHT_RANGE = (0.5, 1.5)
 # From the first value on, a host's CPU may delay transfers. A saturated virtual machine measured 0.87.
-_BUSY_SHARE_RANGE = (0.75, 0.9)
+BUSY_SHARE_RANGE = (0.75, 0.9)
 # Transfer time / training time: from the first value on, slack is short, and at the second there is none.
 _TRANSFER_SHARE_RANGE = (0.65, 0.85)
 
@@ -97,7 +97,7 @@ class AggregatorLoad:
         Slow transfers with idle aggregators are due to the links, and less load would not shorten them.
         """
         return min(
-            _scale_to_range(self.busy_share, _BUSY_SHARE_RANGE),
+            _scale_to_range(self.busy_share, BUSY_SHARE_RANGE),
             _scale_to_range(transfer_share, _TRANSFER_SHARE_RANGE),
         )
 

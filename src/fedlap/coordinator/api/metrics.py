@@ -23,7 +23,7 @@ class LeaderCollector(Collector):
         yield GaugeMetricFamily(
             "fedlap_known_clients",
             "Clients that are invited or due to check in.",
-            leader.announcer.client_count,
+            leader.client_count,
         )
         phases = GaugeMetricFamily(
             "fedlap_jobs", "Jobs by phase and reason.", labels=["phase", "reason_code"]

@@ -50,6 +50,7 @@ class SealAttempt:
         self._on_slow_request = on_slow_request
         self._source_aggregator_ids: list[str] = []
         self._pad_seeds: list[bytes] = []
+        self._is_frozen = False
         self._selection_size = 0
 
     @property
@@ -58,6 +59,7 @@ class SealAttempt:
         return len(self._source_aggregator_ids)
 
     async def freeze_round(self) -> dict[str, api.FreezeReply]:
+        self._is_frozen = True
         labels = dict.fromkeys(self._aggregators, self._label)
         return await self._send_messages(api.FREEZE_PATH, labels, api.FreezeReply)
 
@@ -111,7 +113,7 @@ class SealAttempt:
                 )
 
         live_urls = [item.address.url for item in self._aggregators.values() if not item.lost.is_set()]
-        await asyncio.gather(*map(unfreeze_aggregator, live_urls))
+        await asyncio.gather(*map(unfreeze_aggregator, live_urls if self._is_frozen else ()))
 
     async def _send_messages(
         self, path: str, messages: Mapping[str, object], reply_type: type[ResultT]

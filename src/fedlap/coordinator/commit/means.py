@@ -37,11 +37,6 @@ class RoundMean(ABC):
         """Return the trained values of one range of MAX_RANGE_SUM_COUNT parameters, by their positions."""
 
 
-class ZeroMean(RoundMean):
-    async def compute_range(self, start: int, stop: int) -> Floats:
-        return np.zeros(stop - start, np.float32)
-
-
 class PlainMean(RoundMean):
     """Reduces each range when it is needed."""
 

@@ -24,7 +24,6 @@ class PreparedVersion:
     manifest_digest: str
     change: Change
     contributions: tuple[Contribution, ...]
-    """Empty if the round commits its block unchanged."""
     train_loss: float | None
     held_out_losses: dict[int, float]
     """In a masked job, the means from inside the sum. These are by evaluated version."""

@@ -1,6 +1,6 @@
 """Which of the frozen updates a seal counts, and which aggregator adds each. Nothing here does I/O."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
 
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
@@ -8,47 +8,44 @@ from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.seal_messages import FreezeReply
 
 
-class SealError(ConflictError):
-    """The round stays open. `reason_code` and the message appear in the job's status."""
+class SelectionError(ConflictError):
+    """The offered updates do not suffice. Those of `uncounted_ids` are of no use to a later selection."""
 
-    def __init__(self, reason_code: str, message: str) -> None:
+    def __init__(self, message: str, uncounted_ids: Set[str]) -> None:
         super().__init__(message)
-        self.reason_code = reason_code
+        self.uncounted_ids = uncounted_ids
 
 
 def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -> list[Contribution]:
     """Return one update per client and credential, sorted by client_id, whichever aggregator holds it.
 
-    Raises SealError if they do not suffice.
+    Raises SelectionError if they do not suffice.
     """
-    offered = (contribution for reply in replies for contribution in reply.contributions)
+    offered = [contribution for reply in replies for contribution in reply.contributions]
     selection = _keep_best(offered, lambda contribution: contribution.client_id)
     if job.masking is not None:
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
         selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
         selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
     if len(selection) < job.min_updates:
-        raise SealError(
-            "below_min_updates", f"{len(selection)} updates are fewer than min_updates = {job.min_updates}"
+        raise SelectionError(
+            f"{len(selection)} of {len(offered)} updates count, fewer than min_updates = {job.min_updates}",
+            {item.client_id for item in offered} - {item.client_id for item in selection},
         )
     return sorted(selection, key=lambda contribution: contribution.client_id)
 
 
 def assign_contributions(
     selection: Iterable[Contribution], replies: Mapping[str, FreezeReply]
-) -> tuple[dict[str, list[str]], set[str]]:
-    """Return the client ids of each aggregator's part, and those whose selected update nobody holds."""
+) -> dict[str, list[str]]:
+    """Return the client ids of each aggregator's part."""
     source_aggregator_ids = {
         item: node_id for node_id, reply in replies.items() for item in reply.contributions
     }
     parts: dict[str, list[str]] = {node_id: [] for node_id in replies}
-    missing_ids = set()
     for contribution in selection:
-        if contribution in source_aggregator_ids:
-            parts[source_aggregator_ids[contribution]].append(contribution.client_id)
-        else:
-            missing_ids.add(contribution.client_id)
-    return parts, missing_ids
+        parts[source_aggregator_ids[contribution]].append(contribution.client_id)
+    return parts
 
 
 def _rank_contribution(item: Contribution) -> tuple[int, int, int, str, str]:

@@ -6,7 +6,7 @@ from statistics import fmean, median_low
 
 from msgspec.structs import replace
 
-from fedlap.coordinator.scheduling.rounds import OpenRound
+from fedlap.coordinator.scheduling.round_machine import RoundMachine
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.device_messages import LossReport
 from fedlap.protocol.job import JobDescriptor
@@ -54,7 +54,7 @@ class LossReportStore:
         """Add the reported losses, and the held-out losses by version that the key holders released."""
         return tuple(self._merge_into_summary(summary, released_losses) for summary in summaries)
 
-    def find_diverged_round(self, open_rounds: Sequence[OpenRound], resumed_version: int) -> str | None:
+    def find_diverged_round(self, open_rounds: Sequence[RoundMachine], resumed_version: int) -> str | None:
         """Return the reason to pause if most clients of an open round reported that it diverged."""
         for open_round in open_rounds:
             if open_round.number > resumed_version and (ids := self._diverged_ids.get(open_round.number)):

@@ -19,6 +19,9 @@ class InvitedClient:
     """Its next report is due before this time."""
     progress_at: float
     """When it last had fewer bytes to download than before, was ready and unassigned, or delivered."""
+    invited_at: float
+    load_seconds: float | None = None
+    """From its invitation until it first had nothing to download."""
     min_missing_bytes: float = math.inf
     was_assigned: bool = False
     pace: PaceReport | None = None
@@ -33,6 +36,8 @@ class InvitedClient:
             self.progress_at, self.min_missing_bytes = reported_at, math.inf
         if missing_bytes is not None and missing_bytes < self.min_missing_bytes:
             self.progress_at, self.min_missing_bytes = reported_at, missing_bytes
+        if report.pending_bytes == 0 and self.load_seconds is None:
+            self.load_seconds = reported_at - self.invited_at
         self.report, self.reported_at = report, reported_at
         self.present_until = reported_at + report_timeout_seconds
         self.pace = report.pace or self.pace
@@ -44,9 +49,13 @@ class InvitedClient:
             self.pace = PaceReport(round_number, max(seconds, 1e-3))
 
     @property
+    def suspension_seconds(self) -> float:
+        return min(self.report.suspension_seconds, _MAX_SUSPENSION_SECONDS)
+
+    @property
     def expected_until(self) -> float:
         """When its absence begins, which an announced suspension delays."""
-        return self.present_until + min(self.report.suspension_seconds, _MAX_SUSPENSION_SECONDS)
+        return self.present_until + self.suspension_seconds
 
     def is_ready(self, latest_version: int, patch_size_bytes: float, now: float) -> bool:
         """Predict whether the client is present and within about one patch of `latest_version`."""

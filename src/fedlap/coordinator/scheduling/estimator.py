@@ -3,20 +3,22 @@
 import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
-from statistics import median
+from statistics import median, median_low
 
 import numpy as np
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.upload_margin import compute_planned_size
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
-from fedlap.coordinator.scheduling.planner import FleetEstimate, PeriodPlan
+from fedlap.coordinator.scheduling.planner import UNMEASURED_DELIVERY_SHARE, FleetEstimate, PeriodPlan
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RoundSummary
 
 _OFFSET_GAIN = 0.1
 _MAX_SAMPLE_COUNT = 512
+# An estimate is the median of at least this share of the present members, so under half of it cannot set one.
+_QUORUM_SHARE = 1 / 3
 # Reports are untrusted. This bound keeps every estimate, and the replicated hints, finite and above 0.
 _MAX_LOG_SECONDS = 16.0
 # Steps that clients lose beyond the plan reveal delays that none of them measures. They act two rounds later.
@@ -29,19 +31,22 @@ class FleetEstimator:
         self._job = job
         self._scheme = create_scheme(job, "0" * 64)
         # No single client controls the median of three reports.
-        self._min_report_count = min(3, job.min_updates)
+        self._min_report_count = self._smallest_quorum = min(3, job.min_updates)
         self.block_seconds = dict(block_seconds)
         """Per block, the training time of a client whose offset is 0."""
         block_size_bytes = max(block.size_bytes for block in job.layout.blocks)
         self.patch_size_bytes = float(block_size_bytes if job.spec.download == "raw" else 0)
         self._commit_seconds = self._unmeasured_seconds = 0.0
-        self._delivery_share = 0.9
+        self._delivery_share = UNMEASURED_DELIVERY_SHARE
 
-    def fit_reports(self, clients: Collection[InvitedClient], first_round: int) -> None:
-        """Fit the blocks' costs and the clients' offsets to the paces since `first_round`."""
+    def fit_reports(self, clients: Collection[InvitedClient], round_numbers: range, now: float) -> None:
+        """Fit the blocks' costs and the clients' offsets to the members' paces in `round_numbers`."""
+        members = [client for client in clients if client.was_assigned]
+        present_count = sum(now <= client.present_until for client in members)
+        self._min_report_count = max(self._smallest_quorum, math.ceil(_QUORUM_SHARE * present_count))
         reports_by_round: defaultdict[int, list[tuple[InvitedClient, float]]] = defaultdict(list)
-        for client in clients:
-            if (pace := client.pace) is not None and first_round <= pace.round <= self._job.spec.rounds:
+        for client in members:
+            if (pace := client.pace) is not None and pace.round in round_numbers:
                 reports_by_round[pace.round].append((client, math.log(pace.train_seconds)))
         for round_number, reports in sorted(reports_by_round.items()):
             block = self._job.get_block(round_number)
@@ -58,8 +63,15 @@ class FleetEstimator:
     def record_history(self, summaries: Sequence[RoundSummary]) -> None:
         """Take the commit time, the delivery share and the patch size from the latest rounds."""
         if summaries:
-            self._commit_seconds = median(item.commit_seconds for item in summaries)
-            self._delivery_share = median(item.counted_count / item.assigned_count for item in summaries)
+            # Repeated attempts are due to a fault, and one long commit may be, so neither predicts the next.
+            seconds = [item.commit_seconds - item.step_seconds.get("retries", 0.0) for item in summaries]
+            if len(seconds) == 1:
+                seconds.append(summaries[0].train_seconds or 0.0)
+            self._commit_seconds = max(median_low(seconds), 0.0)
+            shares = (
+                item.counted_count / max(item.assigned_count, item.counted_count, 1) for item in summaries
+            )
+            self._delivery_share = median(shares)
             if self._job.spec.download != "raw":
                 self.patch_size_bytes = max(item.patch_size_bytes for item in summaries)
 
@@ -98,7 +110,7 @@ class FleetEstimator:
     def _fill_rates(self, rates: list[float | None]) -> list[float]:
         """Give unmeasured links the median rate. Return no rates while few links are measured."""
         known_rates = [rate for rate in rates if rate]
-        if len(known_rates) < max(self._min_report_count, len(rates) / 3):
+        if len(known_rates) < max(self._smallest_quorum, _QUORUM_SHARE * len(rates)):
             return []
         median_rate = median(known_rates)
         return [rate or median_rate for rate in rates]

@@ -1,9 +1,15 @@
 """The table of invited clients, its timeouts, and the decision on each uninvited one. No I/O."""
 
-from collections.abc import Sequence, Set
+import math
+from collections.abc import Iterable, Sequence, Set
 from statistics import median
 
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
+from fedlap.coordinator.scheduling.planner import (
+    UNMEASURED_SECONDS,
+    compute_first_cohort_size,
+    compute_stall_timeout,
+)
 from fedlap.coordinator.scheduling.selection import (
     CatchUpBudget,
     count_required_clients,
@@ -14,8 +20,6 @@ from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import MAX_WAIT_SECONDS
 from fedlap.protocol.job import JobDescriptor
 
-_UNMEASURED_ROUND_SECONDS = 10.0
-_STALL_TIMEOUT_RANGE_SECONDS = (1.0, 20.0)
 # Clients report this often, as a share of the period. The second report after a commit is then recent
 # enough to reveal most dropouts before the next cohort is selected.
 _REPORT_INTERVAL_SHARE = 0.4
@@ -44,27 +48,24 @@ class Invitations:
         block_seconds = record.timing.block_seconds
         self.period_seconds = median(block_seconds.values()) if block_seconds else None
         """Changes only with a deadline, because clients learn the timeouts from an announcement."""
-        # Until a plan exists, nothing says how many clients will deliver.
-        sizes = [len(cohort.client_ids) for cohort in record.cohorts] or [job.max_cohort_size]
+        sizes = [len(cohort.client_ids) for cohort in record.cohorts] or [compute_first_cohort_size(job)]
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
         self.budget = CatchUpBudget(job)
         self.readiness = ClientReadiness()
         self.latest_version = 0
-        self.grown_at = now
+        self._grown_at = now
         """When more clients were ready than ever before."""
+        self._short_at = now
+        """When fewer than min_updates were last ready."""
 
     @property
     def round_seconds(self) -> float:
-        return self.period_seconds or _UNMEASURED_ROUND_SECONDS
+        return self.period_seconds or UNMEASURED_SECONDS
 
     @property
     def stall_timeout_seconds(self) -> float:
-        """The time without progress after which a request has failed."""
-        if self.period_seconds is None:
-            return _UNMEASURED_ROUND_SECONDS
-        shortest, longest = _STALL_TIMEOUT_RANGE_SECONDS
-        return min(max(self.period_seconds / 4, shortest), longest)
+        return compute_stall_timeout(self.period_seconds) if self.period_seconds else UNMEASURED_SECONDS
 
     @property
     def report_interval_seconds(self) -> float:
@@ -97,7 +98,7 @@ class Invitations:
                 self.clients.pop(client_id, None)
                 continue
             if client is None and (report.is_inherited or self._try_invite_client(report, required_count)):
-                client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now)
+                client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now, now)
                 client.was_assigned = client_id in self._member_ids
                 self._supply_count += 1
             if client is not None:
@@ -111,18 +112,23 @@ class Invitations:
         stalled_before = now - max(_PROGRESS_ROUNDS * (self.period_seconds or 0.0), self._load_seconds)
         for client in self.clients.values():
             is_ready = client.is_ready(self.latest_version, patch_size_bytes, now)
-            is_stalled = client.progress_at < stalled_before and (client.was_assigned or not is_ready)
+            is_stalled = client.progress_at + client.suspension_seconds < stalled_before
             if now > client.expected_until:
                 readiness.absent.append(client)
-            elif is_stalled and not client.report.suspension_seconds:
+            elif is_stalled and (client.was_assigned or not is_ready):
                 readiness.stalled.append(client)
             else:
                 (readiness.ready if is_ready else readiness.catching_up).append(client)
         return readiness
 
-    def refresh_readiness(self, patch_size_bytes: float, delivered_ids: Set[str], now: float) -> None:
+    def refresh_readiness(
+        self, patch_size_bytes: float, delivered_ids: Set[str], stalled_ids: Iterable[str], now: float
+    ) -> None:
+        """`stalled_ids` hold up a round, whatever progress they report."""
         for client_id in delivered_ids & self.clients.keys():
             self.clients[client_id].progress_at = now
+        for client_id in self.clients.keys() & stalled_ids:
+            self.clients[client_id].progress_at = -math.inf
         self.readiness = readiness = self.classify_clients(patch_size_bytes, now)
         for client in readiness.ready:
             if client.client_id not in self._member_ids:
@@ -131,10 +137,26 @@ class Invitations:
         unreplaced_count = max(len(readiness.absent) - count_required_clients(self.cohort_size), 0)
         self._supply_count = len(readiness.ready) + len(readiness.catching_up) + unreplaced_count
         if len(readiness.ready) > self._peak_ready_count:
-            self._peak_ready_count, self.grown_at = len(readiness.ready), now
+            self._peak_ready_count, self._grown_at = len(readiness.ready), now
+        if len(readiness.ready) < self._job.min_updates:
+            self._short_at = now
         for client in readiness.absent:
             if now > client.expected_until + _ABSENCE_ROUNDS * self.round_seconds:
                 del self.clients[client.client_id]
+
+    def choose_first_cohort(self, now: float) -> tuple[str, ...]:
+        """Return no client while more are likely to become ready."""
+        ready = self.readiness.ready
+        is_short = len(ready) < self._job.spec.clients_per_round
+        # Every ready client reports within one interval. Spare clients are worth only a short wait.
+        settled_at = self._grown_at + self.report_interval_seconds * (1.0 if is_short else 0.3)
+        if is_short and self.readiness.catching_up:
+            # Those that still load get as long again as the ready ones took, whatever they report.
+            load_seconds = median([client.load_seconds or 0.0 for client in ready] or [0.0])
+            settled_at = max(settled_at, self._short_at + max(load_seconds, self._load_seconds))
+        if len(ready) < (self._job.min_updates if now >= settled_at else self.cohort_size):
+            return ()
+        return tuple(client.client_id for client in ready[: self.cohort_size])
 
     def apply_record(self, job: JobRecord, released_ids: Sequence[str], has_new_round: bool) -> None:
         """Release `released_ids`, and the stalled clients if others suffice."""

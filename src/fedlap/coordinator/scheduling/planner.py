@@ -32,6 +32,11 @@ _MIN_SELECTION_FACTOR = 1.05
 _COHORT_DEVIATION_COUNT = 2.5
 # The period lets at least 40% of the clients finish every step, so that no fast minority can set it.
 _CANDIDATE_QUANTILES = np.linspace(0.4, 1, 25)
+_STALL_TIMEOUT_RANGE_SECONDS = (1.0, 20.0)
+
+UNMEASURED_SECONDS = 10.0
+"""The period and the stall timeout until clients report their pace."""
+UNMEASURED_DELIVERY_SHARE = 0.9
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -72,6 +77,27 @@ class PeriodPlan:
     @property
     def margin_seconds(self) -> float:
         return _MARGIN_SHARE * self.period_seconds
+
+    def predict_end(self, previous_end: float, opened_at: float) -> float:
+        """Keep the clients training without a pause, unless the base version was too late for that."""
+        return max(previous_end + self.period_seconds, opened_at + self.window_seconds)
+
+
+def compute_stall_timeout(period_seconds: float) -> float:
+    """Return the time without progress after which a request has failed."""
+    shortest, longest = _STALL_TIMEOUT_RANGE_SECONDS
+    return min(max(period_seconds / 4, shortest), longest)
+
+
+def compute_first_cohort_size(job: JobDescriptor) -> int:
+    """Return the size that equal clients need. More would only add to the load of the first uploads."""
+    required_count = job.spec.clients_per_round
+    sizes = (
+        size
+        for size in range(required_count, job.max_cohort_size)
+        if _count_updates(size, UNMEASURED_DELIVERY_SHARE, _COHORT_DEVIATION_COUNT) >= required_count
+    )
+    return next(sizes, job.max_cohort_size)
 
 
 def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
@@ -138,12 +164,17 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
     )
 
 
+def _count_updates(cohort_size: int, delivery_share: float, deviation_count: float) -> float:
+    """Return the number of updates that is `deviation_count` standard deviations below the mean."""
+    deviation = deviation_count * math.sqrt(cohort_size * delivery_share * (1 - delivery_share))
+    return max(cohort_size * delivery_share - deviation, 1.0)
+
+
 def _compute_counted_work(
     job: JobDescriptor, step_shares: Seconds, cohort_size: int, delivery_share: float, deviation_count: float
 ) -> Seconds:
     """Return the mean step share of the best clients_per_round updates. `step_shares` is descending."""
-    deviation = deviation_count * math.sqrt(cohort_size * delivery_share * (1 - delivery_share))
-    update_count = max(cohort_size * delivery_share - deviation, 1.0)
+    update_count = _count_updates(cohort_size, delivery_share, deviation_count)
     sample_count = step_shares.shape[-1]
     required_samples = sample_count * job.spec.clients_per_round / update_count
     weights = np.clip(required_samples - np.arange(sample_count), 0, 1)

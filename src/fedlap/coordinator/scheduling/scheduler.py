@@ -1,17 +1,18 @@
 """The leader's soft state of one running job. Nothing here does I/O or reads a clock.
 
-The `plan_` methods change nothing: their result takes effect in `apply_record`, after its commit. Losing
-this state in a failover costs time, never an update.
+A CohortChange takes effect in `apply_record`, after its commit. Losing this state in a failover costs time,
+never an update.
 """
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
+from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.coordinator.scheduling.planner import PeriodPlan, plan_round
-from fedlap.coordinator.scheduling.rounds import OpenRound
+from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
 from fedlap.coordinator.scheduling.selection import replace_members, select_cohort
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.job import JobDescriptor
@@ -20,8 +21,6 @@ _HISTORY_ROUNDS = 8
 _REFRESHES_PER_ROUND = 8
 # Bounds the leader's time in refreshes to about a tenth.
 _REFRESH_SECONDS_PER_CLIENT = 5e-5
-# Members are replaced once they could not reach min_updates for this many periods. It doubles each time.
-_REPLACEMENT_ROUNDS = 10
 
 
 class CohortChange(NamedTuple):
@@ -34,82 +33,74 @@ class Scheduler:
         self.descriptor = descriptor
         self.estimator = FleetEstimator(descriptor, job.timing.block_seconds)
         self.invitations = Invitations(descriptor, job, now)
-        self.open_rounds: list[OpenRound] = []
+        self.open_rounds: list[RoundMachine] = []
         self.plan: PeriodPlan | None = None
         """The plan of the newest open round that has one."""
+        self._outage: Reason | None = None
         self._previous_end = -math.inf
-        self._next_refresh_at = self._viable_at = self._next_addition_at = now
-        self._replacement_count = 0
+        self._next_refresh_at = now
         if job.latest_version >= max(job.resumed_version, 1) and descriptor.spec.overlap:
             last = job.history[-1]
             self._previous_end = min(last.committed_unix_seconds - last.commit_seconds, now)
         self.apply_record(job, now)
-        for open_round in self.open_rounds:
-            open_round.sealable_at = now + self.invitations.stall_timeout_seconds / 4
 
-    def record_deliveries(self, open_round: OpenRound, ids: set[str], active_count: int, now: float) -> None:
-        for client_id in ids - open_round.delivered_ids:
-            open_round.last_delivery_at = now
+    @property
+    def reason(self) -> Reason:
+        if self.open_rounds:
+            return self.open_rounds[0].reason
+        return self._outage or Reason(
+            "waiting_for_clients",
+            f"{self.invitations.describe_readiness()}; round 1 expects {self.invitations.cohort_size} "
+            f"and needs min_updates = {self.descriptor.min_updates}",
+        )
+
+    def decide_action(self, now: float) -> Literal["wait", "announce", "seal"] | CohortChange:
+        """A seal ends with `apply_record`, or with a SealFailed event for the oldest open round."""
+        if not self.open_rounds:
+            change = self._plan_first_cohorts(now)
+        elif (action := self.open_rounds[0].decide_action(now)) == "refill":
+            change = self._plan_refill(now)
+        elif action == "wait":
+            change = self._plan_second_cohort()
+        else:
+            return action
+        return change if change.cohorts else "wait"
+
+    def record_progress(
+        self, open_round: RoundMachine, progress: events.ProgressReported, now: float
+    ) -> None:
+        for client_id in progress.delivered_ids - open_round.progress.delivered_ids:
             if client := self.invitations.clients.get(client_id):
                 client.record_delivery(open_round.number, now - open_round.opened_at)
-        if not open_round.delivered_ids <= ids:
-            open_round.last_loss_at = now
-        open_round.delivered_ids, open_round.active_upload_count = ids, active_count
+        open_round.handle_event(progress, now)
+
+    def record_outage(self, outage: Reason | None, now: float) -> None:
+        self._outage = outage
+        for open_round in self.open_rounds:
+            open_round.handle_event(events.OutageReported(outage), now)
 
     def refresh_plans(self, now: float, *, is_forced: bool = False) -> bool:
         """Update the readiness and the deadlines, if that is due. Return whether a deadline changed."""
         if now < self._next_refresh_at and not is_forced:
             return False
-        invitations, clients = self.invitations, self.invitations.clients.values()
+        invitations = self.invitations
         interval_seconds = self.plan.period_seconds / _REFRESHES_PER_ROUND if self.plan else 0.0
-        self._next_refresh_at = now + max(interval_seconds, _REFRESH_SECONDS_PER_CLIENT * len(clients))
-        self.estimator.fit_reports(clients, max(invitations.latest_version, 1))
+        self._next_refresh_at = now + max(
+            interval_seconds, _REFRESH_SECONDS_PER_CLIENT * len(invitations.clients)
+        )
         has_changed = self._update_deadlines(now)
         # A client that holds up one round makes no progress by delivering the next.
         delivered_ids: set[str] = set()
         for open_round in reversed(self.open_rounds):
-            delivered_ids = delivered_ids.difference(open_round.client_ids) | open_round.delivered_ids
-        invitations.refresh_readiness(self.estimator.patch_size_bytes, delivered_ids, now)
-        for oldest in self.open_rounds[:1]:
-            # The upload of a client that lost its network stays open, so none counts after the deadline.
-            upload_count = 0 if oldest.extension_count else oldest.active_upload_count
-            if len(self._list_viable_members(oldest)) + upload_count >= oldest.min_updates:
-                self._viable_at = now
+            delivered_ids.difference_update(open_round.client_ids)
+            delivered_ids.update(open_round.progress.delivered_ids)
+        stalled_ids = self.open_rounds[0].list_replaceable_ids(now) if self.open_rounds else []
+        invitations.refresh_readiness(self.estimator.patch_size_bytes, delivered_ids, stalled_ids, now)
+        readiness = invitations.readiness
+        active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
+        for open_round in self.open_rounds:
+            open_round.handle_event(events.ClientsClassified(active_ids), now)
         return has_changed
-
-    def plan_first_cohorts(self, now: float) -> CohortChange:
-        """Return no cohort while more clients are likely to become ready."""
-        job, readiness, cohort_size = (
-            self.descriptor,
-            self.invitations.readiness,
-            self.invitations.cohort_size,
-        )
-        is_short = len(readiness.ready) < job.spec.clients_per_round
-        # Every ready client reports within one interval. Spare clients are worth only a short wait.
-        settle_seconds = self.invitations.report_interval_seconds * (1.0 if is_short else 0.3)
-        is_loading = is_short and readiness.catching_up
-        has_settled = now >= self.invitations.grown_at + settle_seconds and not is_loading
-        if len(readiness.ready) < (job.min_updates if has_settled else cohort_size):
-            return CohortChange()
-        client_ids = tuple(client.client_id for client in readiness.ready[:cohort_size])
-        numbers = range(1, min(job.open_round_count, job.spec.rounds) + 1)
-        return CohortChange(tuple(Cohort(number, client_ids) for number in numbers))
-
-    def plan_additions(self, now: float) -> CohortChange:
-        """Return other cohorts for the open rounds if the oldest one's clients cannot reach min_updates."""
-        invitations, shortage_seconds = self.invitations, now - self._viable_at
-        if shortage_seconds < invitations.stall_timeout_seconds or now < self._next_addition_at:
-            return CohortChange()
-        timeout_seconds = _REPLACEMENT_ROUNDS * 2**self._replacement_count * invitations.round_seconds
-        ready_ids, cohorts = [client.client_id for client in invitations.readiness.ready], []
-        for item in self.open_rounds:
-            kept_ids = self._list_viable_members(item) if shortage_seconds > timeout_seconds else None
-            client_ids = replace_members(
-                item.client_ids, kept_ids, ready_ids, self.descriptor.max_cohort_size
-            )
-            if client_ids != item.client_ids:
-                cohorts.append(Cohort(item.number, client_ids))
-        return CohortChange(tuple(cohorts))
 
     def plan_next_cohort(self, now: float) -> CohortChange:
         """Return the cohort of the round that the commit of the oldest open round opens, if there is one."""
@@ -131,26 +122,65 @@ class Scheduler:
         self.estimator.record_history(job.history[-_HISTORY_ROUNDS:])
         if self.open_rounds and self.open_rounds[0].number <= job.latest_version:
             self._close_round(self.open_rounds.pop(0), step_counts, now)
-        if self.open_rounds and self.open_rounds[0].client_ids != job.cohorts[0].client_ids:
-            self._record_additions(self.open_rounds[0], job.cohorts[0], now)
         new_cohorts = job.cohorts[len(self.open_rounds) :]
         self.open_rounds += [self._create_round(job, cohort.round, now) for cohort in new_cohorts]
         for open_round, cohort in zip(self.open_rounds, job.cohorts, strict=False):
-            open_round.client_ids = cohort.client_ids
+            open_round.handle_event(events.CohortRecorded(cohort.client_ids), now)
         self.invitations.apply_record(job, released_ids, bool(new_cohorts))
         self.refresh_plans(now, is_forced=True)
 
     def list_reasons(self) -> tuple[str, ...]:
         return (*self.plan.reasons, self.invitations.describe_readiness()) if self.plan else ()
 
-    def _create_round(self, job: JobRecord, number: int, now: float) -> OpenRound:
-        descriptor, opened_at = self.descriptor, now
-        if (base_version := descriptor.get_base_version(number)) and number > job.resumed_version:
+    def _plan_first_cohorts(self, now: float) -> CohortChange:
+        job, client_ids = self.descriptor, self.invitations.choose_first_cohort(now)
+        numbers = range(1, min(job.open_round_count, job.spec.rounds) + 1)
+        return CohortChange(tuple(Cohort(number, client_ids) for number in numbers if client_ids))
+
+    def _plan_second_cohort(self) -> CohortChange:
+        """Enlarge the cohort of round 2, in one step, if the first plan needs more than the guess."""
+        newest, cohort_size = self.open_rounds[-1], self.invitations.cohort_size
+        is_open = self.open_rounds[0].number == 1 and newest.number == 2
+        if is_open and len(newest.client_ids) < cohort_size <= len(self.invitations.readiness.ready):
+            client_ids = replace_members(newest.client_ids, (), self._list_ready_ids(), cohort_size)
+            return CohortChange((Cohort(2, client_ids),))
+        return CohortChange()
+
+    def _plan_refill(self, now: float) -> CohortChange:
+        """Give the oldest open round other clients, and the next one too, which has lost the same ones."""
+        replaceable_ids, ready_ids = self.open_rounds[0].list_replaceable_ids(now), self._list_ready_ids()
+        cohorts, replaced_ids = [], set[str]()
+        for item in self.open_rounds:
+            removable_ids = [
+                client_id
+                for client_id in replaceable_ids
+                if item is self.open_rounds[0] or client_id not in item.progress.delivered_ids
+            ]
+            client_ids = replace_members(
+                item.client_ids, removable_ids, ready_ids, self.descriptor.max_cohort_size
+            )
+            if client_ids != item.client_ids:
+                cohorts.append(Cohort(item.number, client_ids))
+                replaced_ids.update(set(item.client_ids).difference(client_ids))
+        return CohortChange(tuple(cohorts), tuple(replaced_ids))
+
+    def _list_ready_ids(self) -> list[str]:
+        return [client.client_id for client in self.invitations.readiness.ready]
+
+    def _create_round(self, job: JobRecord, number: int, now: float) -> RoundMachine:
+        opened_at = now
+        if (base_version := self.descriptor.get_base_version(number)) and number > job.resumed_version:
             # The minimum limits the effect of a former leader's clock.
             opened_at = min(job.history[base_version - 1].committed_unix_seconds, now)
-        return OpenRound(number, descriptor.get_block(number), opened_at, now, descriptor.min_updates)
+        is_sealed = job.sealed_round is not None and number == job.latest_version + 1
+        machine = RoundMachine(
+            self.descriptor, number, opened_at, self.invitations.round_seconds, is_sealed=is_sealed
+        )
+        # A later round gets the event again, when it becomes the oldest.
+        machine.handle_event(events.PreviousRoundClosed(), now)
+        return machine
 
-    def _close_round(self, closed: OpenRound, step_counts: Sequence[int], now: float) -> None:
+    def _close_round(self, closed: RoundMachine, step_counts: Sequence[int], now: float) -> None:
         """Record when the round ended. An early end stops the deadlines from drifting ahead of the fleet."""
         # Clients plan to finish early by a share of their upload. Following that would cut their training.
         margin_seconds = closed.plan.margin_seconds + closed.plan.transfer_seconds / 2 if closed.plan else 0.0
@@ -158,34 +188,25 @@ class Scheduler:
             self._previous_end = min(closed.get_end_time(now) + margin_seconds, closed.deadline or now)
         if closed.plan and step_counts:
             self.estimator.record_steps(closed.plan, step_counts)
-        self._viable_at, self._replacement_count = now, 0
-        if self.open_rounds:
-            self.open_rounds[0].sealable_at = now
-
-    def _record_additions(self, open_round: OpenRound, cohort: Cohort, now: float) -> None:
-        self._replacement_count += not set(open_round.client_ids) <= set(cohort.client_ids)
-        open_round.extension_count = max(open_round.extension_count, 1)
-        open_round.extend_deadline(self.invitations.stall_timeout_seconds, now)
-        self._next_addition_at = now + self.invitations.round_seconds
+        for oldest in self.open_rounds[:1]:
+            oldest.handle_event(events.PreviousRoundClosed(), now)
 
     def _update_deadlines(self, now: float) -> bool:
         has_changed, previous_end, invitations = False, self._previous_end, self.invitations
+        clients = invitations.clients.values()
+        if self.open_rounds:
+            round_numbers = range(max(invitations.latest_version, 1), self.open_rounds[-1].number + 1)
+            self.estimator.fit_reports(clients, round_numbers, now)
         for open_round in self.open_rounds:
-            if fleet := self.estimator.estimate_fleet(invitations.clients.values(), open_round.block):
+            if fleet := self.estimator.estimate_fleet(clients, open_round.block):
                 plan = plan_round(self.descriptor, fleet)
                 if has_changed or open_round.is_plan_outdated(plan):
-                    open_round.set_deadline(plan, previous_end, now)
-                    invitations.period_seconds, invitations.cohort_size = (
-                        plan.period_seconds,
-                        plan.cohort_size,
-                    )
+                    open_round.handle_event(events.PlanChanged(plan, previous_end), now)
+                    invitations.period_seconds = plan.period_seconds
+                    invitations.cohort_size = plan.cohort_size
                     self.plan, has_changed = plan, True
             if open_round.plan is None or open_round.deadline is None:
                 break
-            previous_end = min(open_round.deadline, open_round.predict_end(open_round.plan, previous_end))
+            predicted_end = open_round.plan.predict_end(previous_end, open_round.opened_at)
+            previous_end = min(open_round.deadline, predicted_end)
         return has_changed
-
-    def _list_viable_members(self, open_round: OpenRound) -> set[str]:
-        readiness = self.invitations.readiness
-        active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
-        return open_round.delivered_ids | active_ids.intersection(open_round.client_ids)

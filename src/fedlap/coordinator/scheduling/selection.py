@@ -5,7 +5,7 @@ have contributed most are released. One budget bounds the catch-up traffic.
 """
 
 import math
-from collections.abc import Collection, Sequence, Set
+from collections.abc import Collection, Sequence
 from statistics import median
 
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
@@ -103,11 +103,11 @@ def select_cohort(
 
 
 def replace_members(
-    client_ids: Sequence[str], kept_ids: Set[str] | None, ready_ids: Sequence[str], max_size: int
+    client_ids: Sequence[str], removable_ids: Sequence[str], ready_ids: Sequence[str], max_size: int
 ) -> tuple[str, ...]:
-    """Add `ready_ids` up to `max_size`, then in place of members not in `kept_ids`. Indices do not change."""
+    """Add `ready_ids` up to `max_size`, then in place of `removable_ids`, in order. Indices do not change."""
     member_ids, free_count = set(client_ids), max(max_size - len(client_ids), 0)
     added_ids = [client_id for client_id in ready_ids if client_id not in member_ids]
-    removed_ids = [] if kept_ids is None else [key for key in client_ids if key not in kept_ids]
+    removed_ids = [key for key in removable_ids if key in member_ids]
     replacements = dict(zip(removed_ids, added_ids[free_count:], strict=False))
     return (*(replacements.get(client_id, client_id) for client_id in client_ids), *added_ids[:free_count])

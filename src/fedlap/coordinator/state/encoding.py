@@ -129,5 +129,5 @@ def _encode_value(
         encoded.new_indexes += log.encode_new_segments(is_stored)
         return log.reference
 
-    encoded.blobs += [digest for job in jobs for digest in job.masters.values()]
+    encoded.blobs += [digest for job in jobs for digest in job.list_working_blobs()]
     return msgspec.json.encode(value, enc_hook=encode_log)

@@ -27,8 +27,8 @@ class LocalBlobs(ReplicaBlobs):
         self._current_digests = BlobLog()
         """`_current_chain` is a prefix of these."""
         self._chain_lock = asyncio.Lock()
-        self._masters: tuple[bytes | None, set[str]] = None, set()
-        """A payload, and the master copies that it names."""
+        self._working_blobs: tuple[bytes | None, set[str]] = None, set()
+        """A payload, and the working blobs of its jobs."""
 
     async def follow_records(self) -> None:
         """Decode every record of the replica, so that revocations apply and a takeover reads no history."""
@@ -50,12 +50,12 @@ class LocalBlobs(ReplicaBlobs):
         return self._replication.is_blob_live(digest)
 
     async def is_published(self, digest: str) -> bool:
-        """Return whether an aggregator may read `digest`: any blob of the record except a master copy."""
+        """Return whether an aggregator may read `digest`: any blob of the record except a working blob."""
         payload, is_live = self._replication.get_payload(), self.is_live(digest)
-        if self._masters[0] is not payload:
+        if self._working_blobs[0] is not payload:
             jobs = (await self.codec.decode_state(payload)).jobs
-            self._masters = payload, {master for job in jobs for master in job.masters.values()}
-        return is_live and digest not in self._masters[1]
+            self._working_blobs = payload, {item for job in jobs for item in job.list_working_blobs()}
+        return is_live and digest not in self._working_blobs[1]
 
     async def load_chain(self, job: JobRecord) -> ManifestChain:
         chain = ManifestChain(await self.read_blob(job.descriptor_digest))

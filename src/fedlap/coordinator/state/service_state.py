@@ -28,6 +28,14 @@ class Cohort(msgspec.Struct, frozen=True):
     """A client's index determines its first stripe, so it never changes within a round."""
 
 
+class SealedRound(msgspec.Struct, frozen=True):
+    """The blobs from which any leader finishes the oldest open round of a masked job."""
+
+    contributors: str
+    sums: str
+    """The masked sums of those updates."""
+
+
 class TimingHints(msgspec.Struct, frozen=True):
     """Measurements that spare a new leader from measuring again. They affect timing only."""
 
@@ -53,19 +61,25 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     phase: JobPhase = "queued"
     divergence_reason: str | None = None
     is_key_lost: bool = False
-    """The job is paused because the key holders no longer have its key."""
+    """The job is paused because the key holders no longer have its key, or are past its open round."""
     resumed_version: int = 0
     """The divergence check ignores the rounds up to this version."""
     masters: dict[int, str] = msgspec.field(default_factory=dict)
     """Digest of the master copy of each block that a round has changed."""
     cohorts: tuple[Cohort, ...] = ()
     """One per open round, oldest first."""
+    sealed_round: SealedRound | None = None
     history: Log[RoundSummary] = msgspec.field(default_factory=Log)
     timing: TimingHints = TimingHints()
 
     @property
     def latest_version(self) -> int:
         return len(self.manifest_digests) - 1
+
+    def list_working_blobs(self) -> list[str]:
+        """Return the digests that a later record releases. Only coordinators may read them."""
+        sealed = self.sealed_round
+        return [*self.masters.values(), *((sealed.contributors, sealed.sums) if sealed else ())]
 
     @property
     def has_ended(self) -> bool:
@@ -75,6 +89,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """Whatever grows with time is a Log, so that the cost of a commit does not."""
 
+    cluster_id: str = ""
+    """Drawn by the first leader. Clients compare record positions only within one cluster."""
     jobs: tuple[JobRecord, ...] = ()
     """In submission order."""
     current_job_id: str | None = None
@@ -146,6 +162,15 @@ def control_job(job: JobRecord, action: str, divergence_reason: str | None = Non
     return _release_working_state(job) if job.has_ended else job
 
 
+def pause_for_lost_key(job: JobRecord) -> JobRecord:
+    return replace(control_job(job, "pause"), is_key_lost=True) if job.phase == "running" else job
+
+
+def record_seal(job: JobRecord, sealed_round: SealedRound | None) -> JobRecord:
+    _require_running(job)
+    return replace(job, sealed_round=sealed_round)
+
+
 def record_cohorts(job: JobRecord, cohorts: Iterable[Cohort]) -> JobRecord:
     """Open rounds, or replace the cohorts of open rounds."""
     _require_running(job)
@@ -169,6 +194,7 @@ def record_version(
         permanent_blobs=job.permanent_blobs.append(*change.list_permanent_blobs()),
         masters={**job.masters, change.block: change.master},
         cohorts=job.cohorts[1:],
+        sealed_round=None,
     )
     if job.latest_version == job.spec.rounds:
         return _release_working_state(replace(job, phase="finished"))
@@ -186,4 +212,4 @@ def _require_running(job: JobRecord) -> None:
 
 
 def _release_working_state(job: JobRecord) -> JobRecord:
-    return replace(job, masters={}, cohorts=(), timing=TimingHints())
+    return replace(job, masters={}, cohorts=(), sealed_round=None, timing=TimingHints())

@@ -11,6 +11,7 @@ from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol.accountability import Actor
+from fedlap.protocol.device_messages import RecordPosition
 from fedlap.replication.service import Leadership
 from fedlap.runtime.signals import ChangeSignal
 
@@ -27,9 +28,13 @@ class StateStore:
         self._lock = asyncio.Lock()
         self.epoch = leadership.epoch
         self.state = state
-        self.sequence = 1
+        self._sequence = 1
         self.changed = ChangeSignal()
         blobs.revocations.follow_log(state.revocations)
+
+    @property
+    def position(self) -> RecordPosition:
+        return RecordPosition(self.epoch, self._sequence, self.state.cluster_id)
 
     def set_leader_timeout(self, timeout_seconds: float) -> None:
         self._leadership.timeout_seconds = timeout_seconds
@@ -71,5 +76,5 @@ class StateStore:
             for entry in state.audit_log[len(self.state.audit_log) :]:
                 logger.info("audit", extra=msgspec.to_builtins(entry))
             self.state = state
-            self.sequence += 1
+            self._sequence += 1
             self.changed.notify()

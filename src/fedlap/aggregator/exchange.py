@@ -1,0 +1,46 @@
+"""The aggregator's end of its one channel to the leader."""
+
+import asyncio
+import time
+
+from aiohttp import web
+
+from fedlap.aggregator.check_in.service import CheckInService
+from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.aggregator.state import AggregatorState
+from fedlap.protocol.errors import FencedError
+from fedlap.protocol.node_messages import EXCHANGE_PATH, ExchangeReply, ExchangeRequest
+from fedlap.transport.server import create_response, get_identity, read_message
+
+_MAX_REQUEST_SIZE_BYTES = 64 * 2**20
+
+
+class ExchangeService:
+    """Applies the leaders' requests one at a time, in the order of their (epoch, number)."""
+
+    def __init__(
+        self, state: AggregatorState, check_ins: CheckInService, coordinators: CoordinatorClient
+    ) -> None:
+        self._state = state
+        self._check_ins = check_ins
+        self._coordinators = coordinators
+        self._highest = (0, 0)
+        self._lock = asyncio.Lock()
+        self.routes = [web.post(EXCHANGE_PATH, self._handle_exchange)]
+
+    async def _handle_exchange(self, request: web.Request) -> web.Response:
+        message = await read_message(request, ExchangeRequest, _MAX_REQUEST_SIZE_BYTES)
+        received_at = time.monotonic()
+        async with self._lock:
+            if (position := (message.epoch, message.number)) <= self._highest:
+                raise FencedError(f"request {position} does not follow request {self._highest}")
+            self._highest = position
+            if message.view is not None:
+                # The sender is running and holds every blob that the view names.
+                self._coordinators.prefer_coordinator(get_identity(request).subject)
+                self._coordinators.offer_blobs(message.blobs)
+                await self._state.apply_view(message.view)
+            reports, idle_count = self._check_ins.exchange_reports(message, received_at)
+            return create_response(
+                ExchangeReply(self._state.get_status(message.cursors), reports, idle_count)
+            )

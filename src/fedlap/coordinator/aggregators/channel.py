@@ -1,0 +1,214 @@
+"""The leader's one channel to each aggregator: view and announcement out, status and client reports in."""
+
+import asyncio
+import dataclasses
+import itertools
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.clock import get_time
+from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.links.verdict import is_aggregator_lost
+from fedlap.coordinator.state.service_state import ServiceState
+from fedlap.coordinator.state.store import StateStore
+from fedlap.protocol.announcements import Announcement
+from fedlap.protocol.device_messages import AggregatorAddress
+from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.node_messages import EXCHANGE_PATH, ClusterView, ExchangeReply, ExchangeRequest, JobView
+from fedlap.runtime.node import NodeContext
+
+_IDLE_INTERVAL_SECONDS = 0.25
+# The interval while clients await a decision.
+_DECISION_INTERVAL_SECONDS = 0.02
+# A busy aggregator may be silent for this long even if rounds are short.
+_MIN_TIMEOUT_SECONDS = 2.0
+# Uninvited check-ins per second, class and aggregator. Each costs a TLS handshake.
+_IDLE_RATE_RANGE = (1.0, 100.0)
+
+
+@dataclasses.dataclass
+class _Session:
+    """What one incarnation of an aggregator has acknowledged."""
+
+    view: ClusterView | None = None
+    announcement_number: int = 0
+    invited_ids: tuple[str, ...] = ()
+    has_reported: bool = False
+    """The job has its reports, with a former leader's invitations, which an announcement would replace."""
+    has_failed: bool = False
+    idle_count: int = 0
+
+
+class AggregatorChannels:
+    def __init__(
+        self,
+        node: NodeContext,
+        pool: AggregatorPool,
+        store: StateStore,
+        get_runner: Callable[[], JobRunner | None],
+    ) -> None:
+        self._node = node
+        self._pool = pool
+        self._store = store
+        self._get_runner = get_runner
+        self._sessions: dict[str, _Session] = {}
+        self._request_numbers = itertools.count(1)
+        self._announcement: Announcement | None = None
+        self._announced_at = 0.0
+        self._source: object = None
+
+    @property
+    def idle_client_count(self) -> int:
+        """The uninvited clients that are due to check in again."""
+        return sum(self._sessions[node_id].idle_count for node_id in self._pool.live)
+
+    async def run(self) -> None:
+        registry, tasks = self._pool.registry, dict[str, asyncio.Task[None]]()
+        async with asyncio.TaskGroup() as task_group:
+            task_group.create_task(self._record_aggregators())
+            while True:
+                for node_id in (address.node_id for address in registry.list_addresses()):
+                    if node_id not in tasks or tasks[node_id].done():
+                        tasks[node_id] = task_group.create_task(self._serve_aggregator(node_id))
+                await registry.changed.wait_for_change(_IDLE_INTERVAL_SECONDS)
+
+    async def start_announcements(self) -> None:
+        """Call this once the current job is loaded: an announcement without it would release its clients.
+
+        An incomplete list of aggregators would make clients send updates again, and a seal omit updates.
+        """
+
+        def has_all_reports() -> bool:
+            sessions = (self._sessions.get(item.node_id) for item in self._pool.list_health())
+            return all(session and (session.has_reported or session.has_failed) for session in sessions)
+
+        if self._announcement is None:
+            end_time = time.monotonic() + self._pool.timeout_seconds / 4
+            while self._get_runner() and not has_all_reports() and time.monotonic() < end_time:
+                await asyncio.sleep(_DECISION_INTERVAL_SECONDS / 2)
+            self._announcement = Announcement(position=self._store.position, number=0)
+            self._pool.changed.notify()
+
+    async def _record_aggregators(self) -> None:
+        """Keep the aggregators in the replicated state, so that every later leader misses a dead one."""
+        registry, store = self._pool.registry, self._store
+
+        def add_aggregators(state: ServiceState) -> ServiceState:
+            urls = {address.node_id: address.url for address in registry.list_addresses()}
+            return replace(state, aggregator_urls=state.aggregator_urls | urls)
+
+        while True:
+            await store.update_state(add_aggregators)
+            await registry.changed.wait_until(lambda: add_aggregators(store.state) != store.state)
+
+    async def _serve_aggregator(self, node_id: str) -> None:
+        pool, failure_count = self._pool, 0
+        self._sessions[node_id] = _Session()
+        while address := pool.registry.get_address(node_id):
+            start_time = time.monotonic()
+            timeout_seconds = max(pool.timeout_seconds, _MIN_TIMEOUT_SECONDS) / (2 if failure_count else 1)
+            try:
+                wait_seconds = await self._exchange_messages(address, timeout_seconds)
+            except FedlapError as error:
+                failure_count += 1
+                is_timeout = isinstance(error.__cause__, TimeoutError)
+                if is_aggregator_lost(failure_count, is_timeout, pool.answered_at > start_time):
+                    pool.drop_aggregator(node_id, error)
+                    self._sessions[node_id] = _Session(has_failed=True)
+                    await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
+            else:
+                failure_count = 0
+                await pool.changed.wait_for_change(wait_seconds)
+        pool.drop_aggregator(node_id, "its registration has expired")
+
+    async def _exchange_messages(self, address: AggregatorAddress, timeout_seconds: float) -> float:
+        """Return the time until the next exchange is due."""
+        pool, session, runner = self._pool, self._sessions[address.node_id], self._get_runner()
+        view = self._create_view()
+        job_id = view.job.job_id if view.job else None
+        announcement = self._update_announcement()
+        # Between two jobs the view is ahead of the runner.
+        if announcement and (announcement.job_id != job_id or (runner and not session.has_reported)):
+            announcement = None
+        is_news = announcement is not None and announcement.number != session.announcement_number
+        request = ExchangeRequest(
+            epoch=self._store.epoch,
+            number=next(self._request_numbers),
+            view=None if view == session.view else view,
+            blobs=tuple(runner.chain.encoded_manifests[-1:]) if runner and view != session.view else (),
+            announcement=self._age_announcement(announcement) if announcement and is_news else None,
+            is_takeover=not session.has_reported,
+            invited_ids=session.invited_ids,
+            idle_check_ins_per_second=self._compute_idle_rate(),
+            cursors=pool.get_cursors(address.node_id, job_id),
+        )
+        reply = await self._node.http.request_json(
+            "POST", address.url + EXCHANGE_PATH, request, ExchangeReply, timeout_seconds=timeout_seconds
+        )
+        known = pool.connected.get(address.node_id)
+        if known is not None and known.address.incarnation != reply.status.incarnation:
+            pool.drop_aggregator(address.node_id, "it restarted")
+            self._sessions[address.node_id] = _Session()
+            return 0.0
+        pool.record_status(address, job_id, reply.status)
+        runner = self._get_runner()
+        session.view, session.idle_count = view, reply.idle_count
+        session.announcement_number = announcement.number if announcement else session.announcement_number
+        session.invited_ids = tuple(runner.record_reports(reply.reports)) if runner else ()
+        had_reported, session.has_reported = session.has_reported, runner is not None
+        if had_reported != session.has_reported or self._has_later_announcement(announcement):
+            return 0.0
+        if runner is None or runner.job.phase != "running":
+            return _IDLE_INTERVAL_SECONDS
+        is_awaited = any(not report.is_invited for report in reply.reports)
+        return _DECISION_INTERVAL_SECONDS if is_awaited else runner.poll_seconds
+
+    def _has_later_announcement(self, announcement: Announcement | None) -> bool:
+        return announcement is not None and self._update_announcement() is not announcement
+
+    def _create_view(self) -> ClusterView:
+        state, job_view = self._store.state, None
+        if (job := state.get_current_job()) is not None:
+            open_rounds = tuple(cohort.round for cohort in job.cohorts)
+            job_view = JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, open_rounds)
+        return ClusterView(
+            self._store.epoch, job_view, state.revocations.reference, state.ended_job_ids.reference
+        )
+
+    def _update_announcement(self) -> Announcement | None:
+        """Create the next announcement if the job or the aggregators have changed."""
+        runner, config = self._get_runner(), self._node.config
+        addresses = self._pool.list_addresses(runner.weights if runner else {})
+        source = (runner, runner and runner.change_count, addresses)
+        if self._announcement is not None and source != self._source:
+            self._source, self._announced_at = source, get_time()
+            self._announcement = replace(
+                runner.create_announcement(self._announced_at) if runner else self._announcement,
+                number=self._announcement.number + 1,
+                aggregators=tuple(
+                    replace(item, url=config.get_public_url(item.node_id, item.url)) for item in addresses
+                ),
+                download_urls=config.download_urls,
+            )
+            self._pool.changed.notify()
+        return self._announcement
+
+    def _age_announcement(self, announcement: Announcement) -> Announcement:
+        age_seconds = get_time() - self._announced_at
+        rounds = tuple(
+            item
+            if item.deadline_seconds is None
+            else replace(item, deadline_seconds=item.deadline_seconds - age_seconds)
+            for item in announcement.rounds
+        )
+        return replace(announcement, rounds=rounds)
+
+    def _compute_idle_rate(self) -> float:
+        (lowest, highest), runner = _IDLE_RATE_RANGE, self._get_runner()
+        rate = runner.scheduler.invitations.idle_check_ins_per_second if runner else None
+        if rate is None or runner is None or runner.job.phase != "running":
+            return highest
+        return min(max(rate / max(len(self._pool.connected), 1), lowest), highest)

@@ -1,0 +1,242 @@
+"""Probes the links when a round is slow, and removes the node at fault.
+
+Slow progress does not say which end of a link is at fault, so it only starts a probe, in which every link
+carries its share of a round's traffic. An aggregator at fault is evicted until it passes a probe. A leader
+at fault, of the coordinators or of the key holders, hands over. See journal/link-verdict.md.
+"""
+
+import asyncio
+import time
+from collections.abc import Collection, Mapping
+
+from fedlap.coordinator.aggregators.load import BUSY_SHARE_RANGE
+from fedlap.coordinator.aggregators.pool import AggregatorPool, LiveAggregator
+from fedlap.coordinator.links.prober import Prober
+from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe, choose_evictions
+from fedlap.protocol.operator_messages import Resignation
+from fedlap.protocol.probe_messages import ProbeRequest
+from fedlap.replication.service import Leadership
+from fedlap.runtime.node import NodeContext
+from fedlap.runtime.signals import ChangeSignal
+from fedlap.runtime.tasks import run_until_first_exit
+
+# A link passes if it moves this share of a seal's bytes, and of a round's uploads, in one stall timeout.
+_SEAL_SHARE = 1 / 2
+_UPLOAD_SHARE = 1 / 8
+_MAX_UPLOAD_SAMPLE_BYTES = 16 * 2**20
+_CHECK_SAMPLE_BYTES_PER_UPDATE = 512
+_CONNECTION_TIMEOUT_SECONDS = 1.0
+_POLL_SECONDS = 0.25
+# An aggregator's nth eviction or failed readmission in a row lasts 2^(n-1) - 1 stall timeouts, up to this.
+_MAX_READMISSION_TIMEOUTS = 63
+_SEAL_FAILURE_TIMEOUTS = 7
+
+
+class LinkMonitor:
+    def __init__(self, node: NodeContext, leadership: Leadership, pool: AggregatorPool) -> None:
+        self._key_holders = node.key_holders
+        self._leadership = leadership
+        self._pool = pool
+        self._prober = Prober(node, leadership)
+        self._requested = ChangeSignal()
+        self._is_probe_requested = False
+        self._seal_failures: dict[Link, str] = {}
+        """Links that keep failing the seal. A hung disk does that, and passes every probe."""
+        self._failing_since: dict[tuple[str, int], float] = {}
+        self._readmissions: dict[str, tuple[float, int]] = {}
+        """By aggregator: the time of its next probe, and the stall timeouts until the one after it."""
+
+    async def run(self) -> None:
+        await run_until_first_exit(
+            self._watch_aggregators(),
+            self._watch_key_holders(),
+            self._watch_silence(),
+            self._readmit_aggregators(),
+        )
+
+    def request_probe(self) -> None:
+        self._is_probe_requested = True
+        self._requested.notify()
+
+    def report_seal_failure(self, node_id: str, round_number: int, start_time: float, message: str) -> None:
+        """Only an aggregator that has answered the leader throughout is at fault without a failed link."""
+        aggregator, timeout_seconds = self._pool.live.get(node_id), self._pool.timeout_seconds
+        failing_since = self._failing_since.get((node_id, round_number), start_time)
+        self._failing_since = {
+            key: item for key, item in self._failing_since.items() if key[1] == round_number
+        }
+        if aggregator is None or not aggregator.has_answered_since(failing_since, timeout_seconds / 2):
+            self._failing_since.pop((node_id, round_number), None)
+        else:
+            self._failing_since[node_id, round_number] = failing_since
+            if time.monotonic() - failing_since > timeout_seconds:
+                self._seal_failures = {(LEADER_ID, node_id): message}
+        self.request_probe()
+
+    async def _watch_aggregators(self) -> None:
+        pool = self._pool
+        lagging: set[tuple[str, int]] = set()
+        probed: set[tuple[str, int]] = set()
+        while True:
+            await self._requested.wait_until(lambda: self._is_probe_requested, pool.timeout_seconds / 2)
+            members = pool.live
+            previous, lagging = lagging, _find_lagging_rounds(members)
+            probed &= lagging
+            if not (self._is_probe_requested or (lagging & previous) - probed):
+                continue
+            probed, seal_failures = set(lagging), self._seal_failures
+            self._is_probe_requested, self._seal_failures = False, {}
+            if members and (probe := await self._probe_aggregators(members, members)).healthy_links:
+                failed_links = probe.find_faulty_links()
+                # An immediate probe would readmit an aggregator that has just passed one.
+                min_timeouts = 0 if failed_links else _SEAL_FAILURE_TIMEOUTS
+                self._evict_aggregators(failed_links or seal_failures, members, min_timeouts)
+
+    async def _watch_key_holders(self) -> None:
+        pool = self._pool
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            members, timeout_seconds = pool.live, pool.timeout_seconds
+            wait_seconds = [item.check_delay_seconds for item in members.values()]
+            if max([self._key_holders.get_wait_seconds(), *wait_seconds]) > timeout_seconds / 2:
+                await self._probe_key_holders(members, timeout_seconds)
+                await asyncio.sleep(timeout_seconds)
+
+    async def _watch_silence(self) -> None:
+        """A leader that no aggregator answers may be the one that is cut off."""
+        pool = self._pool
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            if time.monotonic() > pool.answered_at + _CONNECTION_TIMEOUT_SECONDS:
+                for address in await self._prober.fetch_registrations(_CONNECTION_TIMEOUT_SECONDS):
+                    if pool.registry.get_address(address.node_id) is None:
+                        pool.registry.register_aggregator(address)
+                if urls := {item.node_id: item.url for item in pool.registry.list_addresses()}:
+                    await self._run_probe(ProbeRequest(urls, 0, _CONNECTION_TIMEOUT_SECONDS), {}, {})
+
+    async def _readmit_aggregators(self) -> None:
+        pool = self._pool
+        while True:
+            await asyncio.sleep(_POLL_SECONDS / 2)
+            for node_id in list(pool.evictions):
+                if (aggregator := pool.connected.get(node_id)) is None:
+                    continue
+                if not pool.live.keys() - pool.draining_ids:
+                    pool.readmit_aggregator(node_id)
+                elif time.monotonic() >= self._readmissions[node_id][0]:
+                    if await self._are_links_working(node_id, aggregator):
+                        pool.readmit_aggregator(node_id)
+                    else:
+                        self._schedule_readmission(node_id)
+
+    async def _are_links_working(self, node_id: str, aggregator: LiveAggregator) -> bool:
+        members, timeout_seconds = {**self._pool.live, node_id: aggregator}, self._pool.timeout_seconds
+        probe = await self._probe_aggregators(members, [node_id])
+        if any(node_id in link for link in probe.failed_links):
+            return False
+        if not self._key_holders.is_configured:
+            return True
+        request = ProbeRequest(None, 0, timeout_seconds)
+        probe = await self._prober.probe_links(request, dict.fromkeys(members, request), _get_urls(members))
+        leader_id = await self._key_holders.find_leader_id(timeout_seconds / 4)
+        return leader_id is None or (node_id, leader_id) not in probe.find_faulty_links(leader_id)
+
+    async def _probe_aggregators(
+        self, members: Mapping[str, LiveAggregator], subject_ids: Collection[str]
+    ) -> Probe:
+        """Measure the links of `members` that have one of `subject_ids` at an end."""
+        statuses, urls = [member.status for member in members.values()], _get_urls(members)
+        upload_bytes = min(
+            _UPLOAD_SHARE * max(item.spool_bytes for item in statuses), _MAX_UPLOAD_SAMPLE_BYTES
+        )
+        size_bytes = int(max(_compute_seal_sample_size(members), upload_bytes) / len(members))
+        # The eviction of a busy aggregator would overload the others, so it gets twice the time.
+        is_busy = any(item.busy_share >= BUSY_SHARE_RANGE[0] for item in statuses)
+
+        def create_request(source_id: str) -> ProbeRequest:
+            target_ids = (urls.keys() if source_id in subject_ids else set(subject_ids)) - {source_id}
+            target_urls = {node_id: urls[node_id] for node_id in sorted(target_ids)}
+            return ProbeRequest(target_urls, size_bytes, self._pool.timeout_seconds * (1 + is_busy))
+
+        requests = {node_id: create_request(node_id) for node_id in members}
+        # One failed link to an evicted aggregator says nothing about the leader.
+        run_probe = self._run_probe if len(subject_ids) == len(members) else self._prober.probe_links
+        return await run_probe(create_request(LEADER_ID), requests, urls)
+
+    async def _probe_key_holders(self, members: Mapping[str, LiveAggregator], timeout_seconds: float) -> None:
+        own_request = ProbeRequest(None, int(_compute_seal_sample_size(members)), timeout_seconds)
+        requests = {
+            node_id: ProbeRequest(None, _CHECK_SAMPLE_BYTES_PER_UPDATE * member.update_count, timeout_seconds)
+            for node_id, member in members.items()
+        }
+        leader_id, probe = await asyncio.gather(
+            self._key_holders.find_leader_id(timeout_seconds),
+            self._run_probe(own_request, requests, _get_urls(members)),
+        )
+        if leader_id is not None and (follower_id := probe.find_better_replica(leader_id)):
+            await self._key_holders.request_handover(leader_id, follower_id, timeout_seconds)
+        elif leader_id is not None:
+            self._evict_aggregators(probe.find_faulty_links(leader_id), members)
+
+    async def _run_probe(
+        self, own_request: ProbeRequest, requests: Mapping[str, ProbeRequest], urls: Mapping[str, str]
+    ) -> Probe:
+        """Resign if the leader is at fault. No other node is at fault for a probe that the leader failed."""
+        probe = await self._prober.probe_links(own_request, requests, urls)
+        if not probe.has_leader_failed():
+            return probe
+        if follower_id := await self._prober.find_better_follower(own_request):
+            is_key_holders = own_request.aggregator_urls is None
+            group = "key holders" if is_key_holders else "aggregators"
+            await self._leadership.resign(
+                Resignation(
+                    "no_key_holder_reachable" if is_key_holders else "no_aggregator_reachable",
+                    f"its links to all {group} were down or slow, unlike those of {follower_id}",
+                )
+            )
+        return Probe({}, own_request.timeout_seconds)
+
+    def _evict_aggregators(
+        self, failed_links: Mapping[Link, str], members: Mapping[str, LiveAggregator], min_timeouts: int = 0
+    ) -> None:
+        # A member that was lost meanwhile still counts, or one on a congested link would never be evicted.
+        pool = self._pool
+        update_counts = {key: item.update_count for key, item in members.items() if key not in pool.evictions}
+        links = {
+            link: error for link, error in failed_links.items() if pool.evictions.keys().isdisjoint(link)
+        }
+        for node_id, reason in choose_evictions(links, update_counts, pool.draining_ids).items():
+            self._schedule_readmission(node_id, min_timeouts)
+            pool.evict_aggregator(members[node_id].address, reason)
+            # What failed during the probe had the cause that is now removed.
+            self._is_probe_requested, self._seal_failures = False, {}
+
+    def _schedule_readmission(self, node_id: str, min_timeouts: int = 0) -> None:
+        now, timeout_seconds = time.monotonic(), self._pool.timeout_seconds
+        previous_time, timeouts = self._readmissions.get(node_id, (now, 0))
+        if now > previous_time + _MAX_READMISSION_TIMEOUTS * timeout_seconds:
+            timeouts = 0
+        timeouts = min(max(timeouts, min_timeouts), _MAX_READMISSION_TIMEOUTS)
+        self._readmissions[node_id] = now + timeouts * timeout_seconds, 2 * timeouts + 1
+
+
+def _get_urls(members: Mapping[str, LiveAggregator]) -> dict[str, str]:
+    return {node_id: member.address.url for node_id, member in members.items()}
+
+
+def _compute_seal_sample_size(members: Mapping[str, LiveAggregator]) -> float:
+    sizes = [progress.sum_size_bytes for member in members.values() for progress in member.status.rounds]
+    return _SEAL_SHARE * max(sizes, default=0)
+
+
+def _find_lagging_rounds(aggregators: Mapping[str, LiveAggregator]) -> set[tuple[str, int]]:
+    """Return (node id, round) where most uploads are still arriving, while another node has nearly all."""
+    lagging, finished_rounds = set(), set()
+    for node_id, aggregator in aggregators.items():
+        for progress in aggregator.status.rounds:
+            delivered_count = len(aggregator.arrivals.get(progress.round, ()))
+            if progress.active_upload_count > delivered_count:
+                lagging.add((node_id, progress.round))
+            elif delivered_count > 3 * progress.active_upload_count:
+                finished_rounds.add(progress.round)
+    return {entry for entry in lagging if entry[1] in finished_rounds}

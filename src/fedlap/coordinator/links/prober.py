@@ -1,0 +1,92 @@
+"""The leader's probes: it asks aggregators and followers to measure their links, and measures its own."""
+
+import asyncio
+import contextlib
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe
+from fedlap.protocol.device_messages import AggregatorAddress
+from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.node_messages import REGISTER_PATH
+from fedlap.protocol.probe_messages import PROBE_PATH, LinkResult, ProbeReply, ProbeRequest
+from fedlap.replication.service import Leadership
+from fedlap.runtime.link_probe import measure_links
+from fedlap.runtime.node import NodeContext
+
+# A follower must be this much faster than the probe that the leader failed, so that leaders do not rotate.
+_MIN_FOLLOWER_SPEEDUP = 2
+_REPLY_TIMEOUT_FACTOR = 1.5
+
+
+class Prober:
+    def __init__(self, node: NodeContext, leadership: Leadership) -> None:
+        self._node = node
+        self._leadership = leadership
+
+    async def probe_links(
+        self, own_request: ProbeRequest, requests: Mapping[str, ProbeRequest], urls: Mapping[str, str]
+    ) -> Probe:
+        """Measure all links at once. `requests` and `urls` are by aggregator."""
+        results: dict[Link, LinkResult] = {}
+
+        async def probe_from_leader() -> None:
+            for target_id, result in (await measure_links(self._node, own_request)).items():
+                results.setdefault((LEADER_ID, target_id), result)
+
+        async def probe_from(source_id: str) -> None:
+            try:
+                reply = await self._request_probe(urls[source_id], requests[source_id])
+            except FedlapError as error:
+                if own_request.aggregator_urls is not None:
+                    results[LEADER_ID, source_id] = LinkResult(own_request.timeout_seconds, str(error))
+            else:
+                results.update({(source_id, target_id): item for target_id, item in reply.results.items()})
+
+        await asyncio.gather(probe_from_leader(), *map(probe_from, requests))
+        return Probe(results, own_request.timeout_seconds)
+
+    async def find_better_follower(self, failed_request: ProbeRequest) -> str | None:
+        """Return a follower that passes some link of a probe in which the leader passed none."""
+        request = replace(
+            failed_request, timeout_seconds=failed_request.timeout_seconds / _MIN_FOLLOWER_SPEEDUP
+        )
+
+        async def probe_from(peer_id: str, url: str) -> str | None:
+            with contextlib.suppress(FedlapError):
+                reply = await self._request_probe(url, request)
+                return peer_id if any(item.error is None for item in reply.results.values()) else None
+            return None
+
+        peer_ids = await asyncio.gather(*(probe_from(*item) for item in self._get_follower_urls().items()))
+        return min(filter(None, peer_ids), default=None)
+
+    async def fetch_registrations(self, timeout_seconds: float) -> Collection[AggregatorAddress]:
+        """Return the aggregators that have registered with followers. They may not reach the leader."""
+        addresses: list[AggregatorAddress] = []
+
+        async def fetch_from(url: str) -> None:
+            with contextlib.suppress(FedlapError):
+                addresses.extend(
+                    await self._node.http.request_json(
+                        "GET",
+                        url + REGISTER_PATH,
+                        None,
+                        list[AggregatorAddress],
+                        timeout_seconds=timeout_seconds,
+                    )
+                )
+
+        await asyncio.gather(*map(fetch_from, self._get_follower_urls().values()))
+        return addresses
+
+    async def _request_probe(self, url: str, request: ProbeRequest) -> ProbeReply:
+        timeout_seconds = _REPLY_TIMEOUT_FACTOR * request.timeout_seconds
+        return await self._node.http.request_json(
+            "POST", url + PROBE_PATH, request, ProbeReply, timeout_seconds=timeout_seconds
+        )
+
+    def _get_follower_urls(self) -> dict[str, str]:
+        excluded_ids, peers = self._leadership.list_unresponsive_peers(), self._node.config.other_coordinators
+        return {peer.node_id: peer.url for peer in peers if peer.node_id not in excluded_ids}

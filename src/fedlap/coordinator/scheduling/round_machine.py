@@ -1,0 +1,316 @@
+"""One open round as a state machine: events in, actions out. Nothing here does I/O or reads a clock.
+
+    phase       ends when                                                  next phase
+    collecting  all have delivered, or the deadline and the grace pass     sealing
+                the deadline passes below min_updates                      extended
+    extended    min_updates arrive, from members or their replacements,    sealing
+                and the grace passes
+    sealing     the version commits                                        (the round is closed)
+                the attempt fails before its sums are durable              collecting or extended
+                the attempt fails afterwards                               sealed
+    sealed      at once: the commit needs no client and no aggregator      sealing
+
+journal/round-machine.md has the alternatives and the measurements.
+"""
+
+import math
+from collections.abc import Set
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_stall_timeout
+from fedlap.protocol.job import JobDescriptor
+
+# The grace, in periods, is this multiple of the share of clients_per_round that may still arrive.
+_GRACE_FACTOR = 3.0
+_MAX_GRACE_PERIODS = 0.3
+# Some client of a large cohort is always late. Waiting for it would use up the slack of every round.
+_COMPLETE_SHARE = 0.99
+# A new training time revises a deadline only beyond this relative change, because that wakes every client.
+_REVISION_TOLERANCE = 0.05
+# Later extensions double. Otherwise a round would wait for ever for a client that no extension fits.
+_CONSTANT_EXTENSIONS = 3
+_MAX_DOUBLINGS = 16
+# A member has this many periods to deliver, and a replacement as long as the round had waited before it.
+_REPLACEMENT_PERIODS = 10
+
+Action = Literal["wait", "announce", "refill", "seal"]
+"""announce: the deadline has changed. refill: add ready clients, also for `list_replaceable_ids`."""
+
+
+class Reason(NamedTuple):
+    """What `job status` prints."""
+
+    code: str
+    message: str
+
+
+@dataclass(frozen=True)
+class CohortRecorded:
+    client_ids: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class PlanChanged:
+    plan: PeriodPlan
+    previous_end: float
+
+
+@dataclass(frozen=True)
+class PreviousRoundClosed:
+    pass
+
+
+@dataclass(frozen=True)
+class ProgressReported:
+    delivered_ids: Set[str]
+    """Clients whose complete update is on a live aggregator."""
+    active_upload_count: int = 0
+    selection_size: int = 0
+    """Updates in the latest selection of any leader."""
+
+
+@dataclass(frozen=True)
+class ClientsClassified:
+    active_ids: Set[str]
+    """The invited clients that are ready or catching up."""
+
+
+@dataclass(frozen=True)
+class OutageReported:
+    outage: Reason | None
+    """Why the servers accept no update, which is not the clients' fault."""
+
+
+@dataclass(frozen=True)
+class SealFailed:
+    message: str
+    has_durable_sums: bool = False
+    uncounted_ids: Set[str] = frozenset()
+    """Clients whose delivered update no selection can hold."""
+
+
+Event = (
+    CohortRecorded
+    | PlanChanged
+    | PreviousRoundClosed
+    | ProgressReported
+    | ClientsClassified
+    | OutageReported
+    | SealFailed
+)
+
+
+class RoundMachine:
+    """Only `handle_event` and `decide_action` change it."""
+
+    def __init__(
+        self, job: JobDescriptor, number: int, opened_at: float, period_seconds: float, *, is_sealed: bool
+    ) -> None:
+        """`opened_at`: the base version's announcement, or the resumption. `period_seconds` is a guess."""
+        self.number, self.block, self.opened_at = number, job.get_block(number), opened_at
+        self.phase: Literal["collecting", "extended", "sealing", "sealed"] = (
+            "sealed" if is_sealed else "collecting"
+        )
+        self.client_ids: tuple[str, ...] = ()
+        self.plan: PeriodPlan | None = None
+        self.deadline: float | None = None
+        self.progress = ProgressReported(frozenset())
+        self.attempt_times = (math.inf, math.inf)
+        """When the uploads ended, and when the first seal attempt after that started."""
+        self._job, self._period_seconds = job, period_seconds
+        self._reason = Reason("starting", "the leader is collecting the aggregators' state")
+        self._outage: Reason | None = None
+        self._failure: SealFailed | None = None
+        self._active_ids: Set[str] = frozenset()
+        self._uncounted_ids: Set[str] = frozenset()
+        self._join_times: dict[str, float] = {}
+        self._extension_count = 0
+        self._oldest_since = self._viable_at = self._next_refill_at = opened_at
+        self._last_delivery_at = self._min_reached_at = opened_at
+        self._last_loss_at = -math.inf
+
+    @property
+    def reason(self) -> Reason:
+        return self._outage or self._reason
+
+    @property
+    def transfer_seconds(self) -> float | None:
+        """The time for its download and upload that a client has if it trains as long as the plan allows."""
+        if self.plan is None or self.deadline is None:
+            return None
+        seconds = self.deadline - self.opened_at - self.plan.compute_seconds
+        return round(min(max(seconds, 0.0), self.plan.period_seconds), 3)
+
+    def get_end_time(self, now: float) -> float:
+        """Return the time of the last delivery if the round is complete, else the deadline."""
+        return min(now, self.deadline or now, self._last_delivery_at if self._is_complete() else now)
+
+    def is_plan_outdated(self, plan: PeriodPlan) -> bool:
+        if self.plan is None or self._extension_count:
+            return self.plan is None
+        has_first_rates = plan.rates is not None and self.plan.rates is None
+        return has_first_rates or abs(plan.train_seconds / self.plan.train_seconds - 1) > _REVISION_TOLERANCE
+
+    def list_replaceable_ids(self, now: float) -> list[str]:
+        """Return the members that have had their time and hold up the round, the inactive ones first."""
+        if self._count_updates() >= self._job.min_updates:
+            return []
+
+        def is_replaceable(client_id: str) -> bool:
+            if client_id in self.progress.delivered_ids:
+                return client_id in self._uncounted_ids
+            waited_seconds = max(self._join_times.get(client_id, -math.inf) - self._oldest_since, 0.0)
+            timeout_seconds = max(_REPLACEMENT_PERIODS * self._period_seconds, waited_seconds)
+            return now > self._oldest_since + waited_seconds + timeout_seconds
+
+        return sorted(filter(is_replaceable, self.client_ids), key=self._active_ids.__contains__)
+
+    def handle_event(self, event: Event, now: float) -> None:
+        match event:
+            case CohortRecorded(client_ids) if client_ids != self.client_ids:
+                if self.client_ids and (self.phase == "extended" or self.plan is None):
+                    self._join_times |= dict.fromkeys(set(client_ids).difference(self.client_ids), now)
+                    self._next_refill_at = now + self._period_seconds
+                    self._extend_deadline(max(self._extension_count, 1), now)
+                self.client_ids = client_ids
+            case PlanChanged(plan, previous_end):
+                deadline = plan.predict_end(previous_end, self.opened_at)
+                if self.deadline is not None:
+                    # Clients that planned with the previous deadline need the time for their uploads.
+                    upload_end = now + plan.transfer_seconds + plan.margin_seconds
+                    deadline = max(deadline, min(self.deadline, upload_end))
+                self.plan, self.deadline, self._period_seconds = plan, deadline, plan.period_seconds
+            case PreviousRoundClosed():
+                self._oldest_since = self._viable_at = now
+            case ProgressReported(delivered_ids):
+                if not delivered_ids <= self.progress.delivered_ids:
+                    self._last_delivery_at = now
+                if not self.progress.delivered_ids <= delivered_ids:
+                    # An update that shared its credential with a lost one can now be counted.
+                    self._last_loss_at, self._uncounted_ids = now, frozenset()
+                if self._count_updates() < self._job.min_updates:
+                    self._min_reached_at = now
+                self.progress = event
+            case ClientsClassified(active_ids):
+                self._active_ids = active_ids
+            case OutageReported(outage):
+                self._outage = outage
+            case SealFailed():
+                self._failure, self._uncounted_ids = event, event.uncounted_ids
+                open_phase: Literal["collecting", "extended"] = (
+                    "extended" if self._extension_count else "collecting"
+                )
+                self.phase = "sealed" if event.has_durable_sums else open_phase
+
+    def decide_action(self, now: float) -> Action:
+        """Make the transition that is due. Only the oldest open round is decided."""
+        if self.phase == "sealing":
+            return "wait"
+        if self.phase == "sealed":
+            return self._start_seal(now)
+        update_count = self._count_updates()
+        if update_count < self._job.min_updates:
+            return self._decide_shortage(now)
+        expected_count = self._count_expected_updates(now)
+        if (self._is_complete() and not expected_count) or 0 < self.progress.selection_size <= update_count:
+            return self._start_seal(now)
+        if self.plan is None or self.deadline is None:
+            # Too few clients report their pace. The others get as long again as min_updates took.
+            seconds = max(self._min_reached_at - self._oldest_since, self._period_seconds)
+            return (
+                self._wait_for_deadline(now)
+                if now < self._min_reached_at + seconds
+                else self._start_seal(now)
+            )
+        due_at = min(self._min_reached_at, self.deadline) if self.phase == "extended" else self.deadline
+        if now < due_at:
+            return self._wait_for_deadline(now)
+        if now < self._compute_grace_end(self.plan, due_at, expected_count):
+            return self._wait("uploading", f"{expected_count} more that it needs may still arrive")
+        return self._start_seal(now)
+
+    def _decide_shortage(self, now: float) -> Action:
+        min_updates = self._job.min_updates
+        if self._outage is not None:
+            self._oldest_since = self._viable_at = now
+            self._extension_count = min(self._extension_count, 1)
+        is_due = self.deadline is not None and now >= self.deadline
+        if self.phase == "extended" or is_due:
+            self._wait("below_min_updates", f"it needs min_updates = {min_updates}, and admits other clients")
+        else:
+            self._wait_for_deadline(now)
+        if is_due:
+            self._extend_deadline(self._extension_count, now)
+            return "announce"
+        if self.phase == "collecting" and self.deadline is not None:
+            self._viable_at = now
+        if now < self._next_refill_at or self._outage is not None:
+            return "wait"
+        stall_timeout_seconds = compute_stall_timeout(self._period_seconds)
+        self._next_refill_at = now + stall_timeout_seconds / 4
+        # Uploads in progress do not count, because that of a client which lost its network stays open.
+        viable_ids = self.progress.delivered_ids | (self._active_ids & set(self.client_ids))
+        viable_count = len(viable_ids - self._uncounted_ids - set(self.list_replaceable_ids(now)))
+        if viable_count >= min_updates and self._extension_count <= _CONSTANT_EXTENSIONS:
+            self._viable_at = now
+        return "refill" if now >= self._viable_at + stall_timeout_seconds else "wait"
+
+    def _extend_deadline(self, extension_count: int, now: float) -> None:
+        """Allow first for sending updates again, then for training from the start, then for slow clients."""
+        if (plan := self.plan) is not None:
+            seconds = compute_stall_timeout(plan.period_seconds) + plan.transfer_seconds + plan.margin_seconds
+            seconds += plan.train_seconds if extension_count else 0.0
+            doubling_count = min(max(extension_count - _CONSTANT_EXTENSIONS, 0), _MAX_DOUBLINGS)
+            self.deadline = now + seconds * 2**doubling_count
+            self.phase, self._extension_count = "extended", extension_count + 1
+            self.attempt_times = (math.inf, math.inf)
+
+    def _compute_grace_end(self, plan: PeriodPlan, due_at: float, expected_count: int) -> float:
+        """Wait in proportion to the work that waiting can gain. Lost updates get time to be sent again."""
+        start_time, period_seconds = max(due_at, self._oldest_since), plan.period_seconds
+        loss_time = min(self._last_loss_at, start_time + period_seconds)
+        start_time = max(start_time, loss_time)
+        expected_share = expected_count / self._job.spec.clients_per_round
+        limits = (start_time + _MAX_GRACE_PERIODS * period_seconds, loss_time + plan.transfer_seconds)
+        return min(
+            start_time + _GRACE_FACTOR * expected_share * period_seconds, max(*limits, self.deadline or 0.0)
+        )
+
+    def _count_updates(self) -> int:
+        return len(self.progress.delivered_ids) - len(self._uncounted_ids & self.progress.delivered_ids)
+
+    def _count_expected_updates(self, now: float) -> int:
+        """Return how many of the updates that are missing from clients_per_round may still arrive."""
+        missing_count = min(self._job.spec.clients_per_round, len(self.client_ids)) - self._count_updates()
+        # Clients take a moment to learn that their updates are lost.
+        is_loss_recent = self.plan is not None and now < self._last_loss_at + self.plan.margin_seconds
+        return max(
+            missing_count if is_loss_recent else min(missing_count, self.progress.active_upload_count), 0
+        )
+
+    def _is_complete(self) -> bool:
+        return len(self.progress.delivered_ids) >= _COMPLETE_SHARE * len(self.client_ids)
+
+    def _start_seal(self, now: float) -> Action:
+        self.phase = "sealing"
+        if self.attempt_times[1] > now:
+            self.attempt_times = (self.get_end_time(now), now)
+        self._reason = (
+            Reason("sealing", f"round {self.number} is being sealed and committed")
+            if self._failure is None
+            else Reason(
+                "seal_failed", f"the seal of round {self.number} is repeated: {self._failure.message}"
+            )
+        )
+        return "seal"
+
+    def _wait_for_deadline(self, now: float) -> Action:
+        if self.deadline is None:
+            return self._wait("measuring", "its deadline follows from the first reports")
+        return self._wait("training", f"its deadline is in {self.deadline - now:.1f} s")
+
+    def _wait(self, code: str, detail: str) -> Action:
+        progress = f"round {self.number} has {self._count_updates()} of {len(self.client_ids)} updates"
+        self._reason = Reason(code, f"{progress}; {detail}")
+        return "wait"

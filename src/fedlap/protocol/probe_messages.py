@@ -1,0 +1,42 @@
+"""Messages of a link probe. Every request is a POST."""
+
+from typing import Annotated
+
+import msgspec
+
+from fedlap.protocol.encoding import Identifier, Message, Seconds
+
+PROBE_PATH = "/node/v1/probe"  # Served by aggregators and followers: ProbeRequest -> ProbeReply
+SAMPLE_PATH = "/node/v1/probe/sample"  # Served by aggregators and key holders: SampleRequest -> zero bytes
+HANDOVER_PATH = "/node/v1/probe/handover"  # Served by replicas: HandoverRequest -> empty
+
+_SampleSize = Annotated[int, msgspec.Meta(ge=0, le=2**34)]
+
+
+class SampleRequest(Message, frozen=True):
+    size_bytes: _SampleSize
+
+
+class ProbeRequest(Message, frozen=True):
+    """Fetch a sample from all targets at once."""
+
+    aggregator_urls: dict[str, str] | None
+    """The targets by node id. None stands for the key holders, whose addresses every node has."""
+    size_bytes: _SampleSize
+    timeout_seconds: Seconds
+
+
+class LinkResult(Message, frozen=True):
+    seconds: float
+    error: str | None = None
+
+
+class ProbeReply(Message, frozen=True):
+    results: dict[str, LinkResult]
+    """By the target's node id."""
+
+
+class HandoverRequest(Message, frozen=True):
+    """`leader_id` is to resign if it still leads. Any other replica passes the request on to it."""
+
+    leader_id: Identifier

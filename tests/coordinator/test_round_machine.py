@@ -1,0 +1,122 @@
+import pytest
+
+from fedlap.coordinator.scheduling import round_machine as events
+from tests.coordinator.jobs import create_job
+from tests.coordinator.scheduled_fleet import ScheduledFleet
+
+DEADLINE = 10.0
+
+
+def create_machine(cohort_size, clients_per_round=10, is_sealed=False):
+    """The period is about 4 s."""
+    fleet = ScheduledFleet(11)
+    fleet.advance_time(0)
+    plan = fleet.scheduler.plan
+    job, _ = create_job(clients_per_round=clients_per_round)
+    machine = events.RoundMachine(job, 1, 0.0, plan.period_seconds, is_sealed=is_sealed)
+    machine.handle_event(events.CohortRecorded(tuple(f"client-{index}" for index in range(cohort_size))), 0.0)
+    machine.handle_event(events.PlanChanged(plan, DEADLINE - plan.period_seconds), 0.0)
+    machine.handle_event(events.ClientsClassified(set(machine.client_ids)), 0.0)
+    return machine
+
+
+def report_progress(machine, delivered_count, active_upload_count=0, now=1.0):
+    machine.handle_event(
+        events.ProgressReported(set(machine.client_ids[:delivered_count]), active_upload_count), now
+    )
+
+
+@pytest.mark.parametrize(
+    ("delivered_count", "active_upload_count", "now", "expected"),
+    [
+        (11, 0, 5.0, ("seal", "sealing")),
+        (10, 0, 5.0, ("wait", "training")),
+        (10, 1, 10.01, ("seal", "sealing")),
+        (8, 1, 10.01, ("wait", "uploading")),
+        (8, 1, 11.3, ("seal", "sealing")),
+        (4, 0, 10.01, ("announce", "below_min_updates")),
+    ],
+)
+def test_round_decision(delivered_count, active_upload_count, now, expected):
+    machine = create_machine(11)
+    report_progress(machine, delivered_count, active_upload_count)
+    assert (machine.decide_action(now), machine.reason.code) == expected
+
+
+def test_an_extended_round_seals_when_it_reaches_min_updates():
+    machine = create_machine(11)
+    assert [machine.decide_action(now) for now in (10.01, 10.5)] == ["announce", "wait"]
+    report_progress(machine, 5, now=10.6)
+    assert machine.decide_action(10.6) == "seal"
+
+
+@pytest.mark.parametrize(
+    ("clients_per_round", "delivered_count", "expected"),
+    [(180, 198, "seal"), (180, 197, "wait"), (199, 198, "wait")],
+)
+def test_a_large_cohort_waits_for_its_last_uploads_only_if_it_needs_them(
+    clients_per_round, delivered_count, expected
+):
+    machine = create_machine(200, clients_per_round)
+    report_progress(machine, delivered_count, 2)
+    assert machine.decide_action(5.0) == expected
+
+
+@pytest.mark.parametrize(("delivered_count", "expected"), [(1990, "seal"), (1800, "wait")])
+def test_the_grace_is_short_if_few_updates_are_missing(delivered_count, expected):
+    machine = create_machine(2600, 2000)
+    report_progress(machine, delivered_count, 300)
+    assert machine.decide_action(DEADLINE + 0.02 * machine.plan.period_seconds) == expected
+
+
+@pytest.mark.parametrize(
+    ("active_upload_count", "now", "expected"),
+    [(0, 12.1, "wait"), (0, 13.0, "seal"), (2, 13.0, "wait"), (2, 17.0, "seal")],
+)
+def test_updates_that_are_lost_after_the_deadline_may_be_sent_again(active_upload_count, now, expected):
+    machine = create_machine(11)
+    report_progress(machine, 10)
+    report_progress(machine, 7, active_upload_count, now=12.0)
+    assert machine.decide_action(now) == expected
+
+
+def test_a_complete_cohort_below_min_updates_never_seals():
+    machine = create_machine(2)
+    report_progress(machine, 2)
+    assert "seal" not in {machine.decide_action(now) for now in range(1000)}
+
+
+def test_a_member_whose_update_cannot_be_counted_is_replaced():
+    machine = create_machine(5)
+    report_progress(machine, 5)
+    assert machine.decide_action(5.0) == "seal"
+    machine.handle_event(events.SealFailed("too few", uncounted_ids={"client-1"}), 5.0)
+    assert [machine.decide_action(now) for now in (6.0, 10.01, 11.5)] == ["wait", "announce", "refill"]
+    assert machine.list_replaceable_ids(11.5) == ["client-1"]
+    assert "has 4 of 5 updates" in machine.reason.message
+
+
+def test_durable_sums_are_committed_without_any_update():
+    machine = create_machine(11)
+    report_progress(machine, 11)
+    assert machine.decide_action(5.0) == "seal"
+    report_progress(machine, 0, now=5.1)
+    machine.handle_event(events.SealFailed("timeout", has_durable_sums=True), 5.2)
+    assert machine.decide_action(5.3) == create_machine(11, is_sealed=True).decide_action(0.0) == "seal"
+
+
+def test_an_outage_of_the_servers_replaces_no_member_and_does_not_lengthen_the_extensions():
+    machine = create_machine(11)
+    machine.handle_event(events.ClientsClassified(set()), 0.0)
+    machine.handle_event(events.OutageReported(events.Reason("no_key_holder", "")), 0.0)
+    assert {machine.decide_action(now) for now in range(1000)} == {"wait", "announce"}
+    assert (machine.reason.code, machine.list_replaceable_ids(1000)) == ("no_key_holder", [])
+    assert machine.deadline < 1010
+
+
+def test_extensions_grow_until_a_slow_client_fits():
+    machine = create_machine(11)
+    for _ in range(12):
+        now = machine.deadline
+        assert machine.decide_action(now) == "announce"
+    assert machine.deadline - now > 1000
