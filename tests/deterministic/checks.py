@@ -9,17 +9,23 @@ from collections import defaultdict
 import numpy as np
 from aiohttp import web
 
+from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.noise import generate_noise
 from fedlap.client import events
+from fedlap.codec.master import create_first_master
+from fedlap.codec.stripes import get_block_values
+from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as key_holder_api
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.seal_messages import FREEZE_PATH
 from fedlap.transport.access import protect_route
 from fedlap.transport.server import read_message
-from tests.deterministic.clients import CODE_LENGTH, create_update
+from tests.deterministic.clients import UPDATE_RMS, create_update
 from tests.deterministic.environment import replace_everywhere
 
-MIN_SUM_SIZE = 2
-_STRIPE_COUNT = 16
-_SHARE_TOLERANCE = 0.04
+# The largest error in one client's part of a version, relative to a whole part.
+_PART_TOLERANCE = 0.2
 
 
 class Checker:
@@ -34,8 +40,6 @@ class Checker:
         """By (descriptor, round): the contributions of the release."""
         self.offered_updates = defaultdict(dict)
         """By round: the updates that aggregators have reported to a seal."""
-        self.first_stripes = {}
-        """By client: the first stripe of its oldest assignment."""
         self.descriptor_digest = None
         self._cluster = cluster
         self._manifests = {}
@@ -43,6 +47,7 @@ class Checker:
         self._client_versions = {}
         self._mask_sums = {}
         self._outcomes = []
+        self._noise_secrets = {}
 
     def report(self, promise, message):
         self.violations.append((promise, f"at {asyncio.get_running_loop().time():.3f} s: {message}"))
@@ -61,6 +66,9 @@ class Checker:
 
     def observe_step(self, host, step):
         """Copy each version when its leader stores it, before garbage collection takes its master copy."""
+        if step == "key_holder.release_recorded":
+            jobs = decode_state(self._cluster.replicas[host].get_payload()).jobs
+            self._noise_secrets |= {job_id: job.noise_secret for job_id, job in jobs.items()}
         if step != "commit.locally_durable" or not host.name.startswith("coordinator"):
             return
         blob_directory = self._cluster.get_data_directory(host) / "blobs"
@@ -80,8 +88,6 @@ class Checker:
             case events.UploadEnded(update=update, reply=reply) if reply is not None:
                 if reply.status in ("counted", "stale", "round_closed"):
                     self._outcomes.append((update, reply.status))
-            case events.CheckInAnswered(reply=reply) if reply.assignments:
-                self.first_stripes[client_id] = reply.assignments[0].first_stripe
             case events.JobOpened():
                 previous_id, _ = self._client_versions.get(client_id, (event.job_id, -1))
                 if self._cluster.job_ids.index(event.job_id) < self._cluster.job_ids.index(previous_id):
@@ -175,32 +181,59 @@ class Checker:
         contributions = contributors["contributions"]
         if contributors["base"] != self.announcements[job_id, max(version - 2, 0)][0]:
             self.report("P4", f"version {version} counts updates of another base than version {version - 2}")
-        expected_shares = np.zeros(CODE_LENGTH)
-        for stripe_updates in _list_stripe_updates(contributions):
-            # Masked stripes below the minimum are not released. A plain round has more updates than that.
-            for update in stripe_updates if len(stripe_updates) >= MIN_SUM_SIZE else ():
-                index = int(update["client_id"].removeprefix("client-"))
-                expected_shares[index] += 1 / len(stripe_updates) / _STRIPE_COUNT
-        change = self._read_master(job_id, version) - self._read_master(job_id, version, is_previous=True)
-        codes = np.stack([create_update(index, change.size) for index in range(CODE_LENGTH)])
-        shares = codes @ change / np.square(codes).sum(axis=1)
-        if len({item["client_id"] for item in contributions}) < len(contributions) or not np.allclose(
-            shares, expected_shares, atol=_SHARE_TOLERANCE
-        ):
-            self.report(
-                "P2", f"version {version} has the shares {shares.round(2)}, not {expected_shares.round(2)}"
-            )
+        job = self._get_descriptor(self._manifests[self.announcements[job_id, 0][0]]["parent"])
+        if len({item["client_id"] for item in contributions}) < max(len(contributions), job.min_updates):
+            self.report("P2", f"version {version} counts a client twice, or fewer than {job.min_updates}")
+        errors = self._measure_part_errors(job, version, contributions)
+        if np.abs(errors).max() > _PART_TOLERANCE:
+            self.report("P2", f"the clients' parts of version {version} are wrong by {errors.round(2)}")
 
-    def _read_master(self, job_id, version, *, is_previous=False):
+    def _measure_part_errors(self, job, version, contributions):
+        """Subtract the noise and the listed updates from a version's change, and project the rest."""
+        trained, masking = get_block_values(job, job.get_block(version)), job.masking
+        change = self._read_master(job, version) - self._read_master(job, version, is_previous=True)
+        rest = trained.arrange_for_upload(change / job.server_learning_rate, trained.stripe_count)
+        updates = {
+            f"client-{index}": trained.arrange_for_upload(
+                trained.gather(create_update(index, trained.parameter_count)), trained.stripe_count
+            )
+            for index in range(self._cluster.settings.client_count)
+        }
+        released_count = self._count_released_words(job, version, contributions)
+        sums, counts, unit = np.zeros(rest.size), np.zeros(rest.size), 1.0
+        for item in contributions:
+            stop = min(trained.count_words(item.get("stripe_count", trained.stripe_count)), released_count)
+            sums[:stop] += updates[item["client_id"]][:stop]
+            counts[:stop] += 1
+        if job.guarantee is not None:
+            # Every update is scaled to the clipping norm, and the divisor is fixed.
+            counts[:], unit = job.spec.clients_per_round, masking.clip_level * masking.scale / UPDATE_RMS
+            secret, stop = self._noise_secrets[job.job_id], FIRST_VALUE_SUM + rest.size
+            sums += generate_noise(job, secret, version, FIRST_VALUE_SUM, stop) * masking.scale / unit
+        rest = rest * np.maximum(counts, 1) / unit - sums
+        return np.array([update @ rest / (update @ update) for update in updates.values()])
+
+    def _count_released_words(self, job, round_number, contributions):
+        """Return the number of leading values that at least min_sum_size of `contributions` hold."""
+        trained = get_block_values(job, job.get_block(round_number))
+        stripe_counts = sorted(item.get("stripe_count", trained.stripe_count) for item in contributions)
+        min_sum_size = self._cluster.settings.policy.min_sum_size
+        return trained.count_words([0, *stripe_counts][-min(min_sum_size, len(stripe_counts) + 1)])
+
+    def _get_descriptor(self, digest):
+        return decode_message(self._blobs[digest], JobDescriptor)
+
+    def _read_master(self, job, version, *, is_previous=False):
         """Return the master copy of the block that `version` changes, after or before that change."""
-        manifests = [self._manifests[self.announcements[job_id, each][0]] for each in range(version + 1)]
+        manifests = [self._manifests[self.announcements[job.job_id, each][0]] for each in range(version + 1)]
         block = manifests[version]["change"]["block"]
         digest = initial_digest = manifests[0]["blocks"][block]
         for manifest in manifests[1 : version + 1 - is_previous]:
             digest = manifest["change"]["master"] if manifest["change"]["block"] == block else digest
         if digest != initial_digest:
             return np.frombuffer(self._blobs[digest], np.float32)
-        return (np.frombuffer(self._blobs[digest], np.uint16).astype(np.uint32) << 16).view(np.float32)
+        bits = get_block_values(job, block).gather(np.frombuffer(self._blobs[digest], np.uint16))
+        return create_first_master(job, block, digest, 0, bits)
 
     @contextlib.contextmanager
     def observe_replies(self):
@@ -248,32 +281,18 @@ class Checker:
                 self.report("P5", f"round {message.round.round} has two different sums of masks")
 
     def _check_sum_sizes(self, request, body):
-        """The masks of a stripe with too few updates must stay secret. A row has 64 words per stripe."""
+        """The masks of a stripe with too few updates must stay secret. Without noise its words are 0."""
+        job, number = self._get_descriptor(request.round.descriptor_digest), request.round.round
+        start = FIRST_VALUE_SUM + self._count_released_words(job, number, self.releases[request.round])
         words = np.frombuffer(body, np.uint8).reshape(request.stop - request.start, -1)
-        stripes = np.arange(request.start, request.stop) // 64 % _STRIPE_COUNT
-        for stripe, updates in enumerate(_list_stripe_updates(self.releases[request.round])):
-            if 0 < len(updates) < MIN_SUM_SIZE:
-                self._cluster.event_counts["withheld_stripe"] += 1
-                if words[stripes == stripe].any():
-                    self.report(
-                        "P5", f"stripe {stripe} of round {request.round.round} was unmasked for one update"
-                    )
+        if start < request.stop and job.guarantee is None:
+            self._cluster.event_counts["withheld_stripe"] += 1
+            if words[max(start - request.start, 0) :].any():
+                self.report("P5", f"a stripe of round {number} was unmasked for too few updates")
 
     def _check_release(self, reference, release):
         contributions = sorted(release["contributions"], key=lambda item: item["client_id"])
         if self.releases.setdefault(reference, contributions) != contributions:
             self.report("P5", f"round {reference.round} was released with two selections")
-        if len({item["client_id"] for item in contributions}) < MIN_SUM_SIZE:
+        if len({item["client_id"] for item in contributions}) < self._cluster.settings.policy.min_sum_size:
             self.report("P5", f"round {reference.round} was released with {len(contributions)} update")
-
-
-def _list_stripe_updates(contributions):
-    return [
-        [
-            item
-            for item in contributions
-            if (stripe - item.get("first_stripe", 0)) % _STRIPE_COUNT
-            < item.get("stripe_count", _STRIPE_COUNT)
-        ]
-        for stripe in range(_STRIPE_COUNT)
-    ]

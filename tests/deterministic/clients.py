@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 
 import numpy as np
 
@@ -13,13 +14,12 @@ from fedlap.transport.http_client import HttpClient, create_client_context
 from tests.support.trainer import TinyTrainer
 
 UPDATE_RMS = 0.002
-CODE_LENGTH = 16
-"""The most clients. Client i sends row i of a Hadamard matrix, repeated, so updates are orthogonal."""
 
 
 def create_update(client_index, parameter_count):
-    parities = np.array([(client_index & column).bit_count() % 2 for column in range(CODE_LENGTH)])
-    return np.resize(UPDATE_RMS * (1 - 2 * parities), parameter_count).astype(np.float32)
+    """Return random signs, so that the updates of two clients are nearly orthogonal."""
+    signs = np.random.default_rng(client_index).choice([-1, 1], parameter_count)
+    return (UPDATE_RMS * signs).astype(np.float32)
 
 
 class CodeTrainer(TinyTrainer):
@@ -51,7 +51,7 @@ class VirtualTimeLearner(TrainerLearner):
 
     async def train_round(self, plan):
         step_count = 0
-        while plan.should_continue(step_count):
+        while step_count < self._settings.example_count and plan.should_continue(step_count):
             await asyncio.sleep(self._settings.step_seconds)
             step_count += 1
         plan = dataclasses.replace(plan, should_continue=lambda count: count < step_count)
@@ -67,6 +67,8 @@ class ClientProgram:
     step_seconds: float
     observe_event: object
     is_load_hung: bool = False
+    example_count: float = math.inf
+    """A round ends after one step per example."""
 
     async def run(self):
         profile = self.profile

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 import random
 import shutil
 import tempfile
@@ -23,7 +24,7 @@ from fedlap.protocol.job import JobSpec
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.replication.service import ReplicationService
 from fedlap.runtime.config import PeerConfig, update_node_settings
-from tests.deterministic.checks import MIN_SUM_SIZE, Checker
+from tests.deterministic.checks import Checker
 from tests.deterministic.clients import UPDATE_RMS, ClientProgram
 from tests.deterministic.environment import replace_environment
 from tests.deterministic.hosts import Host, get_current_process
@@ -40,7 +41,10 @@ _PROGRAMS = {"coordinator": run_coordinator, "key-holder": run_key_holder, "aggr
 class Settings:
     is_masked: bool = False
     upload_bits: int | str = "auto"
-    """With 8, a masked update has only some of the stripes, and some sums are below the minimum."""
+    """With 8, a masked job trains only some of the stripes."""
+    policy: PrivacyPolicy = PrivacyPolicy(min_sum_size=2, max_epsilon="inf", allow_plain_updates=True)  # noqa: RUF009
+    median_example_count: float = math.inf
+    """Examples per client are log-normal with sigma 1."""
     rounds: int = 8
     train_seconds: float = 8.0
     client_count: int = 6
@@ -100,8 +104,7 @@ class Cluster:
             ]
             for role, count in counts.items()
         }
-        policy = PrivacyPolicy(min_sum_size=MIN_SUM_SIZE, allow_plain_updates=True)
-        initialise_cluster(self.directory, *peers.values(), policy)
+        initialise_cluster(self.directory, *peers.values(), self.settings.policy)
         for role, run_node in _PROGRAMS.items():
             for peer in peers[role]:
                 node_directory = get_node_directory(self.directory, peer.node_id)
@@ -114,7 +117,6 @@ class Cluster:
     async def start_job(self, job_id=JOB_ID):
         settings = self.settings
         spec = JobSpec(
-            server_learning_rate=1,  # The checker reads the contributors' shares from the weights.
             rounds=settings.rounds,
             clients_per_round=settings.clients_per_round,
             local_steps=LOCAL_STEPS,
@@ -140,6 +142,7 @@ class Cluster:
                 self.settings.train_seconds / LOCAL_STEPS * self.random.uniform(0.95, 1.05),
                 functools.partial(self.checker.observe_client_event, name),
                 is_load_hung=index < self.settings.hung_client_count,
+                example_count=self.settings.median_example_count * random.Random(index).lognormvariate(0, 1),
             )
             self._add_host(name, program.run).start_process()
             await asyncio.sleep(2.0 if index + 1 == self.settings.hung_client_count else 0.01)

@@ -1,6 +1,6 @@
 """Planted bugs: edits of the shipped source, each of which one check of the simulation must catch."""
 
-from fedlap.aggregation import stripes
+from fedlap.aggregation import masked
 from fedlap.client.state.check_ins import CheckIns
 from fedlap.client.state.job import JobState
 from fedlap.coordinator.api.operator_api import OperatorApi
@@ -49,7 +49,7 @@ MUTATIONS = {
         "await self.write_state(self.state.put_job(job))",
         "self.state = self.state.put_job(job)",
     ),
-    "stripe_below_the_minimum": Mutation(stripes, "count_released_updates", "(min_sum_size - 1)", "0"),
+    "stripe_below_the_minimum": Mutation(masked, "count_released_stripes", "[min_sum_size - 1]", "[0]"),
     "release_below_the_minimum": Mutation(
         RoundLedger,
         "create_release",

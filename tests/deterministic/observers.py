@@ -43,7 +43,9 @@ async def request_other_releases(cluster):
     checker = cluster.checker
 
     async def request_release(url, reference, updates):
-        request = key_holder_api.ReleaseRequest(reference, msgspec.convert(updates, tuple[Contribution, ...]))
+        request = key_holder_api.ReleaseRequest(
+            reference, msgspec.convert(updates, tuple[Contribution, ...]), "0" * 64
+        )
         with contextlib.suppress(FedlapError):
             await http.request_json("POST", url + key_holder_api.RELEASE_PATH, request, timeout_seconds=5.0)
         cluster.event_counts["release_request"] += 1

@@ -27,7 +27,7 @@ async def run_random_faults(cluster):
 
 
 def run_seed(seed, mutation_name=None):
-    """Return the finished Cluster. Odd seeds are masked, half of them with partial updates."""
+    """Return the finished Cluster. Odd seeds are masked, half of them on a part of each block."""
     with apply_mutation(MUTATIONS[mutation_name]) if mutation_name else nullcontext():
         settings = Settings(is_masked=seed % 2 == 1, rounds=FAULT_ROUNDS + 1)
         if seed % 4 == 3:

@@ -13,7 +13,7 @@ from tests.deterministic.test_partial_failures import create_schedule, find_lead
 from tests.replication.simulation.mutations import apply_mutation
 
 MASKED = Settings(is_masked=True, rounds=2)
-STRIPED = Settings(is_masked=True, rounds=2, upload_bits=8, client_count=7, clients_per_round=6)
+PARTIAL = Settings(is_masked=True, rounds=4, client_count=4)
 PLAIN = Settings(rounds=5)
 
 
@@ -43,18 +43,16 @@ def test_one_seed_gives_one_execution():
     assert first.random.getstate() == second.random.getstate()
 
 
-async def lose_clients_of_the_same_stripes(cluster):
-    """Each update has 10 stripes. Of the clients that would send stripe 0, all but one fail."""
+async def slow_all_clients_but_one(cluster):
+    """Once they have measured their links, only the fast client sends the last stripes."""
     await cluster.start()
-    await asyncio.sleep(4.0)
-    first_stripes = cluster.checker.first_stripes
-    for client_id in [key for key, stripe in first_stripes.items() if -stripe % 16 < 10][1:]:
-        await cluster.kill_host(cluster.network.hosts[client_id])
-    await cluster.wait_for_version(1)
+    for host in cluster.list_hosts("client")[1:]:
+        host.uplink.set_rate(1500)
+    await cluster.finish_job()
 
 
 def test_stripes_below_the_minimum_sum_size_stay_masked():
-    cluster = run_simulation(lose_clients_of_the_same_stripes, 0, STRIPED)
+    cluster = run_simulation(slow_all_clients_but_one, 0, PARTIAL)
     assert not cluster.checker.violations and cluster.event_counts["withheld_stripe"] > 0
 
 
@@ -148,7 +146,7 @@ def test_round_has_one_release_when_all_who_know_of_it_fail(fault):
         ("contributors_name_another_base", "P4", run_without_faults, PLAIN),
         ("second_release", "P5", run_without_faults, MASKED),
         ("release_below_the_minimum", "P5", run_without_faults, MASKED),
-        ("stripe_below_the_minimum", "P5", lose_clients_of_the_same_stripes, STRIPED),
+        ("stripe_below_the_minimum", "P5", slow_all_clients_but_one, PARTIAL),
         ("release_is_not_durable", "P5", create_release_schedule(faults.empty_disk), MASKED),
         ("unconfirmed_reads", "current reads", read_from_a_deposed_leader, PLAIN),
         (
