@@ -1,10 +1,11 @@
 """Run scenarios/overload.toml with an aggregator that gets only a share of one core, as under a CPU quota.
 
-python benchmarks/overload.py --cpu-share 0.25
+python benchmarks/overload.py --cpu-share 0.1
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import subprocess
 import sys
@@ -18,8 +19,9 @@ QUOTA_PERIOD_SECONDS = 0.05
 
 
 def count_connections(process):
-    rows = Path(f"/proc/{process.pid}/net/tcp").read_text().splitlines()
-    return sum(row.split()[3] == "01" for row in rows)
+    """Return the established TCP connections of the process's network namespace."""
+    tables = Path(f"/proc/{process.pid}/net").glob("tcp*")
+    return sum(table.read_text().count(" 01 ") for table in tables)
 
 
 def find_serving_aggregator(simulation, min_connection_count):
@@ -32,7 +34,7 @@ def find_serving_aggregator(simulation, min_connection_count):
 
 def throttle_process(process, cpu_share):
     """Pin `process` to one core and stop it periodically until it exits. Return its peak connection count."""
-    peak_count, cpu = 0, process.cpu_num()
+    peak_count, cpu, periods = 0, process.cpu_num(), itertools.count()
     with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
         for thread in process.threads():
             psutil.Process(thread.id).cpu_affinity([cpu])
@@ -40,7 +42,8 @@ def throttle_process(process, cpu_share):
             process.suspend()
             try:
                 resume_at = time.monotonic() + QUOTA_PERIOD_SECONDS * (1 - cpu_share)
-                peak_count = max(peak_count, count_connections(process))
+                if next(periods) % 20 == 0:
+                    peak_count = max(peak_count, count_connections(process))
                 time.sleep(max(resume_at - time.monotonic(), 0))
             finally:
                 process.resume()
@@ -50,7 +53,7 @@ def throttle_process(process, cpu_share):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--cpu-share", type=float, default=0.25)
+    parser.add_argument("--cpu-share", type=float, default=0.1)
     parser.add_argument("--output-dir", type=Path, default=Path("runs/overload"))
     arguments, simulate_options = parser.parse_known_args()
     command = [

@@ -1,6 +1,8 @@
 import asyncio
+import contextlib
 import errno
 import os
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -266,3 +268,20 @@ async def test_metrics_count_replies(leader, tmp_path):
         text = await response.text()
     assert 'fedlap_aggregator_upload_replies_total{status="received"} 1.0' in text
     assert "fedlap_aggregator_updates 1.0" in text
+
+
+@pytest.mark.parametrize(
+    "target", ["rounds.plan_fold", "state.check_continuously", "accumulator.Segment._update_sums"]
+)
+async def test_unexpected_error_in_a_rounds_task_ends_the_aggregator(tmp_path, monkeypatch, target):
+    mock_type = mock.AsyncMock if "check" in target else mock.Mock
+    monkeypatch.setattr(f"fedlap.aggregator.{target}", mock_type(side_effect=ZeroDivisionError))
+    with pytest.raises(ExceptionGroup) as failure:
+        async with run_aggregators(tmp_path) as leader:
+            (task,) = (task for task in asyncio.all_tasks() if task.get_coro().__name__ == "run_aggregator")
+            with contextlib.suppress(UnavailableError):
+                await leader.start_job()
+                for index in range(4):
+                    await leader.send_upload(f"client-{index}", 1, leader.create_payload(1, index))
+            await asyncio.wait([task], timeout=10)
+    assert failure.group_contains(ZeroDivisionError)

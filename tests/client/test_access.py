@@ -45,7 +45,7 @@ async def test_refused_requests_share_one_call_and_a_transfer_waits_for_no_secon
     await asyncio.gather(*(tokens.replace_token(REFUSAL, sent_at) for _ in range(3)))
     assert tokens.get_token("https://any") == second
     with pytest.raises(UnavailableError):
-        await tokens.replace_token(REFUSAL, time.monotonic(), should_wait=False)
+        await tokens.replace_token(REFUSAL, time.monotonic())
 
 
 async def test_unchanged_profile_or_another_clients_token_ends_the_client(job: TinyJob) -> None:

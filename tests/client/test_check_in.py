@@ -6,7 +6,13 @@ import pytest
 
 from fedlap.client import ModelLoadError, events
 from fedlap.client.state import operations as ops
-from fedlap.protocol.errors import IntegrityError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import (
+    ForbiddenError,
+    IntegrityError,
+    InvalidInputError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from tests.client.machine import AGGREGATORS, COORDINATOR_URLS, Driver, create_chain
 
 
@@ -43,8 +49,23 @@ def test_every_server_is_asked_once_before_a_backoff() -> None:
 
 
 def test_refused_token_ends_the_client() -> None:
+    driver = Driver(create_chain(0)).start()
     with pytest.raises(UnauthenticatedError, match="revoked"):
-        Driver(create_chain(0)).start().end(ops.SendCheckIn, error=UnauthenticatedError("revoked"))
+        for _ in COORDINATOR_URLS:
+            driver.end(ops.SendCheckIn, error=UnauthenticatedError("revoked"))
+
+
+@pytest.mark.parametrize("error_type", [UnauthenticatedError, ForbiddenError, InvalidInputError])
+def test_one_servers_refusal_does_not_end_the_client(error_type) -> None:
+    driver = Driver(create_chain(0)).start()
+    driver.announce(0)
+    refusing_url = driver.get_running(ops.SendCheckIn).url
+    for _ in range(20):
+        is_refusing = driver.get_running(ops.SendCheckIn).url == refusing_url
+        driver.end(ops.SendCheckIn, error=(error_type if is_refusing else UnavailableError)("refused"))
+        driver.wake()
+    driver.announce(0, {1: None})
+    assert driver.train_round() == 1
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -2,6 +2,7 @@
 
 from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import UploadReply
+from fedlap.protocol.errors import UnauthenticatedError
 from tests.client.machine import Driver, create_chain
 
 
@@ -31,3 +32,24 @@ def test_deferred_update_stays_with_its_aggregator() -> None:
     driver.end(ops.SendUpdate, UploadReply("partial", "i0", 1000))
     assert driver.get_running(ops.SendUpdate).ranges == ((1000, 10**7),)
     assert len({send.aggregator for send in driver.list_started(ops.SendUpdate)}) == 1
+
+
+def test_update_moves_on_from_an_aggregator_that_refuses_the_token() -> None:
+    driver = start_uploading_client()
+    first = driver.get_running(ops.SendUpdate)
+    driver.end(ops.SendUpdate, error=UnauthenticatedError("the token has expired"))
+    second = driver.get_running(ops.SendUpdate)
+    assert second.update is first.update and second.aggregator != first.aggregator
+
+
+def test_update_with_a_refused_envelope_is_sent_again_until_its_round_is_committed() -> None:
+    driver = start_uploading_client()
+    for _ in range(6):
+        driver.end(ops.SendUpdate, UploadReply("invalid", "i0", reason="envelope"))
+        assert 20 <= driver.get_running(ops.Sleep).seconds <= 120
+        driver.end(ops.Sleep)
+        driver.end(ops.SendUpdate, UploadReply("partial", "i0"))
+        assert driver.get_running(ops.SendUpdate).ranges == ((0, 10**7),)
+    assert len(driver.list_started(ops.EncodeUpdate)) == 1
+    driver.announce(4, {5: None})
+    assert not driver.updates

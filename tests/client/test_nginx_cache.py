@@ -10,7 +10,13 @@ from aiohttp import web
 from fedlap.client import events
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.device_messages import BLOB_PATH
-from fedlap.protocol.errors import ForbiddenError, NotFoundError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import (
+    FedlapError,
+    ForbiddenError,
+    NotFoundError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.transport.http_client import HttpClient, create_client_context
@@ -46,12 +52,11 @@ async def test_cache_serves_devices_from_one_origin_copy_and_refuses_everybody_e
             ):
                 return await response.read()
 
-        async def is_refused(path: str, token: str, error_type: type[Exception]) -> bool:
-            with contextlib.suppress(UnavailableError):
-                try:
-                    await fetch_from_cache(path, token)
-                except error_type:
-                    return True
+        async def is_refused(path: str, token: str, error_type: type[FedlapError]) -> bool:
+            try:
+                await fetch_from_cache(path, token)
+            except FedlapError as error:
+                return isinstance(error, error_type) or f"status {error_type.http_status}" in str(error)
             return False
 
         async with run_nginx("nginx.conf", tmp_path / "nginx", cluster.directory, port):

@@ -16,9 +16,8 @@ from fedlap.client import events, executor
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.client.state.links import ConnectionTuner
 from fedlap.client.upload.request import UploadRequest
-from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import UnavailableError
-from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.http_client import HttpClient, create_client_context, read_reply
 from tests.client.job import TinyJob
 from tests.support.clients import Device, run_devices
 from tests.support.cluster import wait_until
@@ -90,10 +89,10 @@ class ProxiedHttpClient(HttpClient):
 async def proxy(monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Proxy]:
     """Also shortens the announced stall timeout, to keep the test quick."""
 
-    def decode_reply(*arguments: Any) -> Any:
-        return msgspec.structs.replace(decode_message(*arguments), stall_timeout_seconds=0.5)
+    async def read_shortened_reply(*arguments: Any) -> Any:
+        return msgspec.structs.replace(await read_reply(*arguments), stall_timeout_seconds=0.5)
 
-    monkeypatch.setattr(executor, "decode_message", decode_reply)
+    monkeypatch.setattr(executor, "read_reply", read_shortened_reply)
     with contextlib.closing(Proxy()) as proxy:
         yield proxy
 

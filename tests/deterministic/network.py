@@ -91,7 +91,7 @@ class Endpoint(asyncio.Transport):
             self._protocol.connection_made(self)
             self._read_segments()
 
-    def mark_authenticated(self):
+    def mark_authenticated(self, subject):
         pass
 
     def setsockopt(self, *arguments):

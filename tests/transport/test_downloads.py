@@ -82,6 +82,13 @@ async def test_download_is_verified(servers, source, target):
     assert [path.name for path in target.directory.iterdir()] == [empty_digest]
 
 
+async def test_head_ignores_range(servers, source):
+    node, digest = await servers.start_node(create_blob_routes(source)), source.write_blob(CONTENT)
+    url = f"{node.config.url}/node/blobs/{digest}"
+    async with node.http.request("HEAD", url, headers={"Range": "bytes=10-"}) as response:
+        assert (response.status, response.content_length) == (200, len(CONTENT))
+
+
 async def test_stalled_reader_is_disconnected(servers, source, monkeypatch):
     monkeypatch.setattr(transfers, "STALL_TIMEOUT_SECONDS", 0.1)
     with source.get_path("0" * 64).open("wb") as file:

@@ -8,12 +8,16 @@ import socket
 import ssl
 
 import pytest
+import uvloop
 from aiohttp import web
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.runtime.config import update_node_settings
-from fedlap.transport.tls import listener
-from tests.support.cluster import wait_until
+from fedlap.runtime.logs import configure_logging
+from fedlap.transport import request_pacer
+from fedlap.transport.server import get_identity
+from fedlap.transport.tls import connection, listener
+from tests.support.cluster import create_http_client, wait_until
 from tests.transport.raw_peer import HEALTH_REQUEST, ROUTES, RawPeer, create_upload_header, read_reply
 
 
@@ -86,6 +90,61 @@ async def test_connections_without_a_token_give_way_at_the_connection_limit(serv
         await wait_until(lambda: count_connections(node) <= 4, 30)
     writer.write(HEALTH_REQUEST)
     assert await read_reply(reader) == (200, b"ok\n")
+
+
+async def test_one_subjects_connections_give_way_at_the_connection_limit(servers, monkeypatch):
+    monkeypatch.setattr(listener, "_get_max_connection_count", lambda: 8)
+    monkeypatch.setattr(connection, "MAX_EXEMPT_CONNECTIONS_PER_SUBJECT", 3, raising=False)
+    node = await servers.start_node([web.get("/v1/ping", lambda request: asyncio.sleep(0, web.Response()))])
+    peers = []
+    async with asyncio.timeout(10):
+        for _ in range(20):
+            peers.append(await servers.send_header(node, "GET /v1/ping", ""))
+            await read_reply(peers[-1][0])
+        await node.http.request_json("GET", node.config.url + "/healthz", timeout_seconds=30)
+    for reader, writer in peers[:3]:
+        writer.write(HEALTH_REQUEST)
+        assert await read_reply(reader) == (200, b"ok\n")
+
+
+async def test_requests_above_a_subjects_rate_wait_while_others_are_served(servers, monkeypatch):
+    async def record_subject(request):
+        subjects.append(get_identity(request).subject)
+        return web.Response()
+
+    monkeypatch.setattr(request_pacer, "MAX_REQUESTS_PER_SECOND", 2)
+    node, subjects = await servers.start_node([web.get("/v1/ping", record_subject)]), []
+    for _ in range(100):
+        await servers.send_header(node, "GET /v1/ping", "")
+    async with create_http_client(servers.directory, "device", "subject-2") as http:
+        await http.request_json("GET", node.config.url + "/v1/ping", timeout_seconds=30)
+    assert 2 <= subjects.index("subject-2") < 50
+
+
+@pytest.mark.parametrize("status", [400, 401, 403, 409])
+async def test_refusal_without_an_error_reply_is_temporary(servers, status):
+    response = web.Response(status=status, text="<html>a proxy's page</html>")
+    node = await servers.start_node([web.get("/node/page", lambda request: asyncio.sleep(0, response))])
+    with pytest.raises(UnavailableError, match=f"status {status}"):
+        await node.http.request_json("GET", node.config.url + "/node/page", timeout_seconds=60)
+
+
+def test_write_to_a_closed_connection_logs_no_traceback(caplog):
+    """uvloop's TLS layer makes such a write if a reset arrives while its reading is being resumed."""
+
+    async def write_after_close():
+        loop = asyncio.get_running_loop()
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            transport, _ = await loop.create_connection(asyncio.Protocol, *server.getsockname())
+        transport.abort()
+        await asyncio.sleep(0.01)
+        loop.call_soon(transport.write, b"record")
+        loop.call_soon(int, "another error")
+        await asyncio.sleep(0.01)
+
+    configure_logging()
+    uvloop.run(write_after_close())
+    assert [record.exc_info[0] for record in caplog.records] == [ValueError]
 
 
 async def test_exhausted_descriptors_are_a_temporary_failure(servers):

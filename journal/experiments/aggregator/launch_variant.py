@@ -58,7 +58,7 @@ async def send_with_aiohttp(request, descriptor, start, stop):
 
 def use_aiohttp(has_low_water_mark):
     server.listen_tls = listen_with_asyncio
-    access.get_connection = lambda request: types.SimpleNamespace(mark_authenticated=lambda: None)
+    access.get_connection = lambda request: types.SimpleNamespace(mark_authenticated=lambda subject: None)
     uploads.receive_body = functools.partial(receive_with_aiohttp, has_low_water_mark=has_low_water_mark)
     file_response._send_range = send_with_aiohttp
 

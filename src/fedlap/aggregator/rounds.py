@@ -157,6 +157,9 @@ class OpenRound:
                 return_exceptions=True,
             )
             for error in filter(None, results):
+                # After a lack of resources, the next pass folds the segment again.
+                if not isinstance(error, OSError | MemoryError):
+                    raise error
                 logger.error("fold failed", exc_info=error, extra={"round": self.number})
             # No segment contains these any more, and no later plan includes them.
             self._delete_uploads(discarded)

@@ -66,6 +66,7 @@ async def run_aggregator(directory: Path) -> None:
         address = AggregatorAddress(node.config.node_id, node.config.url, state.incarnation)
         async with serve_routes(node, routes, lambda: state.view is not None), asyncio.TaskGroup() as tasks:
             tasks.create_task(coordinators.register_continuously(address))
+            tasks.create_task(state.watch_round_tasks())
             tasks.create_task(downloads.prefetch_continuously())
 
 

@@ -46,6 +46,7 @@ class AggregatorState:
         self._executor = executor
         self._key_holders = node.key_holders
         self._round_tasks: dict[int, asyncio.Task[None]] = {}
+        self._ended_tasks: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
         self._loading_catalog: JobCatalog | None = None
         self._view_lock = asyncio.Lock()
 
@@ -89,6 +90,10 @@ class AggregatorState:
             self.fence.observe_view(view.epoch, view.job.job_id if view.job else None, self.rounds)
             self.changed.notify()
 
+    async def watch_round_tasks(self) -> None:
+        """Raise the error that ends a round's task. The process must exit, so that its clients move."""
+        (await self._ended_tasks.get()).result()
+
     def close(self) -> None:
         self._update_rounds(None, ())
 
@@ -127,3 +132,8 @@ class AggregatorState:
                     check_continuously(open_round, self._key_holders),
                 )
             )
+            self._round_tasks[number].add_done_callback(self._record_task_end)
+
+    def _record_task_end(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            self._ended_tasks.put_nowait(task)

@@ -18,7 +18,8 @@ __all__ = ["AccessProfile", "TokenHook", "TokenSource", "create_profile_reader",
 TokenHook = Callable[[], str | AccessProfile]
 """Returns a new token, or a profile with a new token and credential. It runs on a thread and may block.
 
-It raises UnauthenticatedError to end the client. After any other error it is called again later.
+It raises UnauthenticatedError if it has none, which ends a client that the service refuses. After any
+other error it is called again later.
 """
 
 _RETRY_RANGE_SECONDS = (1.0, 600.0)
@@ -49,49 +50,54 @@ class TokenSource:
         self._backoff = Backoff(*_RETRY_RANGE_SECONDS)
         self._refreshed_at = self._next_refresh_at = -float("inf")
         self._refresh: asyncio.Future[str | AccessProfile] | None = None
+        self._final_reason: str | None = None
         self._lock = asyncio.Lock()
 
     def get_token(self, origin: str) -> str:
         return self._token
 
-    async def replace_token(
-        self, error: UnauthenticatedError, sent_at: float, should_wait: bool = True
-    ) -> None:
+    async def replace_token(self, error: UnauthenticatedError, sent_at: float) -> None:
         """Return once the token is newer than the one that a request sent at `sent_at`.
 
-        Without should_wait, raise UnavailableError instead of waiting out the backoff.
+        Raise UnavailableError if a later call of the hook may bring one, and else UnauthenticatedError.
         """
         if self._hook is None:
             raise error
-        is_backing_off = self._refresh is None and time.monotonic() < self._next_refresh_at
-        if is_backing_off and not should_wait and self._refreshed_at < sent_at:
-            raise UnavailableError(str(error))
         async with self._lock:
-            if sent_at - self._refreshed_at > _RETRY_RANGE_SECONDS[1]:
+            if sent_at - self._next_refresh_at > _RETRY_RANGE_SECONDS[1]:
                 self._backoff.reset()
-            while self._refreshed_at < sent_at:
-                if self._refresh is None:
-                    await asyncio.sleep(max(self._next_refresh_at - time.monotonic(), 0))
-                    logger.info("asking for a new token: %s", error)
-                    self._next_refresh_at = time.monotonic() + self._backoff.compute_delay()
-                    self._refresh = asyncio.ensure_future(asyncio.to_thread(self._hook))
+            if (
+                self._refresh is None
+                and self._refreshed_at < sent_at
+                and self._next_refresh_at <= time.monotonic()
+            ):
+                logger.info("asking for a new token: %s", error)
+                self._next_refresh_at = time.monotonic() + self._backoff.compute_delay()
+                self._refresh = asyncio.ensure_future(asyncio.to_thread(self._hook))
+            if self._refresh is not None:
                 # If this request is cancelled, the next one takes over the running call.
                 await asyncio.wait([self._refresh])
                 refresh, self._refresh = self._refresh, None
-                self._adopt_result(refresh, error)
+                self._final_reason = self._adopt_result(refresh)
+        if self._refreshed_at < sent_at and self._final_reason:
+            raise UnauthenticatedError(f"{error}; {self._final_reason}")
+        if self._refreshed_at < sent_at:
+            raise UnavailableError(str(error))
 
-    def _adopt_result(self, refresh: asyncio.Future[str | AccessProfile], refusal: Exception) -> None:
+    def _adopt_result(self, refresh: asyncio.Future[str | AccessProfile]) -> str | None:
+        """Return the reason if the hook has no token for this client."""
         try:
             result = refresh.result()
             token = result if isinstance(result, str) else result.token
             client_id = read_unverified_claims(token).sub
         except UnauthenticatedError as error:
-            raise UnauthenticatedError(f"{refusal}; {error}") from error
+            return str(error) or "refresh_token has no token"
         except Exception as error:
             logger.warning("refresh_token failed, and is called again later: %r", error)
-            return
+            return None
         if client_id != self.client_id:
-            raise UnauthenticatedError(f"the new token is for {client_id}, not for {self.client_id}")
+            return f"the new token is for {client_id}, not for {self.client_id}"
         self._token, self._refreshed_at = token, time.monotonic()
         if isinstance(result, AccessProfile) and result.privacy is not None:
             self.credential = result.privacy.credential
+        return None

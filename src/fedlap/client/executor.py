@@ -20,10 +20,9 @@ from fedlap.client.state.pacing import StepProgress
 from fedlap.client.upload.attempt import UploadAttempt
 from fedlap.failpoints import reach_step
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckInReply
-from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import UnauthenticatedError
-from fedlap.transport.http_client import JSON_HEADERS, HttpClient
-from fedlap.transport.streams import read_limited
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import UnauthenticatedError, UnavailableError
+from fedlap.transport.http_client import JSON_HEADERS, HttpClient, read_reply
 
 logger = logging.getLogger(__name__)
 
@@ -51,17 +50,20 @@ class Executor:
         self._download_tuner, self._upload_tuner = ConnectionTuner(), ConnectionTuner()
 
     async def execute(self, operation: ops.Operation) -> object:
-        while True:
-            started_at = time.monotonic()
-            try:
-                return await self._dispatch(operation)
-            except UnauthenticatedError as error:
-                if self._tokens is None:
-                    raise
-                # A transfer has other servers to try, should only this one refuse every token.
-                await self._tokens.replace_token(error, started_at, isinstance(operation, ops.SendCheckIn))
-                if self._tokens.credential is not None:
-                    self._feed_input(ops.CredentialChanged(self._tokens.credential))
+        started_at = time.monotonic()
+        try:
+            return await self._dispatch(operation)
+        except UnauthenticatedError as error:
+            if self._tokens is None:
+                raise
+            await self._tokens.replace_token(error, started_at)
+        if self._tokens.credential is not None:
+            self._feed_input(ops.CredentialChanged(self._tokens.credential))
+        try:
+            return await self._dispatch(operation)
+        except UnauthenticatedError as error:
+            # Only this server may refuse every token, so the machine tries another.
+            raise UnavailableError(str(error)) from None
 
     async def _dispatch(self, operation: ops.Operation) -> object:
         reporters = (self._report_event, self._feed_input)
@@ -187,6 +189,6 @@ class Executor:
             timeout=timeout,
             auto_decompress=True,
         ) as response:
-            reply = decode_message(await read_limited(response.content, _MAX_REPLY_BYTES), CheckInReply)
+            reply = await read_reply(response, CheckInReply, _MAX_REPLY_BYTES)
         self._report_event(CheckInAnswered(operation.url, reply))
         return reply

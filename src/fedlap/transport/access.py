@@ -5,13 +5,15 @@ from collections.abc import Collection
 from aiohttp import web
 
 from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError
-from fedlap.security.roles import Role
+from fedlap.security.roles import NODE_ROLES, Role
 from fedlap.security.tokens import Identity, TokenVerifier
 from fedlap.transport.request_body import get_connection
+from fedlap.transport.request_pacer import RequestPacer
 
 PUBLIC = None
 """The `roles` of a route that needs no token."""
 IDENTITY_KEY = web.RequestKey("identity", Identity)
+PACER_KEY = web.AppKey("pacer", RequestPacer)
 
 _DEFAULT_ROLES: dict[str, Role] = {"v1": "device", "node": "coordinator", "operator": "operator"}
 
@@ -29,8 +31,11 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         if roles is not PUBLIC:
-            request[IDENTITY_KEY] = _authorise_request(request, verifier, roles)
-            get_connection(request).mark_authenticated()
+            request[IDENTITY_KEY] = identity = _authorise_request(request, verifier, roles)
+            is_node = identity.role in NODE_ROLES
+            get_connection(request).mark_authenticated(None if is_node else identity.subject)
+            if not is_node:
+                await request.app[PACER_KEY].wait_for_admission(identity.subject)
         return await route.handler(request)
 
     return web.RouteDef(route.method, route.path, handle_request, options)

@@ -189,14 +189,27 @@ class HttpClient:
             await copy_to_blob(response.content, writer)
 
 
+async def read_reply(
+    response: aiohttp.ClientResponse, reply_type: type[MessageT], max_size_bytes: int
+) -> MessageT:
+    """Raise UnavailableError for a body of another type, such as a proxy's maintenance page."""
+    try:
+        return decode_message(await read_limited(response.content, max_size_bytes), reply_type)
+    except InvalidInputError as error:
+        raise UnavailableError(
+            f"{response.url} did not answer with a {reply_type.__name__}: {error}"
+        ) from None
+
+
 async def _read_error(response: aiohttp.ClientResponse) -> FedlapError:
     try:
         reply = decode_message(await read_limited(response.content, _MAX_ERROR_SIZE_BYTES), ErrorReply)
     except InvalidInputError:
-        # The reply to a HEAD request, or one from a proxy, has no ErrorReply.
+        # The reply to a HEAD request has no ErrorReply. Nor has a proxy's, whose refusal may be temporary.
         retry_after = response.headers.get("Retry-After", "")
+        status = response.status if response.method == "HEAD" or response.status == 404 else None
         reply = ErrorReply(
-            next((type_.code for type_ in _ERROR_TYPES if type_.http_status == response.status), ""),
+            next((type_.code for type_ in _ERROR_TYPES if type_.http_status == status), ""),
             f"{response.method} {response.url} returned status {response.status}",
             float(retry_after) if retry_after.isdecimal() else None,
         )

@@ -18,9 +18,10 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.security.tokens import Identity
-from fedlap.transport.access import IDENTITY_KEY
+from fedlap.transport.access import IDENTITY_KEY, PACER_KEY
 from fedlap.transport.header_limit import HeaderLimitingHandler
 from fedlap.transport.middleware import create_middleware
+from fedlap.transport.request_pacer import RequestPacer
 from fedlap.transport.streams import read_limited
 from fedlap.transport.tls.listener import listen_tls
 
@@ -43,6 +44,7 @@ async def serve_https(
     metrics: CollectorRegistry,
 ) -> AsyncIterator[None]:
     application = web.Application(middlewares=[create_middleware(metrics)])
+    application[PACER_KEY] = RequestPacer()
     application.add_routes(routes)
     runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
     await runner.setup()

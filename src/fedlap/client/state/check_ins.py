@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedlap.client.state.operations import Ended, SendCheckIn, Sleep
 from fedlap.protocol.device_messages import MAX_WAIT_SECONDS, CheckIn, CheckInReply, RecordPosition
-from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.runtime.retry import Backoff
 
 logger = logging.getLogger(__name__)
@@ -33,6 +33,8 @@ class CheckIns:
         self._coordinator_urls = coordinator_urls
         self._url = random.choice(coordinator_urls)
         self._failed_urls: tuple[str, ...] = ()
+        self._refusals: tuple[Exception, ...] = ()
+        """The errors of _failed_urls that a retry with the same token would not change."""
         self._backoff: Backoff | None = None
         self._timeout_factor = 1.0
 
@@ -70,13 +72,13 @@ class CheckIns:
             return None
         try:
             self.reply = self._check_order(ended.get_result(), *verified_head)
-        except (UnavailableError, NotFoundError) as error:
+        except FedlapError as error:
             is_routine = self.reply.aggregators or getattr(error, "leader_url", None)
             logger.log(logging.DEBUG if is_routine else logging.INFO, "retrying: %s", error)
             self._choose_next_server(error, aggregator_urls)
             return None
         self.position = self.reply.position or self.position
-        self._failed_urls, self._backoff, self._timeout_factor = (), None, 1.0
+        self._failed_urls, self._refusals, self._backoff, self._timeout_factor = (), (), None, 1.0
         # A client without an open connection chooses again, so that a restarted aggregator gets its share.
         urls = [item.url for item in self.reply.aggregators if not item.is_draining]
         if urls and not (self.reply.is_invited and self._url in urls):
@@ -102,11 +104,16 @@ class CheckIns:
             # A server that a whole cohort connects to is slow, and each retry costs it a handshake.
             self._timeout_factor = min(1.5 * self._timeout_factor, _MAX_TIMEOUT_SECONDS)
         self._failed_urls += (self._url,)
+        if not isinstance(error, UnavailableError | NotFoundError):
+            self._refusals += (error,)
         coordinator_urls = random.sample(self._coordinator_urls, len(self._coordinator_urls))
         urls = [url for url in (getattr(error, "leader_url", None), *aggregator_urls) if url]
         urls += coordinator_urls
         if untried_urls := [url for url in urls if url not in self._failed_urls]:
             self._url = untried_urls[0]
+        elif len(self._refusals) >= min(len(self._failed_urls), 2):
+            # One server's refusal may be due to its clock or its configuration.
+            raise self._refusals[0]
         else:
-            self._url, self._failed_urls = urls[0], ()
+            self._url, self._failed_urls, self._refusals = urls[0], (), ()
             self.operation = Sleep(self._backoff.compute_delay(getattr(error, "retry_after_seconds", None)))

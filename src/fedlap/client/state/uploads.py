@@ -8,12 +8,13 @@ from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SendUpdate, Sleep
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import AggregatorAddress, Assignment, UploadReply
-from fedlap.protocol.errors import FedlapError, ForbiddenError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import FedlapError, ForbiddenError, UnavailableError
 from fedlap.runtime.retry import Backoff
 
 logger = logging.getLogger(__name__)
 
 _MAX_ATTEMPTS_WITHOUT_PROGRESS = 2
+_MAX_RESTART_STALL_TIMEOUTS = 8
 
 
 class Delivery:
@@ -25,7 +26,7 @@ class Delivery:
         self.operation: SendUpdate | Sleep | None = None
         self._ranges: tuple[tuple[int, int], ...] = ((0, update.payload.size_bytes),) if is_new else ()
         self._aggregator: AggregatorAddress | None = None
-        self._attempt_count = self._held_bytes = self._move_count = 0
+        self._attempt_count = self._held_bytes = self._move_count = self._restart_count = 0
         self._backoff: Backoff | None = None
 
     def advance(self, servers: ServerDirectory, now: float, usual_rate: float | None = None) -> None:
@@ -45,7 +46,7 @@ class Delivery:
         self.operation, error = None, ended.error
         if isinstance(ended.operation, Sleep):
             return None
-        if isinstance(error, ForbiddenError | UnauthenticatedError | OSError):
+        if isinstance(error, ForbiddenError | OSError):
             return error
         if isinstance(error, FedlapError):
             # A stall or a refusal is the aggregator's fault. A broken connection may be the link's.
@@ -68,6 +69,12 @@ class Delivery:
         if self._attempt_count >= _MAX_ATTEMPTS_WITHOUT_PROGRESS:
             self._move(UnavailableError(f"the upload does not get past {held_bytes} bytes"), servers, now)
         return None
+
+    def restart_later(self, servers: ServerDirectory) -> None:
+        self._restart_count += 1
+        self._ranges, self._attempt_count, self._held_bytes = (), 0, 0
+        factor = min(2**self._restart_count, _MAX_RESTART_STALL_TIMEOUTS)
+        self.operation = Sleep(Backoff().compute_delay(factor * servers.stall_timeout_seconds))
 
     def _move(self, error: FedlapError, servers: ServerDirectory, now: float) -> None:
         assert self._aggregator is not None
@@ -136,6 +143,9 @@ class Upload:
         outcome = self.delivery.handle(ended, servers, now)
         if isinstance(outcome, UploadReply) and outcome.status == "received":
             self.receipt = (outcome.incarnation, servers.aggregator_list_version)
+        elif isinstance(outcome, UploadReply) and outcome.reason == "envelope":
+            # The key holders' clock may be wrong. Training again would cost privacy budget.
+            self.delivery.restart_later(servers)
         elif outcome is not None:
             self.local_operation = DeleteUpdate(self.delivery.update)
         if isinstance(outcome, Exception):

@@ -24,10 +24,8 @@ from fedlap.protocol.device_messages import (
     UPLOAD_PATH,
     UploadReply,
 )
-from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import UnavailableError
-from fedlap.transport.http_client import HttpClient
-from fedlap.transport.streams import read_limited
+from fedlap.transport.http_client import HttpClient, read_reply
 
 _CHUNK_BYTES = 128 * 1024
 _MAX_REPLY_BYTES = 64 * 1024
@@ -124,7 +122,7 @@ class UploadRequest(aiohttp.Payload):
         try:
             async with http.request(method, url, headers=headers, data=body, timeout=_NO_TIMEOUT) as response:
                 self.response_headers = response.headers
-                reply = decode_message(await read_limited(response.content, _MAX_REPLY_BYTES), UploadReply)
+                reply = await read_reply(response, UploadReply, _MAX_REPLY_BYTES)
         except BaseException:
             self._abort_connection()
             raise

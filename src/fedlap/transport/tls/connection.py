@@ -16,6 +16,8 @@ RECORD_SIZE_BYTES = 2**14
 """The largest TLS record. One call of SSLSocket.recv or SSLSocket.send moves at most one record."""
 WOULD_BLOCK_ERRORS = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
+MAX_EXEMPT_CONNECTIONS_PER_SUBJECT = 20
+"""A client needs eight for each direction, and one for check-ins."""
 
 _CLOSE_TIMEOUT_SECONDS = 30.0
 _READ_RECORDS_PER_CALLBACK = 4
@@ -29,7 +31,8 @@ class ConnectionOwner(Protocol):
     epoll: select.epoll
     handshake_epoll: select.epoll
     connections: dict[int, "TlsConnection"]
-    anonymous_connections: collections.OrderedDict[int, "TlsConnection"]
+    evictable_connections: collections.OrderedDict[int, "TlsConnection"]
+    exempt_counts: collections.Counter[str]
     receivers: TransferWorkers
     senders: TransferWorkers
     inline_receivers: TransferWorkers
@@ -77,9 +80,10 @@ class TlsConnection(asyncio.Transport):
         self._is_acquired = False
         self._is_closing = False
         self._is_aborted = False
+        self._subject: str | None = None
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, self.abort)
         self._record_credit = float(_MAX_RECORD_CREDIT)
-        owner.connections[self._descriptor] = owner.anonymous_connections[self._descriptor] = self
+        owner.connections[self._descriptor] = owner.evictable_connections[self._descriptor] = self
         self._set_event_mask(select.EPOLLIN | select.EPOLLRDHUP)
 
     def handle_events(self, events: int) -> None:
@@ -105,10 +109,17 @@ class TlsConnection(asyncio.Transport):
             self.abort()
             raise
 
-    def mark_authenticated(self) -> None:
-        """Exempt the connection from eviction at the connection limit."""
-        if not self._is_aborted:
-            self.owner.anonymous_connections.pop(self._descriptor, None)
+    def mark_authenticated(self, subject: str | None) -> None:
+        """Exempt the connection from eviction, unless `subject` has its share. A node passes None."""
+        owner = self.owner
+        if self._descriptor not in owner.evictable_connections or self._is_aborted:
+            return
+        if subject is not None:
+            if owner.exempt_counts[subject] >= MAX_EXEMPT_CONNECTIONS_PER_SUBJECT:
+                return
+            owner.exempt_counts[subject] += 1
+        self._subject = subject
+        del owner.evictable_connections[self._descriptor]
 
     def count_records(self, record_count: int, size_bytes: int) -> None:
         """Raise ConnectionError if the peer keeps sending tiny records, each of which costs a call."""
@@ -166,7 +177,11 @@ class TlsConnection(asyncio.Transport):
         if self._is_aborted:
             return
         self._is_aborted = self._is_closing = True
-        self.owner.anonymous_connections.pop(self._descriptor, None)
+        self.owner.evictable_connections.pop(self._descriptor, None)
+        if self._subject is not None:
+            self.owner.exempt_counts[self._subject] -= 1
+            if not self.owner.exempt_counts[self._subject]:
+                del self.owner.exempt_counts[self._subject]
         self._timer.cancel()
         self._unsent.clear()
         self._set_event_mask(None)

@@ -7,7 +7,7 @@ import resource
 import select
 import socket
 import ssl
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import AsyncIterator, Callable
 from typing import Any
 
@@ -38,8 +38,9 @@ class TlsListener:
     ) -> None:
         self.create_protocol = create_protocol
         self.connections: dict[int, TlsConnection] = {}
-        self.anonymous_connections: OrderedDict[int, TlsConnection] = OrderedDict()
-        """Those that have not carried a valid token yet, oldest first."""
+        self.evictable_connections: OrderedDict[int, TlsConnection] = OrderedDict()
+        """Those without a valid token yet, and those beyond their subject's share, oldest first."""
+        self.exempt_counts: Counter[str] = Counter()
         self.epoll = select.epoll()
         self.handshake_epoll = select.epoll()
         # Separate threads, so that a slow disk under uploads does not stall downloads.
@@ -114,8 +115,8 @@ class TlsListener:
     def _accept_connections(self, listening_socket: socket.socket) -> None:
         for _ in range(_ACCEPTS_PER_CALLBACK):
             if len(self.connections) + len(self._waiting) >= self._max_connection_count:
-                if self.anonymous_connections:
-                    next(iter(self.anonymous_connections.values())).abort()
+                if self.evictable_connections:
+                    next(iter(self.evictable_connections.values())).abort()
                 elif self._waiting:
                     self._waiting.popleft()[0].close()
                 else:
