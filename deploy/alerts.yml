@@ -119,12 +119,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize }}B of free disk space."
           runbook: docs/runbook.md#a-disk-fills-up
+      # A node accepts connections only up to 75% of the limit.
       - alert: FedlapOpenFilesHigh
-        expr: process_open_fds{job=~"fedlap.*"} > 0.8 * process_max_fds
+        expr: process_open_fds{job=~"fedlap.*"} > 0.6 * process_max_fds
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} uses over 80% of its open file limit."
+          summary: "{{ $labels.instance }} uses over 60% of its open file limit."
           runbook: docs/runbook.md#connections-fail
       - alert: FedlapCredentialExpires
         expr: fedlap_credential_expiry_timestamp_seconds - time() < 30 * 86400

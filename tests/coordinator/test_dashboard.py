@@ -1,6 +1,7 @@
 """The dashboard in Chromium."""
 
 import contextlib
+import dataclasses
 import os
 import signal
 
@@ -98,6 +99,45 @@ async def test_the_selected_job_stays_while_other_jobs_come_and_go(tmp_path):
             await expect(page.locator("#job")).to_be_hidden()
 
 
+class DivergingTrainer(TinyTrainer):
+    """Reports a loss that falls from 2.3 to 1.6 in 24 rounds, and then rises to 4."""
+
+    round_count = 0
+
+    def finish_round(self):
+        self.round_count += 1
+        loss = max(2.3 - 0.1 * self.round_count, 1.6) if self.round_count <= 24 else 4.0
+        return dataclasses.replace(super().finish_round(), train_loss=loss)
+
+    def evaluate_held_out(self):
+        return None
+
+
+async def test_a_diverged_job_is_never_shown_as_improving_and_names_the_queue_that_it_blocks(tmp_path):
+    spec = JobSpec(rounds=100, clients_per_round=3, local_steps=4)
+    async with run_servers(tmp_path) as operator:
+        for job_id in ("first", "second"):
+            await submit_tiny_job(operator, tmp_path / "model", spec, job_id)
+        async with run_clients(tmp_path, [DivergingTrainer(step_seconds=0.005) for _ in range(3)]):
+            await wait_for_phase(operator, "first", "paused")
+        assert (await operator.get_job("second")).reason == "job first is paused"
+        profile = create_access_profile(tmp_path, "viewer", "alice")
+        async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
+            await sign_in(page, profile.token)
+            await expect(page.locator("#cluster.warning")).to_contain_text(
+                "Job first is paused (diverged), and blocks 1 queued job."
+            )
+            await expect(page.locator("#quality-answer .warning")).to_have_text("No, diverged")
+
+            await operator.control_job("first", "cancel")
+            await expect(page.locator("#job-title .badge.warning")).to_have_text("cancelled")
+            await expect(page.locator("#quality-answer .warning")).to_have_text("No, diverged")
+            submitter = (await operator.get_job("first")).submitter
+            await expect(page.locator("#reason")).to_contain_text(
+                f"cancelled by {submitter} after the training"
+            )
+
+
 async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_path):
     trainers = [TinyTrainer(step_seconds=0.1) for _ in range(3)]
     async with run_cluster(tmp_path, 3, 2) as cluster, run_clients(tmp_path, trainers):
@@ -123,6 +163,8 @@ async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_
 
             cluster.kill_node("key-holder-1")
             await expect(banner).to_contain_text("Masked jobs are halted")
+            assert await page.locator("#job-title .badge").inner_text() == "halted"
+            assert (await page.locator("#end-answer").inner_text()).startswith("Unknown")
 
             # The leader loses its majority.
             leader_id = await cluster.find_leader_id()

@@ -5,7 +5,14 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedlap.coordinator.dashboard.job_view import MAX_CHART_POINTS, create_job_view, format_duration
+from fedlap.coordinator.dashboard.job_view import (
+    MAX_CHART_POINTS,
+    apply_cluster_problems,
+    create_job_view,
+    find_job_problem,
+    format_duration,
+)
+from fedlap.coordinator.diagnosis import Problem
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 from fedlap.protocol.privacy import PLAIN_PRIVACY
@@ -130,3 +137,45 @@ def test_an_early_fall_stays_an_improvement_on_a_long_plateau():
     losses = [3.2, 3.0, 2.8, *[2.1, 2.5] * 50]
     for count in range(12, len(losses)):
         assert get_answers(create_job([6] * count, losses))["quality"].headline == "Yes", count
+
+
+@pytest.mark.parametrize("round_count", [10, 40, 400])
+def test_a_rise_after_a_fall_is_no_improvement(round_count):
+    falling_losses = [2.3 - 0.7 * min(number / 8, 1) for number in range(round_count)]
+    for rising_losses in ([3.0, 3.5, 4.0], [2.0] * 20):
+        losses = falling_losses + rising_losses
+        assert get_answers(create_job([6] * len(losses), losses))["quality"].headline == "No, worse"
+
+
+def test_noise_on_a_plateau_is_no_rise():
+    generator = random.Random(0)
+    for _ in range(100):
+        losses = [3.5] * 3 + [generator.gauss(2, 0.2) for _ in range(generator.randrange(40, 300))]
+        assert get_answers(create_job([6] * len(losses), losses))["quality"].headline == "Yes"
+
+
+def test_an_ended_job_awaits_no_answer():
+    answers = get_answers(replace(create_job([6] * 2), phase="finished"))
+    assert [answers[name].headline for name in ("quality", "transfers")] == ["Not measured"] * 2
+
+
+@pytest.mark.parametrize(
+    ("code", "privacy", "is_halted"),
+    [
+        ("key_holder_no_majority", "", True),
+        ("key_holder_no_majority", PLAIN_PRIVACY, False),
+        ("no_aggregator", PLAIN_PRIVACY, True),
+    ],
+)
+def test_a_halted_job_has_no_end_time(code, privacy, is_halted):
+    view = create_job_view(replace(create_job([6] * 10), privacy=privacy), START_UNIX_SECONDS + 60)
+    view = apply_cluster_problems(view, [Problem(code, None, "Halted.", "")])
+    assert (view.is_halted, view.answers["end"].unix_seconds is None) == (is_halted, is_halted)
+
+
+def test_an_overdue_job_and_a_pause_that_blocks_the_queue_are_problems():
+    job, now = create_job([6] * 10), START_UNIX_SECONDS + 60
+    paused_job = replace(job, phase="paused", reason_code="paused")
+    assert (find_job_problem(job, 2, now), find_job_problem(paused_job, 0, now)) == (None, None)
+    assert find_job_problem(job, 0, now + 60).code == "job_overdue"
+    assert find_job_problem(paused_job, 2, now).message == "Job job is paused, and blocks 2 queued jobs."

@@ -1,6 +1,9 @@
 """deploy/load-balancer.conf, with a certificate from an authority that only the devices' system trusts."""
 
+import asyncio
 import contextlib
+import socket
+import struct
 
 import pytest
 import yarl
@@ -95,3 +98,49 @@ async def test_balancer_streams_uploads_and_exposes_only_the_device_api(tmp_path
                 yarl.URL(f"{public_url}/aggregator-1{path}", encoded=True)
             ) as response:
                 assert (response.status, response.content_type) == (404, "text/html")
+
+
+class DnsServer(asyncio.DatagramProtocol):
+    """Answers every query with `address`, for one second."""
+
+    address = "127.0.0.2"
+
+    def connection_made(self, transport):
+        self.transport = transport
+
+    def datagram_received(self, query, peer):
+        header = query[:2] + struct.pack("!5H", 0x8180, 1, 1, 0, 0)
+        answer = struct.pack("!3HIH", 0xC00C, 1, 1, 1, 4) + socket.inet_aton(self.address)
+        self.transport.sendto(header + query[12:] + answer, peer)
+
+
+async def test_balancer_follows_a_node_to_its_new_address(tmp_path, public_authority):
+    provision_cluster(tmp_path, 3, 2)
+    port = reserve_port()
+
+    async def send_reply(request):
+        return web.Response()
+
+    async with contextlib.AsyncExitStack() as stack:
+        transport, dns = await asyncio.get_running_loop().create_datagram_endpoint(
+            DnsServer, ("127.0.0.1", 0)
+        )
+        stack.callback(transport.close)
+        node = await stack.enter_async_context(open_node(get_node_directory(tmp_path, "aggregator-1")))
+        await stack.enter_async_context(serve_routes(node, [web.get("/v1/data", send_reply)], lambda: True))
+        dns_port = transport.get_extra_info("sockname")[1]
+        await stack.enter_async_context(
+            run_nginx("load-balancer.conf", tmp_path / "nginx", tmp_path, port, public_authority, dns_port)
+        )
+        http = await stack.enter_async_context(HttpClient(create_client_context(""), "unused"))
+
+        async def get_status(node_id="aggregator-1"):
+            async with http.session.get(f"https://127.0.0.1:{port}/{node_id}/v1/data") as response:
+                return response.status
+
+        assert (await get_status(), await get_status("aggregator-9")) == (502, 404)
+        dns.address = "127.0.0.1"
+        async with asyncio.timeout(30):
+            while (status := await get_status()) == 502:
+                await asyncio.sleep(0.1)
+        assert status == 401

@@ -224,7 +224,8 @@ def test_the_header_of_a_list_of_devices_is_no_device(tmp_path, text):
         ("a\nb\na", "line 3: a repeats line 1"),
         ("\n", "no client"),
         ("client_id\n", "no client"),
-        ("Serial\na-1\na-2", "line 1: 'Serial' could be a header"),
+        ("Serial\na-1\na-2", "line 1: 'Serial' could be a title or a header"),
+        ("Pilot\nclient_id\na-1", "line 1: 'Pilot' could be a title"),
         ("id,owner\na,Ann\n,Bo", "line 3: '' is not a client id"),
     ],
 )

@@ -25,12 +25,25 @@ requires_nginx = pytest.mark.skipif(_NGINX is None, reason="nginx is not install
 
 @contextlib.asynccontextmanager
 async def run_nginx(
-    file_name: str, directory: Path, cluster_directory: Path, port: int, issuer: KeyPair | None = None
+    file_name: str,
+    directory: Path,
+    cluster_directory: Path,
+    port: int,
+    issuer: KeyPair | None = None,
+    dns_port: int | None = None,
 ) -> AsyncIterator[None]:
-    """`issuer` signs nginx's own certificate. The default is the cluster's authority."""
+    """`issuer` signs nginx's own certificate. The default is the cluster's authority.
+
+    With `dns_port` the nodes keep their names, which a DNS server at that loopback port must resolve.
+    """
     ports = {peer.node_id: peer.port for peer in load_topology(cluster_directory).peers}
     text = (Path(__file__).parents[2] / "deploy" / file_name).read_text()
-    text = re.sub(r"([\w-]+)\.example:\d+", lambda match: f"127.0.0.1:{ports[match[1]]}", text)
+    text = re.sub(
+        r"(([\w-]+)\.example):\d+",
+        lambda match: f"{match[1] if dns_port else '127.0.0.1'}:{ports[match[2]]}",
+        text,
+    )
+    text = re.sub(r"resolver [\d.]+;", f"resolver 127.0.0.1:{dns_port} ipv6=off;" if dns_port else "", text)
     text = text.replace("listen 443", f"listen 127.0.0.1:{port}").replace("processes auto", "processes 1")
     issuer = issuer or load_authority(cluster_directory).rings["certificate"].active_key
     certificate = issue_certificate(issuer, "nginx", ["127.0.0.1"], is_client=False)

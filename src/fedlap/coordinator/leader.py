@@ -14,7 +14,7 @@ from fedlap.coordinator.feedback.losses import find_divergence
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.key_registration import RegistrationKeeper
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, start_next_job
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState, start_next_job
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import RecordPosition
 from fedlap.protocol.errors import ConflictError
@@ -66,7 +66,7 @@ class Leader:
             if job.phase == "running" and self.runner and self.runner.job_id == job.job_id
             else None
         )
-        reason_code, reason = runner.reason if runner else _describe_phase(job)
+        reason_code, reason = runner.reason if runner else _describe_phase(job, self.store.state)
         if runner and (error := self._registrations.errors.get(job.job_id)):
             reason_code, reason = "no_key_holder", error
         now = get_time()
@@ -126,7 +126,7 @@ class Leader:
         return job is not None and job.phase == "running"
 
 
-def _describe_phase(job: JobRecord) -> tuple[str, str]:
+def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     if job.phase == "paused" and job.divergence_reason:
         advice = "cancel the job, lower learning_rate, and submit again --from the last good version"
         return "diverged", f"{job.divergence_reason}; {advice}"
@@ -134,11 +134,16 @@ def _describe_phase(job: JobRecord) -> tuple[str, str]:
         return "key_lost", "the key holders have lost the job's key; cancel it, and submit again --from it"
     if job.phase == "finished" and (reason := find_divergence(job)):
         return "finished_diverged", f"all {job.spec.rounds} rounds are committed, but {reason}"
+    current_job, by_controller = state.get_current_job(), f" by {job.controller}" if job.controller else ""
+    if job.phase == "cancelled" and job.divergence_reason:
+        return "cancelled_diverged", f"cancelled{by_controller} after {job.divergence_reason}"
     reasons = {
-        "queued": "another job runs or is paused",
+        "queued": f"job {current_job.job_id} is {current_job.phase}"
+        if current_job
+        else "the job is starting",
         "running": "the leader is loading the job",
-        "paused": "an operator paused the job",
+        "paused": f"paused{by_controller}",
         "finished": f"all {job.spec.rounds} rounds are committed",
-        "cancelled": "an operator cancelled the job",
+        "cancelled": f"cancelled{by_controller}",
     }
     return job.phase, reasons[job.phase]

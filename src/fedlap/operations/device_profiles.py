@@ -35,9 +35,10 @@ def _read_id_column(path: Path) -> dict[int, str]:
         return {n: "".join(cells[columns[0] :][:1]) for n, cells in rows.items() if cells != header}
     column = {number: ",".join(filter(None, cells)) for number, cells in rows.items()}
     has_digits = [any(map(str.isdigit, cell)) for cell in column.values()]
-    if len(column) > 1 and not has_digits[0] and all(has_digits[1:]):
+    has_later_header = any(map(_ID_COLUMN_NAME.fullmatch, column.values()))
+    if has_later_header or (len(column) > 1 and not has_digits[0] and all(has_digits[1:])):
         raise InvalidInputError(
-            f"{path}, line {first_number}: {column[first_number][:80]!r} could be a header; "
+            f"{path}, line {first_number}: {column[first_number][:80]!r} could be a title or a header; "
             "start the file with the header client_id"
         )
     return column

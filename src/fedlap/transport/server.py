@@ -25,8 +25,11 @@ from fedlap.transport.request_pacer import RequestPacer
 from fedlap.transport.streams import read_limited
 from fedlap.transport.tls.listener import listen_tls
 
-IDLE_TIMEOUT_SECONDS = 75.0
-"""A connection without a complete request header for this long is closed."""
+IDLE_TIMEOUT_SECONDS = 620.0
+"""A connection without a complete request header for this long is closed.
+
+A load balancer must close first, or it answers 502. Google Cloud's keeps idle connections for 600 s.
+"""
 MESSAGE_TIMEOUT_SECONDS = 20.0
 DEFAULT_MESSAGE_SIZE_BYTES = 2**20
 

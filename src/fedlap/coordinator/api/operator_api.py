@@ -87,7 +87,7 @@ class OperatorApi:
         def apply_action(job: JobRecord) -> JobRecord:
             if actor.role != "operator" and actor.subject != job.submitter:
                 raise ForbiddenError(f"{actor.subject} did not submit job {job_id}, and is not an operator")
-            return control_job(job, action)
+            return control_job(job, action, controller=actor.subject)
 
         await leader.store.update_job(job_id, apply_action, actor)
         return create_response(leader.describe_job(leader.store.state.get_job(job_id)))

@@ -3,11 +3,13 @@
 import math
 from collections.abc import Callable, Sequence
 from itertools import pairwise
-from statistics import fmean
+from statistics import fmean, median
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
+from fedlap.coordinator.diagnosis import Problem
 from fedlap.protocol.operator_messages import JobPhase, JobStatus, RoundSummary
 from fedlap.protocol.privacy import PLAIN_PRIVACY
 
@@ -15,10 +17,14 @@ MAX_CHART_POINTS = 250
 _WINDOW_ROUNDS = 20
 _MIN_WINDOW_ROUNDS = 3
 _SIGNIFICANT_STANDARD_ERRORS = 3.0
+# A new cohort's loss differs from the previous one's by more than successive rounds do.
+_MIN_RISE_SHARE = 0.1
+_DIVERGENCE_CODES = ("diverged", "finished_diverged", "cancelled_diverged")
 _HIDDEN_TRANSFER_RATIO = 1.2
 # No end is estimated after this many periods without a commit, plus the time of a failover.
 _OVERDUE_PERIODS = 3
 _OVERDUE_MARGIN_SECONDS = 5.0
+_UNKNOWN_HEADLINE = "Not known yet"
 
 Series = dict[str, list[tuple[int, float | None]]]
 """By label, (round, value) pairs. None is a gap."""
@@ -39,6 +45,9 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     submitter: str | None
     reason: str
     needs_attention: bool
+    is_masked: bool
+    is_halted: bool = False
+    """The job's phase is running, but a problem of the cluster prevents commits."""
     latest_version: int
     round_count: int
     answers: dict[str, Answer]
@@ -56,6 +65,12 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         if period is not None
     ][-_WINDOW_ROUNDS:]
     end = _estimate_end(job, [period for period, _ in timed_rounds], now_unix_seconds)
+    quality, transfers = _assess_loss(job), _assess_transfers(timed_rounds, job.spec.overlap)
+    if job.phase in ("finished", "cancelled"):
+        quality, transfers = (
+            replace(answer, headline="Not measured") if answer.headline == _UNKNOWN_HEADLINE else answer
+            for answer in (quality, transfers)
+        )
     rounds_per_point = max(math.ceil(len(job.history) / MAX_CHART_POINTS), 1)
     return JobView(
         job_id=job.job_id,
@@ -63,14 +78,15 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         phase=job.phase,
         submitter=job.submitter,
         reason=job.reason,
-        needs_attention=end.level == "warning" or job.reason_code == "finished_diverged",
+        needs_attention=end.level == "warning" or job.reason_code in _DIVERGENCE_CODES,
+        is_masked=job.privacy != PLAIN_PRIVACY,
         latest_version=job.latest_version,
         round_count=job.spec.rounds,
         answers={
             "progress": _describe_progress(job, now_unix_seconds),
             "end": end,
-            "quality": _assess_loss(job.history),
-            "transfers": _assess_transfers(timed_rounds, job.spec.overlap),
+            "quality": quality,
+            "transfers": transfers,
             "privacy": _describe_privacy(job),
         },
         refusals=[
@@ -81,6 +97,33 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         charts=_create_charts(job.history, periods, rounds_per_point),
         rounds_per_point=rounds_per_point,
     )
+
+
+def apply_cluster_problems(view: JobView, problems: Sequence[Problem]) -> JobView:
+    """Return `view`, marked as halted if a problem of the whole cluster stops its job."""
+    causes = [
+        problem.message
+        for problem in problems
+        if problem.node_id is None and (view.is_masked or not problem.code.startswith("key_holder"))
+    ]
+    if view.phase != "running" or not causes:
+        return view
+    end = Answer("Unknown", causes[0], "warning")
+    return replace(view, is_halted=True, needs_attention=True, answers=view.answers | {"end": end})
+
+
+def find_job_problem(job: JobStatus, queued_count: int, now_unix_seconds: float) -> Problem | None:
+    """Return what the operator must do about the current job. A deliberate pause alone is no problem."""
+    name = f"Job {job.job_id}"
+    if job.phase == "paused" and (queued_count or job.reason_code != "paused"):
+        queue = f", and blocks {queued_count} queued job{'s' * (queued_count > 1)}" if queued_count else ""
+        cause = "" if job.reason_code == "paused" else f" ({job.reason_code.replace('_', ' ')})"
+        fix = f"Run `fedlap job cancel {job.job_id}` or `fedlap job resume {job.job_id}`."
+        return Problem("job_paused", None, f"{name} is paused{cause}{queue}.", fix)
+    periods = [period for period in _list_periods(job.history) if period is not None][-_WINDOW_ROUNDS:]
+    if job.phase == "running" and _estimate_end(job, periods, now_unix_seconds).level == "warning":
+        return Problem("job_overdue", None, f"{name} is overdue: {job.reason}.", "See docs/runbook.md.")
+    return None
 
 
 def format_duration(seconds: float) -> str:
@@ -126,7 +169,7 @@ def _estimate_end(job: JobStatus, periods: Sequence[float], now_unix_seconds: fl
         level: Literal["neutral", "warning"] = "warning" if job.phase == "paused" else "neutral"
         return Answer(job.phase.capitalize(), last_commit_text, level, last_commit)
     if last_commit is None or not periods:
-        return Answer("Not known yet", "An estimate needs two consecutive rounds.")
+        return Answer(_UNKNOWN_HEADLINE, "An estimate needs two consecutive rounds.")
     period_seconds, waited_seconds = _compute_trimmed_mean(periods), now_unix_seconds - last_commit
     if waited_seconds > _OVERDUE_PERIODS * period_seconds + _OVERDUE_MARGIN_SECONDS:
         detail = f"No commit for {format_duration(waited_seconds)}. A round took {period_seconds:.1f} s."
@@ -140,18 +183,41 @@ def _estimate_end(job: JobStatus, periods: Sequence[float], now_unix_seconds: fl
     )
 
 
-def _assess_loss(history: Sequence[RoundSummary]) -> Answer:
-    """Held-out loss decides, unless it is too sparse to show whether it has a trend."""
-    held_out_losses = [item.held_out_loss for item in history if item.held_out_loss is not None]
+def _assess_loss(job: JobStatus) -> Answer:
+    """A rise of either loss decides, then held-out loss, unless it is too sparse to show a trend."""
+    held_out_losses = [item.held_out_loss for item in job.history if item.held_out_loss is not None]
+    train_losses = [item.train_loss for item in job.history if item.train_loss is not None]
+    rise = _describe_rise("Held-out", held_out_losses) or _describe_rise("Training", train_losses)
+    if job.reason_code in _DIVERGENCE_CODES:
+        return Answer("No, diverged", rise or "The service found that the loss diverged.", "warning")
+    if rise:
+        return Answer("No, worse", rise, "warning")
+    if job.history and not train_losses and not held_out_losses:
+        return Answer(_UNKNOWN_HEADLINE, "No loss was reported. Compare versions with fedlap eval.")
     answer = _assess_trend("Held-out", held_out_losses)
     if answer.level != "neutral" or len(held_out_losses) >= _WINDOW_ROUNDS:
         return answer
-    return _assess_trend("Training", [item.train_loss for item in history if item.train_loss is not None])
+    return _assess_trend("Training", train_losses)
+
+
+def _describe_rise(name: str, losses: Sequence[float]) -> str | None:
+    """Return a sentence if each of the latest losses is clearly above the best earlier level."""
+    earlier, latest = losses[:-_MIN_WINDOW_ROUNDS], losses[-_MIN_WINDOW_ROUNDS:]
+    if len(earlier) < _MIN_WINDOW_ROUNDS:
+        return None
+    # The lowest of many noisy means is too low, so their window grows with their number.
+    length = min(max(len(earlier) // 5, _MIN_WINDOW_ROUNDS), _WINDOW_ROUNDS)
+    best = min(fmean(earlier[start : start + length]) for start in range(len(earlier) - length + 1))
+    # For normal noise this median is about the standard deviation, and a sudden rise does not change it.
+    deviation = median(abs(later - previous) for previous, later in pairwise(losses))
+    if min(latest) - best <= max(_SIGNIFICANT_STANDARD_ERRORS * deviation, _MIN_RISE_SHARE * abs(best)):
+        return None
+    return f"{name} loss rose from its best level, {best:.3f}, to {fmean(latest):.3f}."
 
 
 def _assess_trend(name: str, losses: Sequence[float]) -> Answer:
     if len(losses) < 2 * _MIN_WINDOW_ROUNDS:
-        return Answer("Not known yet", f"A trend needs the loss of {2 * _MIN_WINDOW_ROUNDS} rounds.")
+        return Answer(_UNKNOWN_HEADLINE, f"A trend needs the loss of {2 * _MIN_WINDOW_ROUNDS} rounds.")
     # The baseline does not grow with the job, because it would absorb the early rounds' improvement.
     first, latest = losses[:_MIN_WINDOW_ROUNDS], losses[-min(len(losses) // 2, _WINDOW_ROUNDS) :]
     detail = (
@@ -170,7 +236,7 @@ def _assess_trend(name: str, losses: Sequence[float]) -> Answer:
 def _assess_transfers(timed_rounds: Sequence[tuple[float, float | None]], is_overlapped: bool) -> Answer:
     pairs = [(period, train_seconds) for period, train_seconds in timed_rounds if train_seconds]
     if len(pairs) < _MIN_WINDOW_ROUNDS:
-        return Answer("Not known yet", f"This needs the periods of {_MIN_WINDOW_ROUNDS} rounds.")
+        return Answer(_UNKNOWN_HEADLINE, f"This needs the periods of {_MIN_WINDOW_ROUNDS} rounds.")
     period_seconds, train_seconds = map(_compute_trimmed_mean, zip(*pairs, strict=True))
     ratio = period_seconds / train_seconds
     ratio_text = f"{ratio:.2f}\N{MULTIPLICATION SIGN}"

@@ -6,9 +6,15 @@ from collections.abc import Callable
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.coordinator.clock import get_time
-from fedlap.coordinator.dashboard.job_view import JobView, create_job_view
+from fedlap.coordinator.dashboard.job_view import (
+    JobView,
+    apply_cluster_problems,
+    create_job_view,
+    find_job_problem,
+)
 from fedlap.coordinator.diagnosis import NodeRow, Problem, diagnose_cluster, list_node_rows
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.encoding import MessageT, decode_message
@@ -45,6 +51,8 @@ class JobsOverview(msgspec.Struct, frozen=True):
     entries: list[JobEntry]
     selected: JobView | None
     """The requested job if it exists, or else the one that runs or ran last."""
+    problem: Problem | None
+    """Concerns the current job, whichever is selected."""
 
 
 class Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,6 +102,8 @@ class OverviewApi:
             jobs = await self._forward_request(
                 request, self._urls[report.leader_id] + _JOBS_PATH, JobsOverview
             )
+        if isinstance(jobs, JobsOverview) and jobs.selected is not None:
+            jobs = replace(jobs, selected=apply_cluster_problems(jobs.selected, report.problems))
         return create_response(
             Overview(
                 node_id=self._node.config.node_id,
@@ -128,10 +138,15 @@ class OverviewApi:
         leader = self._require_leader()
         await leader.store.confirm_state()
         state, job_id = leader.store.state, request.query.get("job")
-        job = next((job for job in state.jobs if job.job_id == job_id), state.get_current_job())
+        current_job, now = state.get_current_job(), get_time()
+        job = next((job for job in state.jobs if job.job_id == job_id), current_job)
+        queued_count = sum(job.phase == "queued" for job in state.jobs)
         return create_response(
             JobsOverview(
                 [JobEntry(job.job_id, job.spec.name, job.phase) for job in state.jobs],
-                None if job is None else create_job_view(leader.describe_job(job), get_time()),
+                None if job is None else create_job_view(leader.describe_job(job), now),
+                None
+                if current_job is None
+                else find_job_problem(leader.describe_job(current_job), queued_count, now),
             )
         )

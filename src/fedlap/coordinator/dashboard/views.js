@@ -47,14 +47,15 @@ function describeCluster({ overview, isLive, hasLiveJobs, hasSourceFailed }) {
     const paragraphs = [createElement("p", {}, ...formatCode(advice)), createElement("p", {}, ...links)];
     return ["failed", "No coordinator answers this browser", paragraphs];
   }
-  const { problems, leader_id: leaderId } = overview;
+  const leaderId = overview.leader_id;
+  const problems = [...overview.problems, overview.jobs?.problem].filter(Boolean);
   const count = problems.length === 1 ? "1 problem" : `${problems.length || "No"} problems`;
   const title = leaderId && !hasLiveJobs ? `Waiting for the leader ${leaderId} to confirm its state` : count;
   const paragraphs = problems.map(({ message, fix }) =>
     createElement("p", {}, createElement("b", {}, message), createElement("span", {}, "Fix: ", ...formatCode(fix))),
   );
   // A problem without a node concerns the whole cluster, and stops jobs.
-  const isHalted = !hasLiveJobs || problems.some((problem) => problem.node_id === null);
+  const isHalted = !hasLiveJobs || overview.problems.some((problem) => problem.node_id === null);
   const level = isHalted ? "failed" : problems.length ? "warning" : "good";
   return [level, title === count ? `${count}. Leader: ${leaderId ?? "none"}` : title, paragraphs];
 }
@@ -101,16 +102,17 @@ function listJobNotices({ jobs, jobId, answeredJobId, hasLiveJobs, jobsTime }, i
   if (!hasLiveJobs) return [`Not live. The job is shown as it was at ${formatTime(jobsTime)}.`];
   if (!jobs.entries.length) return ["No job has been submitted. Submit one with ", ...formatCode("`fedlap job submit`.")];
   if (!isShown) return [answeredJobId === jobId ? `No job has the id ${jobId}. It may have expired.` : "Loading…"];
-  const running = jobs.entries.find((entry) => entry.phase === "running" && entry.job_id !== jobId);
-  return running ? ["Another job is running: ", createJobLink(running.job_id, running.name || running.job_id)] : [];
+  const current = jobs.entries.find((entry) => ["running", "paused"].includes(entry.phase) && entry.job_id !== jobId);
+  return current ? [`Another job is ${current.phase}: `, createJobLink(current.job_id, current.name || current.job_id)] : [];
 }
 
 function renderJob(job, isLive) {
   getElement("job").classList.toggle("stale", !isLive);
-  const phaseLevel = job.needs_attention ? "warning" : ["running", "finished"].includes(job.phase) ? "good" : "";
+  const usualLevel = job.needs_attention ? "warning" : ["running", "finished"].includes(job.phase) ? "good" : "";
+  const [phase, phaseLevel] = job.is_halted ? ["halted", "failed"] : [job.phase, usualLevel];
   renderChildren("job-title", [
     createElement("h2", {}, job.name || job.job_id),
-    createElement("span", { className: `badge ${isLive ? phaseLevel : ""}` }, isLive ? job.phase : `was ${job.phase}`),
+    createElement("span", { className: `badge ${isLive ? phaseLevel : ""}` }, isLive ? phase : `was ${phase}`),
     createElement("span", { className: "note" }, job.job_id + (job.submitter ? `, submitted by ${job.submitter}` : "")),
   ]);
   Object.assign(getElement("progress-bar"), { max: job.round_count, value: job.latest_version });

@@ -52,6 +52,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Descriptor, assets, version 0's blocks, patches and contributor lists."""
     phase: JobPhase = "queued"
     divergence_reason: str | None = None
+    controller: str | None = None
+    """The subject that last paused, resumed or cancelled the job. Format 2 did not record it."""
     is_key_lost: bool = False
     """The job is paused because the key holders no longer have its key."""
     resumed_version: int = 0
@@ -131,7 +133,9 @@ def start_next_job(state: ServiceState, unix_seconds: float | None = None) -> Se
     return replace(state.replace_job(next_job), current_job_id=next_job.job_id)
 
 
-def control_job(job: JobRecord, action: str, divergence_reason: str | None = None) -> JobRecord:
+def control_job(
+    job: JobRecord, action: str, divergence_reason: str | None = None, controller: str | None = None
+) -> JobRecord:
     """Apply pause, resume or cancel. Repeating an action changes nothing."""
     if action not in _PHASE_TRANSITIONS:
         raise NotFoundError(f"unknown job action {action!r}")
@@ -140,7 +144,11 @@ def control_job(job: JobRecord, action: str, divergence_reason: str | None = Non
         return job
     if job.phase not in source_phases:
         raise ConflictError(f"cannot {action} job {job.job_id}: it is {job.phase}")
-    job = replace(job, phase=phase, divergence_reason=divergence_reason, is_key_lost=False)
+    if action == "cancel":
+        divergence_reason = job.divergence_reason
+    job = replace(
+        job, phase=phase, divergence_reason=divergence_reason, controller=controller, is_key_lost=False
+    )
     if action == "resume":
         return replace(job, resumed_version=job.latest_version + len(job.cohorts))
     return _release_working_state(job) if job.has_ended else job

@@ -47,8 +47,11 @@ def print_outcome(report: Report, run: RunDirectory) -> None:
         f"{len(report.violations)} violations, shaping: {report.shaping}"
     )
     for fault in report.faults:
-        if fault.max_delay_periods is not None:
-            print(f"faults[{fault.index}] delayed a round by at most {fault.max_delay_periods:.2f} periods")
+        if fault.max_delay_periods is not None and all(
+            fault.index < other for other in fault.concurrent_indexes
+        ):
+            indexes = ", ".join(map(str, (fault.index, *fault.concurrent_indexes)))
+            print(f"faults[{indexes}] delayed a round by at most {fault.max_delay_periods:.2f} periods")
     for address in report.lost_hosts:
         print(f"Host {address} did not finish. The figures include the records that it had sent.")
     print(f"Report: {run.report_path} and {run.report_path.with_suffix('.html').name}")

@@ -29,7 +29,9 @@ class FiredFault(msgspec.Struct, frozen=True):
     max_delay_periods: float | None
     """How much longer than the median round the longest of the fault's rounds took, in median rounds."""
     total_delay_periods: float | None
-    """The same for all of the fault's rounds together."""
+    """The same for all rounds of the fault and of the concurrent ones together."""
+    concurrent_indexes: tuple[int, ...] = ()
+    """The other faults that hit the same rounds. The run cannot show which of them caused the delay."""
 
 
 def list_fired_faults(
@@ -45,7 +47,7 @@ def list_fired_faults(
         effect_counts[observation.index] += observation.effect_count
     starts = history.get_records(FaultStarted)
     median_seconds = statistics.median(period.seconds for period in periods) if periods else 0.0
-    fired_faults = []
+    delays_by_fault: dict[int, dict[int, float]] = {}
     for index in dict.fromkeys(start.index for start in starts if effect_counts[start.index]):
         own_starts, fault = [start for start in starts if start.index == index], faults[index]
         start_time = own_starts[0].time
@@ -53,20 +55,33 @@ def list_fired_faults(
             (start.time for start in starts if faults[start.index].round > fault.round), default=math.inf
         )
         stop_time = start_time + (fault.duration_seconds or math.inf) + median_seconds
-        delays = [
-            period.seconds / median_seconds - 1
+        delays_by_fault[index] = {
+            period.round: period.seconds / median_seconds - 1
             for period in periods
             if start_time < period.end_time and period.end_time - period.seconds < min(stop_time, next_time)
             # A round that the next fault also hits belongs to that one, unless this one started in it.
             if period.end_time < next_time or period.end_time - period.seconds < start_time
-        ]
+        }
+    fired_faults = []
+    for index, delays in delays_by_fault.items():
+        own_starts = [start for start in starts if start.index == index]
+        # Faults that share a round, directly or through others, have one total.
+        group, group_delays = [], dict(delays)
+        while others := [
+            other
+            for other, other_delays in delays_by_fault.items()
+            if other not in group and other_delays.keys() & group_delays.keys()
+        ]:
+            group += others
+            group_delays |= {key: value for other in others for key, value in delays_by_fault[other].items()}
         fired_faults.append(
             FiredFault(
-                *(index, start_time, own_starts[0].step),
+                *(index, own_starts[0].time, own_starts[0].step),
                 target_ids=tuple(name for start in own_starts for name in start.target_ids),
                 effect_count=effect_counts[index],
-                max_delay_periods=max(0.0, *delays) if delays else None,
-                total_delay_periods=max(0.0, sum(delays)) if delays else None,
+                max_delay_periods=max(0.0, *delays.values()) if delays else None,
+                total_delay_periods=max(0.0, sum(group_delays.values())) if delays else None,
+                concurrent_indexes=tuple(sorted(set(group) - {index})),
             )
         )
     return fired_faults

@@ -122,12 +122,16 @@ def _render_cost(fault: FiredFault, period_seconds: float | None) -> str:
     total, longest = fault.total_delay_periods, fault.max_delay_periods
     if total is None or longest is None or period_seconds is None:
         return _render_annotated("Not measured", "no period ended after it")
+    if fault.concurrent_indexes and (first_index := fault.concurrent_indexes[0]) < fault.index:
+        return _render_annotated(f"Included in fault {first_index}", "they hit the same rounds")
     cost = f"{total * period_seconds:.1f} s, or {total:.2f} periods" if round(total, 2) else "No net delay"
     detail = (
         f"one round took {longest * period_seconds:.1f} s longer"
         if round(longest * period_seconds, 1)
         else ""
     )
+    if fault.concurrent_indexes:
+        detail = f"for faults {', '.join(map(str, (fault.index, *fault.concurrent_indexes)))} together"
     return _render_annotated(cost, detail)
 
 
