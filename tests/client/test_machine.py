@@ -170,3 +170,14 @@ def test_round_is_trained_again_when_its_stored_update_cannot_be_sent(error: Exc
     driver.end(ops.SendUpdate, error=error)
     assert driver.train_round() == 1
     assert driver.get_running(ops.SendUpdate).update is driver.updates[1]
+
+
+@pytest.mark.parametrize("first_round", [2, 4, 5])
+def test_clients_that_are_never_idle_evaluate_the_same_versions(first_round) -> None:
+    driver = Driver(create_chain(20), installed_version=first_round - 2).start()
+    for number in range(first_round, 18):
+        driver.announce(max(number - 1, 0), {number: None, number + 1: None})
+        assert driver.train_round() == number
+        driver.end(ops.SendUpdate, UploadReply("received", "i0"))
+    versions = [operation.version for operation in driver.list_started(ops.EvaluateModel)]
+    assert [version for version in versions if version >= first_round] == [4, 9, 14][first_round > 4 :]

@@ -14,6 +14,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="FedlapFirstRoundStalled"}', value: 1 }
           - { labels: '{alertname="FedlapUpdatesRefused"}', value: 1 }
+  - name: A node that has stopped accepting connections at 75% of its open file limit
+    interval: 1m
+    input_series:
+      - { series: 'process_open_fds{job="fedlap"}', values: 750x60 }
+      - { series: 'process_max_fds{job="fedlap"}', values: 1000x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="FedlapOpenFilesHigh",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="FedlapOpenFilesHigh"}', value: 1 }]
   - name: A job that stalls before any training time is known
     interval: 1m
     input_series:

@@ -120,3 +120,23 @@ def test_missing_evidence_is_an_error_and_no_violation(tmp_path):
     report = create_report_from(create_plan(tmp_path), tmp_path, [], findings)
     assert (report.violations, report.missing_evidence) == ([], ["no phone verified block 1"])
     assert report.errors[-1] == "the audit lacks evidence for 1 checks, first: no phone verified block 1"
+
+
+def test_concurrent_faults_have_one_cost(tmp_path):
+    faults = [format_fault(3, "seal", "pause", target, 5) for target in ("leader", "follower")]
+    plan = create_plan(tmp_path, "".join(faults), ["rounds=6"])
+    records = [
+        *(
+            ManifestAccepted(time, "phone-0", version, "")
+            for version, time in enumerate([0, 2, 4, 11, 13, 15, 17])
+        ),
+        *(FaultStarted(5, index, "seal.started", (f"coordinator-{index + 1}",)) for index in range(2)),
+        *(FaultObserved(30, index, 1) for index in range(2)),
+    ]
+
+    report = create_report_from(plan, tmp_path, records)
+
+    page = render_report(report, plan, History(tmp_path / "history"))
+    assert page.count("5.0 s, or 2.50 periods") == 1
+    assert "for faults 0, 1 together" in page
+    assert "Included in fault 0" in page

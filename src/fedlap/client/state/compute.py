@@ -25,7 +25,9 @@ from fedlap.runtime.retry import Backoff
 logger = logging.getLogger(__name__)
 
 _EVALUATION_TIME_SHARE = 0.01
-"""Share of the training time by which held-out evaluation may delay rounds. Idle time is free."""
+"""Share of the training time by which an evaluation in idle time may delay rounds."""
+_EVALUATION_INTERVAL_STEPS = 100
+"""A whole cohort evaluates before the same rounds, because a sum needs the losses of many clients."""
 _RELOAD_RANGE_SECONDS = (60.0, 3600.0)
 _MAX_LOSS_REPORTS = 4
 
@@ -66,9 +68,10 @@ class ComputePath:
         if self.example_count and self._preparing_round != assignment.round:
             self._preparing_round, self._round_started_at = assignment.round, now
         self.operation = self._choose_correction(version, assignment.round)
-        if self.operation is None and assignment.round == 1:
-            # The loss of version 0 is the baseline by which the service detects a ruined job.
-            self.operation, self._preparing_round = self._choose_evaluation(0), None
+        interval_rounds = math.ceil(_EVALUATION_INTERVAL_STEPS / self._chain.descriptor.spec.local_steps)
+        if self.operation is None and (assignment.round - 1) % interval_rounds == 0:
+            # This includes version 0, the baseline by which the service detects a diverged job.
+            self.operation, self._preparing_round = self._choose_evaluation(version), None
         if self.operation is None and self.example_count:
             identity = (assignment.round, assignment.block, version, assignment.base_digest)
             self._report_event(TrainingStarted(*identity, tuple(self._checksums)))
