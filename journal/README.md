@@ -20,6 +20,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Cost of a training step](training-step.md) |
 |  | [Training a 3B model in 4 GB](training-memory.md) |
 |  | [Targets under any chat template](training-targets.md) |
+|  | [No field of a chat record vanishes](chat-fields.md) |
 |  | [Where the time of real training goes](real-training-time.md) |
 | Privacy | [Secure aggregation: two parties, one upload](secure-aggregation.md) |
 |  | [Ring, stripes, noise and server rate](masking-parameters.md) |
@@ -54,6 +55,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [What one peer can cost the TLS server](peer-limits.md) |
 |  | [Separate roles for nodes, and what a bearer token gives away](node-roles.md) |
 |  | [The audit log, and signing exports instead of versions](accountability.md) |
+|  | [A load balancer that follows DNS](load-balancer.md) |
 |  | [A dashboard that is right during failures](dashboard.md) |
 |  | [Restore and key rotation must not break a promise](backup-and-rotation.md) |
 | Scale | [The full-size runs](full-size.md) |

@@ -53,3 +53,6 @@ On 44 rounds of SmolLM2 with three clients that train every round, and a killed 
   it as noise. The baseline is now the first three values, and the noise comes from successive differences.
 - Charts were drawn 560 px wide and scaled, which gave labels 6.5 px high on a phone, and the report scrolled sideways
   from round 4. They are now drawn at their container's width, and a test measures every label's box.
+- The third rule said "Yes" to a loss that fell from 2.3 to 1.6 and then jumped to 4.0: the mean of the latest 20 values hid three
+  bad ones. The service's own verdict now comes first and survives a cancellation, and then the last three values are compared with
+  the best level. The noise is the median of successive differences, because the jump inflates their mean.

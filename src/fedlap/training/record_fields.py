@@ -1,7 +1,7 @@
 """The fields of one JSON record, and the rule for those that no conversion has read.
 
 An unread field is metadata, is ignored with a warning that names it, or is lost text, which disqualifies
-the replies that could depend on it. See journal/training-targets.md.
+the replies that could depend on it. See journal/chat-fields.md.
 """
 
 import json
