@@ -21,7 +21,7 @@ fix had added one dialect, and left the next one silent.
 | Unread field | Handling |
 |---|---|
 | `metadata`, an id, a timestamp, `rejected`, `_name` | Ignored |
-| Any value inside a content part or a tool call, or under a name that the formats use | Refused, unless the latter is a copy of text that was read |
+| Any value inside a content part or a tool call, or under a name like those that the formats use | Refused, unless the latter is a copy of text that was read |
 | A sentence, or a list or object with text | Refused, unless its name says that it describes the record (`title`, `source`); then as below |
 | A number, or one or two words | Ignored, and named in a warning |
 
@@ -38,8 +38,7 @@ word. I compared the target counts of five chats under TRL's templates before an
 
 - Llama 3.1 and 3.2, Mistral and one other family drop the text beside a call. Such a reply is now skipped by name.
 - SmolLM3's drops earlier calls, which the old check missed because the name was also in `tools`.
-- Gemma 4's call had been cut at a token that the probe took for the end of the turn, since my tokenizer lacked the real
-  stop tokens. It is now skipped instead of trained in part.
+- With my tokenizer's wrong stop tokens, Gemma 4's call had been trained in part, and is now skipped. With its own it is whole.
 - No other count changed.
 
 ## Cost

@@ -23,10 +23,11 @@ _ROLES = {role: role for role in (*SYSTEM_ROLES, "user", "assistant", "tool")} |
 }
 _RESERVED_ARGUMENTS = ("tools", "documents", "continue_final_message", "return_assistant_tokens_mask")
 _TARGET_FLAGS = ("label", "train", "training", "trainable", "loss", "loss_mask", "kto_tag")
+_FLAG_VALUES = dict.fromkeys(("0", "0.0", "false"), False) | dict.fromkeys(("1", "1.0", "true"), True)
 # Their values are no sentences, but they change what a reply means or which part of it is a target.
 _UNSUPPORTED_FIELDS = (
     *(name + suffix for name in ("image", "audio", "video", "attachment") for suffix in ("", "s", "_url")),
-    *("prefix", "partial", "train_detail", "masked", "is_error"),
+    *("prefix", "partial", "train_detail", "masked", "loss_mask", "is_error"),
 )
 _PROMPT_FIELDS = ("prompt", "instruction", "input", "context", "history")
 _ANSWER_FIELDS = ("completion", "output", "response", "chosen")
@@ -55,8 +56,10 @@ def _read_target_flags(fields: Fields) -> bool:
     fields.reserve_names(*_UNSUPPORTED_FIELDS)
     if (weight := fields.take_value(float | bool, "weight")) not in (None, 0, 1):
         raise ValueError("`weight` must be 0 or 1")
-    flags = [weight, *(fields.unread.pop(name) for name in _TARGET_FLAGS if name in fields.unread)]
-    return all(str(flag).lower() not in ("0", "0.0", "false") for flag in flags)
+    flags = {name: _FLAG_VALUES.get(str(fields.unread.get(name)).lower()) for name in _TARGET_FLAGS}
+    for name in (name for name, flag in flags.items() if flag is not None):
+        del fields.unread[name]
+    return weight != 0 and False not in flags.values()
 
 
 def _read_call(parent: Fields, values: _Object) -> _Object:
@@ -210,7 +213,10 @@ def _read_dialogue(record: Fields) -> list[_Turn]:
         )
         and len(answer) <= len(turns)
     )
-    if not is_repeated:
+    if is_repeated:
+        for turn, other in zip(reversed(answer), reversed(turns), strict=False):
+            other.is_target &= turn.is_target
+    else:
         if not answer or not (turns or len(answer) > 1):
             raise ValueError(
                 "expected `messages`, `conversations`, `instruction`/`output` or `prompt`/`completion`"

@@ -7,25 +7,27 @@ the replies that could depend on it. See journal/chat-fields.md.
 import json
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any, Self
 
 import msgspec
 
-# Both match the last word of a field's name. No reply depends on the first kind, and few on the second.
+# A reply depends on no field of the first kind, on few of the second, and on most of the third.
 _METADATA_NAME = re.compile(
-    r"^_|(?:^|[\W_])(?:id|idx|uuid|index|hash|signature|timestamp|created|at|meta|metadata|usage|logprob"
-    r"|annotation|cache_control|rejected)s?$"
+    r"^_|rejected|(?:^|[\W_])(?:id|idx|uuid|index|hash|signature|timestamp|(?:cre|upd)ated(?:_at)?|meta"
+    r"|metadata|usage|logprob|annotation|cache_control)s?$"
 )
 _DESCRIPTIVE_NAME = re.compile(
-    r"(?:^|[\W_])(?:time|date|version|model|source|dataset|licen[sc]e|author|annotator|name|title|category"
-    r"|categories|topic|tag|label|language|score|rating|feedback|comment|note|country|device|agent|header"
-    r"|moderation|extra|info)s?$"
+    r"^(?!system|context|prompt)(?:.*[\W_])?(?:time|date|at|version|model|source|dataset|licen[sc]e|author"
+    r"|annotator|name|title|category|categories|topic|tag|label|language|score|rating|feedback|comment|note"
+    r"|country|device|agent|header|moderation|extra|info)s?$"
 )
+_INPUT_NAME = re.compile(r"(?:^|[\W_])(?:prompt|instruction|input|context|content|reasoning|thinking)s?$")
 # Three words, two words and a full stop, or a phrase in a script without spaces.
 _SENTENCE = re.compile(
     r"[^\W\d]\S{0,32}\s+(?:\S*[^\W\d]\S{0,32}\s+\S*[^\W\d]|\S+[.!?])|[\u0e00-\u0eff\u2e80-\ud7ff]{5}"
 )
+_SPEAKER_KEYS = ("role", "from")
 _PRINTABLE_NAME = re.compile(r"[\w :.-]{1,32}", re.ASCII)
 
 
@@ -47,11 +49,12 @@ def quote_name(name: str) -> str:
     return f"`{name}`" if _PRINTABLE_NAME.fullmatch(name) else "(name omitted)"
 
 
-def iterate_leaves(value: Any) -> Iterator[Any]:
+def iterate_leaves(value: Any, skipped_keys: Collection[str] = ()) -> Iterator[Any]:
     """Yield the scalars in a JSON value, except null and blank strings."""
     if isinstance(value, dict | list):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from iterate_leaves(item)
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            if key not in skipped_keys:
+                yield from iterate_leaves(item, skipped_keys)
     elif value is not None and str(value).strip():
         yield value
 
@@ -100,18 +103,21 @@ class Fields:
         """Yield (name, whether it has lost text) for the fields that have a value and are not metadata."""
         for name, value in self.unread.items():
             snake_case_name = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name).strip().lower()
-            leaves = [leaf for leaf in iterate_leaves(value) if leaf is not False]
+            # A second list of messages is a copy if its texts are.
+            skipped_keys = _SPEAKER_KEYS if snake_case_name in self._requested_names else ()
+            leaves = [leaf for leaf in iterate_leaves(value, skipped_keys) if leaf is not False]
             if not leaves or _METADATA_NAME.search(snake_case_name):
                 continue
             if self._is_strict:
                 yield name, True
-            elif snake_case_name in self._requested_names:
+            elif snake_case_name in self._requested_names or _INPUT_NAME.search(snake_case_name):
                 if not all(map(self._is_copy, leaves)):
                     yield name, True
             else:
-                texts = [leaf for leaf in leaves if isinstance(leaf, str) and not self._is_copy(leaf)]
-                has_text = bool(texts) and (not isinstance(value, str) or is_sentence(value))
-                yield name, has_text and not _DESCRIPTIVE_NAME.search(snake_case_name)
+                is_label = isinstance(value, str) and not is_sentence(value)
+                is_harmless = is_label or _DESCRIPTIVE_NAME.search(snake_case_name)
+                texts = (leaf for leaf in leaves if isinstance(leaf, str))
+                yield name, not is_harmless and not all(map(self._is_copy, texts))
         for child in self._children:
             yield from child.iterate_unread_fields()
 
