@@ -118,7 +118,8 @@ def test_a_rising_held_out_loss_outweighs_a_falling_training_loss():
 
 
 def test_privacy_names_a_guarantee_only_if_the_job_has_one():
-    jobs = [replace(create_job([]), privacy=PLAIN_PRIVACY), create_job([]), create_job([], privacy_epsilon=4)]
+    statements = [PLAIN_PRIVACY, "No formal guarantee.", "Privacy per client: epsilon 4, delta 1e-06."]
+    jobs = [replace(create_job([], privacy_epsilon=1), privacy=statement) for statement in statements]
     headlines = [get_answers(job)["privacy"].headline for job in jobs]
     assert headlines == ["Not masked", "Masked, no formal guarantee", "Masked, ε = 4"]
 

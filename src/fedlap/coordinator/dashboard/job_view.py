@@ -1,6 +1,7 @@
 """What the dashboard says about a job: its answers and its chart series. No I/O."""
 
 import math
+import re
 from collections.abc import Callable, Sequence
 from itertools import pairwise
 from statistics import fmean, median
@@ -253,9 +254,10 @@ def _assess_transfers(timed_rounds: Sequence[tuple[float, float | None]], is_ove
 def _describe_privacy(job: JobStatus) -> Answer:
     if job.privacy == PLAIN_PRIVACY:
         return Answer("Not masked", job.privacy, "warning")
-    if job.spec.privacy_epsilon is None:
+    # The policy and the job's origin decide the guarantee too, so only the statement has it.
+    if (match := re.search(r"epsilon (\S+), delta", job.privacy)) is None:
         return Answer("Masked, no formal guarantee", job.privacy)
-    return Answer(f"Masked, ε = {job.spec.privacy_epsilon:g}", job.privacy, "good")
+    return Answer(f"Masked, ε = {match[1]}", job.privacy, "good")
 
 
 def _create_charts(
