@@ -129,3 +129,25 @@ def test_steps_shrink_on_memorised_examples_but_not_when_the_model_improves_in_g
     assert guard.compute_step_factor([second], [50.0]) == 1
     guard.record_held_out_loss(2.0)
     assert guard.compute_step_factor([first], [50.0]) == 1
+
+
+@pytest.mark.parametrize(
+    ("statement", "cause"),
+    [
+        ("{{ 1 // 0 }}", "ZeroDivisionError"),
+        ("{{ '%c' % 55357 }}", "tokenizer fails"),
+        ("<new>", "embeddings"),
+    ],
+)
+def test_no_text_makes_a_template_raise_or_produce_an_invalid_token(statement, cause):
+    tokenizer = create_tokenizer(
+        f"{{% if '369' in messages[0].content %}}{statement}{{% endif %}}{CHATML_TEMPLATE}"
+    )
+    vocabulary_size = len(tokenizer)
+    tokenizer.add_tokens(["<new>"])
+    encoder = ExampleEncoder(ChatTemplate(tokenizer), 64, vocabulary_size)
+
+    examples = list(encoder.encode_chats([create_chat("369", "a"), create_chat("042", "b")]))
+
+    assert decode_targets(tokenizer, examples) == ["b" + END_OF_TURN]
+    assert cause in encoder.skipped_replies.list_causes()[0]

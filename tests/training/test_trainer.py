@@ -1,4 +1,5 @@
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -57,6 +58,17 @@ def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
     )
     assert final_loss < initial_loss - 0.5
     assert trainer.evaluate_held_out() == pytest.approx(final_loss, abs=0.1)
+
+
+def test_under_a_guarantee_the_example_count_does_not_show_that_no_chat_is_usable(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    (tmp_path / "chats.jsonl").write_text('{"prompt": "a", "completion": "b", "documents": [{"text": "c"}]}')
+    trainer = TransformersTrainer(tmp_path / "chats.jsonl")
+    assert job.load_trainer(trainer) == 0
+
+    trainer._job = SimpleNamespace(masking=SimpleNamespace(guarantee=object()))
+
+    assert trainer.count_examples() == 1
 
 
 def test_a_round_equals_adam_on_the_whole_model_with_masked_labels(tmp_path):

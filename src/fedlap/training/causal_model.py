@@ -1,6 +1,7 @@
 """Loading of a Transformers language model, its tokenizer and its chat template. No checkpoint code runs."""
 
 import json
+import math
 import threading
 from pathlib import Path
 from typing import Any
@@ -101,7 +102,9 @@ def load_encoder(directory: Path, max_length: int) -> ExampleEncoder:
     template = ChatTemplate(
         load_tokenizer(directory), list_eos_token_ids(read_generation_settings(directory))
     )
-    return ExampleEncoder(template, limit_max_length(load_config(directory), max_length))
+    config = load_config(directory)
+    vocabulary_size = getattr(config.get_text_config(), "vocab_size", math.inf)
+    return ExampleEncoder(template, limit_max_length(config, max_length), vocabulary_size)
 
 
 def load_causal_model(

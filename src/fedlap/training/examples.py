@@ -3,6 +3,7 @@
 import bisect
 import hashlib
 import itertools
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -51,10 +52,10 @@ def split_into_windows(
 
 
 class ExampleEncoder:
-    def __init__(self, template: ChatTemplate, max_length: int) -> None:
+    def __init__(self, template: ChatTemplate, max_length: int, vocabulary_size: float = math.inf) -> None:
         self.template = template
         self.skipped_replies = SkippedReplies()
-        self.max_length = max_length
+        self.max_length, self._vocabulary_size = max_length, vocabulary_size
         self._bos_token_ids = {template.tokenizer.bos_token_id, *template.tokenizer.encode("")}
 
     def count_bos_tokens(self, token_ids: Iterable[int]) -> int:
@@ -76,10 +77,18 @@ class ExampleEncoder:
             messages = context + chat.messages[reply_indexes[0] : index + 1]
             try:
                 reply = self.template.render_reply(messages, chat.template_arguments)
+                prompt_ids, completion_ids = self.encode_reply(reply)
+                if max(prompt_ids + completion_ids) >= self._vocabulary_size:
+                    raise UnsupportedReplyError(
+                        f"the tokenizer produces an id beyond the model's {self._vocabulary_size} embeddings"
+                    )
             except UnsupportedReplyError as error:
                 self.skipped_replies.record_cause(str(error), chat.line_number)
                 continue
-            prompt_ids, completion_ids = self.encode_reply(reply)
+            except Exception as error:  # A client that exits would reveal what its chats contain.
+                cause = f"the tokenizer fails on a chat ({type(error).__name__})"
+                self.skipped_replies.record_cause(cause, chat.line_number)
+                continue
             targets = list(range(max(len(prompt_ids), 1), len(prompt_ids) + len(completion_ids)))
             if sequences and prompt_ids[: len(sequences[-1][0])] == sequences[-1][0]:
                 targets = sequences.pop()[1] + targets

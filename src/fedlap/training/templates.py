@@ -13,8 +13,6 @@ from dataclasses import dataclass
 from functools import reduce
 from typing import Any
 
-import jinja2
-
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chat_formats import Message
 from fedlap.training.dialects import Dialect, decode_arguments, iterate_dialects
@@ -249,7 +247,7 @@ class ChatTemplate:
         options = arguments | {"tokenize": False, "add_generation_prompt": is_prompt, "chat_template": None}
         try:
             return str(self.tokenizer.apply_chat_template(dialect.convert_messages(messages), **options))
-        except (jinja2.TemplateError, AttributeError, LookupError, TypeError, ValueError) as error:
+        except Exception as error:  # A template is a program, and can fail in any way.
             # The template's own message can quote the chat.
             names = [f"`{message['role']}`" for message in messages]
             names += ["`tool_calls`" for message in messages if "tool_calls" in message]

@@ -83,7 +83,10 @@ class TransformersTrainer:
 
     def count_examples(self) -> int:
         """Return the number of usable examples in the chat file as it is now. Not during a round."""
-        return self.dataset.count_examples()
+        example_count, masking = self.dataset.count_examples(), self._job.masking
+        # The operator sees whether it is 0, and the job's template could make that depend on a chat's text.
+        has_guarantee = masking is not None and masking.guarantee is not None
+        return max(example_count, min(self._chat_file.index.size, 1)) if has_guarantee else example_count
 
     def write_block(self, block: int, bits: BlockBits) -> None:
         for name, tensor in self._split_bits(block, bits).items():
