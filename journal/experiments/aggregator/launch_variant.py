@@ -90,6 +90,11 @@ def hash_with_blake3():
 
 VARIANTS = {
     "product": lambda: None,
+    "eager-threads": lambda: setattr(
+        workers.TransferWorkers, "_run_spare_thread", workers.TransferWorkers._run_first_thread
+    ),
+    "small-send-buffer": lambda: setattr(transfers, "_has_tcp_memory", lambda: False),
+    "small-segments": lambda: setattr(accumulator, "_MAX_SEGMENT_COUNT", 32),
     "no-sample-window": lambda: setattr(range_check, "_WINDOW_SAMPLES", 0),
     "small-buffers": use_small_buffers,
     **{

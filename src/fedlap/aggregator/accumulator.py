@@ -16,7 +16,7 @@ from fedlap.aggregator.spool import SpooledUpload
 
 # Small segments let a small block fold in parallel and before its uploads end; large ones cost fewer mmaps.
 _SEGMENT_SIZES = (2**18, 2**19, 2**20, 2**21)
-_MAX_SEGMENT_COUNT = 32
+_MAX_SEGMENT_COUNT = 8
 FOLD_BATCH_SIZE = 32
 """Uploads per pass over a segment."""
 # Per thread. Mapped pages count as resident memory, and the kernel maps up to 2 MiB around each access.

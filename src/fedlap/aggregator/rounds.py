@@ -148,22 +148,20 @@ class OpenRound:
             if is_frozen() or not (self.uploads or self._discarded):
                 continue
             discarded = self._discarded.copy()
-            results = await asyncio.gather(
-                *(
-                    loop.run_in_executor(self._executor, segment.set_uploads, uploads)
-                    for segment in self._segments
-                    if (uploads := plan_fold(segment, self.uploads.values())) is not None
-                ),
-                return_exceptions=True,
-            )
-            for error in filter(None, results):
-                # After a lack of resources, the next pass folds the segment again.
-                if not isinstance(error, OSError | MemoryError):
-                    raise error
-                logger.error("fold failed", exc_info=error, extra={"round": self.number})
-            # No segment contains these any more, and no later plan includes them.
-            self._delete_uploads(discarded)
-            del self._discarded[: len(discarded)]
+            # One segment at a time: concurrent passes cost more CPU time, and only the seal is urgent.
+            for segment in self._segments:
+                if is_frozen():
+                    break
+                if (uploads := plan_fold(segment, self.uploads.values())) is not None:
+                    try:
+                        await loop.run_in_executor(self._executor, segment.set_uploads, uploads)
+                    except (OSError, MemoryError):
+                        # The segment is now empty, and the next pass folds it again.
+                        logger.exception("fold failed", extra={"round": self.number})
+            else:
+                # No segment contains these any more, and no later plan includes them.
+                self._delete_uploads(discarded)
+                del self._discarded[: len(discarded)]
 
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""

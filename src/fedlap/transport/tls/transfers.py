@@ -6,6 +6,7 @@ import os
 import socket
 import threading
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from fedlap.protocol.errors import IntegrityError
@@ -30,10 +31,18 @@ _FIRST_MARK_BYTES = RECORD_SIZE_BYTES + 512
 _TAIL_BYTES = 2**17
 _FILE_READ_BYTES = 2**18
 _SO_BUF_LOCK = 72
+# By default, net.ipv4.tcp_mem puts the pressure threshold at about 6% of the memory.
+_MAX_TCP_MEMORY_SHARE = 0.03
 
 # Every TLS record releases and takes the interpreter lock, which costs a context switch if another
 # thread does the same. Under this lock a thread moves a whole buffer of records without that contention.
 _record_lock = threading.Lock()
+
+
+def _has_tcp_memory() -> bool:
+    """Return whether all TCP buffers of the host are well below the size at which Linux starts to drop data."""
+    page_count = int(Path("/proc/net/sockstat").read_bytes().partition(b" mem ")[2].split()[0])
+    return page_count < _MAX_TCP_MEMORY_SHARE * os.sysconf("SC_PHYS_PAGES")
 
 
 class _Transfer:
@@ -155,18 +164,20 @@ class FileTransmission(_Transfer):
         self._stop = stop
 
     async def run(self) -> None:
-        if self.remaining_bytes <= MAX_INLINE_BYTES:
-            self._enlarge_send_buffer()
+        self._enlarge_send_buffer(min(self.remaining_bytes, BUFFER_SIZE_BYTES))
         owner = self._connection.owner
         await self._run_in_workers(owner.inline_senders if self.is_inline else owner.senders)
 
-    def _enlarge_send_buffer(self) -> None:
-        """Let the kernel take a small body in one step, where a slow link would need a dozen."""
+    def _enlarge_send_buffer(self, size_bytes: int) -> None:
+        """Let the kernel take `size_bytes` in one step, where a slow link would need a dozen."""
         # Linux before 5.14 cannot resume its own tuning of the size, which larger bodies need.
         with contextlib.suppress(OSError):
-            if self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < self.remaining_bytes:
+            if (
+                self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < size_bytes
+                and _has_tcp_memory()
+            ):
                 lock_flags = self._socket.getsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK)
-                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self.remaining_bytes)
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, size_bytes)
                 self._socket.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, lock_flags)
 
     def _run_step(self, buffer: memoryview) -> bool:

@@ -17,6 +17,7 @@ Step = Callable[[memoryview], bool]
 
 BUFFER_SIZE_BYTES = 2**20
 _STEPS_PER_CALLBACK = 16
+_BACKLOG_STEP_COUNT = 8
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,7 +29,8 @@ class _RegisteredStep:
 class TransferWorkers:
     """Memory is one buffer per thread. The kernel's socket buffers hold everything per connection.
 
-    With a `thread_count` of 0, the event loop runs the steps.
+    Concurrent threads pass the interpreter lock at every system call, so all but the first run only
+    while it has a backlog. With a `thread_count` of 0, the event loop runs the steps.
     """
 
     busy_seconds: ClassVar[dict[int, float]] = {select.EPOLLIN: 0.0, select.EPOLLOUT: 0.0}
@@ -42,10 +44,11 @@ class TransferWorkers:
         self._epoll = select.epoll()
         self._stop_descriptor = os.eventfd(0)
         self._epoll.register(self._stop_descriptor, select.EPOLLIN)
-        self._threads = [
-            threading.Thread(target=self._run_steps, args=(event_mask,), daemon=True)
-            for _ in range(thread_count)
-        ]
+        self._direction = event_mask
+        self._backlog = threading.Condition()
+        self._is_closed = False
+        targets = [self._run_first_thread, *[self._run_spare_thread] * thread_count][:thread_count]
+        self._threads = [threading.Thread(target=target, daemon=True) for target in targets]
         for thread in self._threads:
             thread.start()
         if not self._threads:
@@ -61,19 +64,41 @@ class TransferWorkers:
     def close(self) -> None:
         """Stop the threads. Every transfer must have ended."""
         self._loop.remove_reader(self._epoll.fileno())
+        with self._backlog:
+            self._is_closed = True
+            self._backlog.notify_all()
         os.eventfd_write(self._stop_descriptor, 1)
         for thread in self._threads:
             thread.join()
         os.close(self._stop_descriptor)
         self._epoll.close()
 
-    def _run_steps(self, direction: int) -> None:
+    def _run_first_thread(self) -> None:
         buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
-        while (descriptor := self._epoll.poll(maxevents=1)[0][0]) != self._stop_descriptor:
-            started_at = time.monotonic()
-            self._run_step(descriptor, buffer)
-            mean_seconds = (time.monotonic() - started_at) / len(self._threads)
-            self.busy_seconds[direction] += mean_seconds
+        while not self._is_closed:
+            events = self._epoll.poll(maxevents=_BACKLOG_STEP_COUNT)
+            if len(events) == _BACKLOG_STEP_COUNT:
+                with self._backlog:
+                    self._backlog.notify_all()
+            self._run_timed_steps(events, buffer)
+
+    def _run_spare_thread(self) -> None:
+        buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
+        while not self._is_closed:
+            if events := self._epoll.poll(0, 1):
+                self._run_timed_steps(events, buffer)
+                continue
+            with self._backlog:
+                if not self._is_closed:
+                    self._backlog.wait()
+
+    def _run_timed_steps(self, events: list[tuple[int, int]], buffer: memoryview) -> None:
+        started_at = time.monotonic()
+        for descriptor, _ in events:
+            if descriptor != self._stop_descriptor:
+                self._run_step(descriptor, buffer)
+        mean_seconds = (time.monotonic() - started_at) / len(self._threads)
+        self.busy_seconds[self._direction] += mean_seconds
 
     def _run_ready_steps(self, buffer: memoryview) -> None:
         for descriptor, _ in self._epoll.poll(0, _STEPS_PER_CALLBACK):
