@@ -1,5 +1,6 @@
 """A busy aggregator gets less load: fewer connections, and the oldest round first."""
 
+import asyncio
 import os
 import threading
 import time
@@ -23,6 +24,17 @@ async def test_download_grant_follows_the_load(leader, monkeypatch, is_overloade
     url = leader.urls[0] + BLOB_PATH.format(digest=leader.chain.descriptor_digest)
     async with leader.get_device("client").request("GET", url) as response:
         assert response.headers[CONNECTION_LIMIT_HEADER] == expected_grant
+
+
+async def test_event_loop_with_a_backlog_is_overloaded_although_it_uses_no_cpu(monkeypatch):
+    monkeypatch.setattr(load, "_WINDOW_SECONDS", 3600)
+    meter = load.LoadMeter()
+    assert not meter.is_overloaded()
+    for _ in range(40):
+        meter.measure_busy_share()
+        time.sleep(0.003)
+        await asyncio.sleep(0)
+    assert meter.is_overloaded()
 
 
 def test_connection_budget_is_divided_among_the_transferring_clients(monkeypatch):

@@ -1,5 +1,6 @@
 """How busy an aggregator is, and what it admits as a result. See journal/connection-grants.md."""
 
+import asyncio
 import collections
 import contextlib
 import operator
@@ -15,6 +16,9 @@ from fedlap.transport.tls.workers import TransferWorkers
 MAX_REQUESTS_PER_CLIENT = 2 * MAX_TRANSFER_CONNECTIONS
 _OVERLOAD_BUSY_SHARE = 0.8
 _WINDOW_SECONDS = 1.0
+# A callback that waits this long has several requests before it.
+_BACKLOG_SECONDS = 0.002
+_BACKLOG_SAMPLE_COUNT = 16
 # Per direction. It also limits parallel connections where the bottleneck is the aggregator's own link.
 _CONNECTION_BUDGET = 512
 
@@ -25,13 +29,14 @@ class LoadMeter:
     def __init__(self) -> None:
         self._measured_at = time.monotonic()
         self._busy_seconds = self._read_busy_seconds()
-        self._host_share = self._busy_share = 0.0
+        self._host_share = self._busy_share = self._backlog_share = 0.0
 
     def measure_busy_share(self) -> float:
         """Return the highest recent busy share among the host, the event loop and the transfer threads.
 
-        The threads' share is wall time, so it includes a slow disk and a CPU quota.
+        The threads' wall time and the event loop's backlog also show a slow disk and a CPU quota.
         """
+        asyncio.get_running_loop().call_soon(self._sample_backlog, time.monotonic())
         if (elapsed_seconds := time.monotonic() - self._measured_at) >= _WINDOW_SECONDS:
             previous_seconds, self._busy_seconds = self._busy_seconds, self._read_busy_seconds()
             self._measured_at += elapsed_seconds
@@ -40,10 +45,14 @@ class LoadMeter:
                 self._host_share = psutil.cpu_percent() / 100
             busy_seconds = max(map(operator.sub, self._busy_seconds, previous_seconds))
             self._busy_share = min(max(self._host_share, busy_seconds / elapsed_seconds), 1.0)
-        return self._busy_share
+        return max(self._busy_share, self._backlog_share)
 
     def is_overloaded(self) -> bool:
         return self.measure_busy_share() >= _OVERLOAD_BUSY_SHARE
+
+    def _sample_backlog(self, scheduled_at: float) -> None:
+        has_backlog = time.monotonic() - scheduled_at > _BACKLOG_SECONDS
+        self._backlog_share += (has_backlog - self._backlog_share) / _BACKLOG_SAMPLE_COUNT
 
     @staticmethod
     def _read_busy_seconds() -> tuple[float, ...]:
