@@ -142,6 +142,7 @@ def test_write_to_a_closed_connection_logs_no_traceback(caplog):
         loop.call_soon(int, "another error")
         await asyncio.sleep(0.01)
 
+    caplog.set_level("ERROR", "fedlap")  # The fixture then restores the level.
     configure_logging()
     uvloop.run(write_after_close())
     assert [record.exc_info[0] for record in caplog.records] == [ValueError]
