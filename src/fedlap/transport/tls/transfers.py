@@ -40,7 +40,7 @@ _record_lock = threading.Lock()
 
 
 def _has_tcp_memory() -> bool:
-    """Return whether all TCP buffers of the host are well below the size at which Linux starts to drop data."""
+    """Return whether the TCP buffers of the host are well below the size at which Linux drops data."""
     page_count = int(Path("/proc/net/sockstat").read_bytes().partition(b" mem ")[2].split()[0])
     return page_count < _MAX_TCP_MEMORY_SHARE * os.sysconf("SC_PHYS_PAGES")
 
