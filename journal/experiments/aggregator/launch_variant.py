@@ -58,7 +58,7 @@ async def send_with_aiohttp(request, descriptor, start, stop):
 
 def use_aiohttp(has_low_water_mark):
     server.listen_tls = listen_with_asyncio
-    access.get_connection = lambda request: types.SimpleNamespace(mark_authenticated=lambda: None)
+    access.get_connection = lambda request: types.SimpleNamespace(mark_authenticated=lambda subject: None)
     uploads.receive_body = functools.partial(receive_with_aiohttp, has_low_water_mark=has_low_water_mark)
     file_response._send_range = send_with_aiohttp
 
@@ -90,6 +90,11 @@ def hash_with_blake3():
 
 VARIANTS = {
     "product": lambda: None,
+    "eager-threads": lambda: setattr(
+        workers.TransferWorkers, "_run_spare_thread", workers.TransferWorkers._run_first_thread
+    ),
+    "small-send-buffer": lambda: setattr(transfers, "_has_tcp_memory", lambda: False),
+    "small-segments": lambda: setattr(accumulator, "_MAX_SEGMENT_COUNT", 32),
     "no-sample-window": lambda: setattr(range_check, "_WINDOW_SAMPLES", 0),
     "small-buffers": use_small_buffers,
     **{

@@ -18,14 +18,18 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.security.tokens import Identity
-from fedlap.transport.access import IDENTITY_KEY
+from fedlap.transport.access import IDENTITY_KEY, PACER_KEY
 from fedlap.transport.header_limit import HeaderLimitingHandler
 from fedlap.transport.middleware import create_middleware
+from fedlap.transport.request_pacer import RequestPacer
 from fedlap.transport.streams import read_limited
 from fedlap.transport.tls.listener import listen_tls
 
-IDLE_TIMEOUT_SECONDS = 75.0
-"""A connection without a complete request header for this long is closed."""
+IDLE_TIMEOUT_SECONDS = 620.0
+"""A connection without a complete request header for this long is closed.
+
+A load balancer must close first, or it answers 502. Google Cloud's keeps idle connections for 600 s.
+"""
 MESSAGE_TIMEOUT_SECONDS = 20.0
 DEFAULT_MESSAGE_SIZE_BYTES = 2**20
 
@@ -43,6 +47,7 @@ async def serve_https(
     metrics: CollectorRegistry,
 ) -> AsyncIterator[None]:
     application = web.Application(middlewares=[create_middleware(metrics)])
+    application[PACER_KEY] = RequestPacer()
     application.add_routes(routes)
     runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
     await runner.setup()
