@@ -6,8 +6,12 @@ import pytest
 
 from fedlap.client import events
 from fedlap.client.compute.payload import MemoryPayload
+from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.trainer import RoundResult
+from fedlap.client.upload.request import UploadRequest
+from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.encoding import compute_digest
+from fedlap.transport.http_client import HttpClient, create_client_context
 from tests.client.job import TinyJob
 from tests.support.clients import Device, run_devices
 from tests.support.cluster import wait_until
@@ -21,6 +25,19 @@ def assert_no_training_during_resync(device: Device) -> None:
             is_resyncing = isinstance(event, events.ResyncStarted)
         assert not (is_resyncing and isinstance(event, events.TrainingStarted))
     assert not is_resyncing
+
+
+async def send_in_background(device: Device, update: PendingUpdate) -> UploadReply:
+    """Send `update` again, to the aggregator that received its round's update."""
+    node_id = next(
+        e.aggregator_id for e in device.list_events(events.UploadEnded) if e.update.round == update.round
+    )
+    aggregators = device.list_events(events.CheckInAnswered)[-1].reply.aggregators
+    url = next(item.url for item in aggregators if item.node_id == node_id)
+    async with HttpClient(create_client_context(device.profile.ca_certificate), device.profile.token) as http:
+        reply = await UploadRequest(update, (0, update.payload.size_bytes)).send_body(http, url)
+    device.client.apply_upload_reply(update, reply)
+    return reply
 
 
 @pytest.mark.parametrize("block", range(3))
@@ -112,10 +129,10 @@ async def test_failure_case_11_stale_update_forces_a_full_resync_before_two_more
         await device.wait_for_event(events.VersionInstalled, lambda event: event.version == 3)
         await wait_until(lambda: peer.held_updates)
         counted = (await device.wait_for_event(events.UpdateEncoded, lambda e: e.update.round == 1)).update
-        assert (await device.client.deliver_update(counted)).status == "counted"
+        assert (await send_in_background(device, counted)).status == "counted"
         data = bytes(counted.payload.size_bytes)
         late = dataclasses.replace(counted, payload=MemoryPayload(data, compute_digest(data)))
-        assert (await device.client.deliver_update(late)).status == "stale"
+        assert (await send_in_background(device, late)).status == "stale"
         assert (await device.wait_for_event(events.ResyncFinished)).blocks == (late.block,)
         peer.release_update(4)
         await job.verify_completion(device, peer)

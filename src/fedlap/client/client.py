@@ -12,7 +12,6 @@ from fedlap.client.interfaces import Availability, Learner, ModelStore, PendingU
 from fedlap.client.state import operations as ops
 from fedlap.client.state.machine import ClientMachine
 from fedlap.protocol.device_messages import UploadReply
-from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.privacy import Enrolment
 from fedlap.transport.http_client import HttpClient
 
@@ -45,7 +44,6 @@ class Client:
         self._handles: dict[ops.Operation, asyncio.Task[object] | asyncio.TimerHandle] = {}
         self._tasks: list[asyncio.Task[object]] = []
         """Includes cancelled tasks until they have ended."""
-        self._deliveries: dict[int, asyncio.Future[UploadReply]] = {}
 
     async def run(self, stop_after_job: bool = False) -> None:
         """Take part in jobs until cancelled, or with stop_after_job until its part in one is over."""
@@ -62,22 +60,14 @@ class Client:
             self._feed_input(ops.ShutdownRequested())
             self._machine = None
             record_writes = [item for key, item in self._handles.items() if isinstance(key, ops.SaveRecord)]
-            for handle in {*self._tasks, *self._handles.values(), *self._deliveries.values()}:
+            for handle in {*self._tasks, *self._handles.values()}:
                 if handle not in record_writes:
                     handle.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def deliver_update(self, update: PendingUpdate) -> UploadReply:
-        """Send `update` even if its round is over, as a background transfer service would."""
-        if self._machine is None or id(update) in self._deliveries:
-            raise ConflictError("the client is not running, or is already delivering this update")
-        future = self._deliveries[id(update)] = asyncio.Future[UploadReply]()
-        try:
-            self._feed_input(ops.DeliveryRequested(update))
-            return await future
-        finally:
-            del self._deliveries[id(update)]
-            self._feed_input(ops.DeliveryRequested(update, is_abandoned=True))
+    def apply_upload_reply(self, update: PendingUpdate, reply: UploadReply) -> None:
+        """Act on the answer to an upload that the platform's background transfer service completed."""
+        self._feed_input(ops.UploadAnswered(update, reply))
 
     async def _watch_availability(self, availability: Availability) -> None:
         is_available = False
@@ -109,9 +99,6 @@ class Client:
                     handle.cancel()
             case ops.LimitTraining():
                 self._executor.training_stop_time = action.stop_at
-            case ops.DeliveryEnded():
-                if future := self._deliveries.get(id(action.update)):
-                    _resolve_future(future, action.outcome)
             case ops.Exit():
                 _resolve_future(self._exit, action.error)
             case _:

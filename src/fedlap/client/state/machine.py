@@ -21,8 +21,7 @@ from fedlap.client.state.job import JobState
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.client.state.reports import create_check_in, has_urgent_report
 from fedlap.client.state.servers import ServerDirectory
-from fedlap.client.state.uploads import Delivery
-from fedlap.protocol.device_messages import CheckIn, CheckInReply, UploadReply
+from fedlap.protocol.device_messages import CheckIn, CheckInReply
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.retry import Backoff
@@ -66,7 +65,6 @@ class ClientMachine:
         self._exit: ops.Exit | None = None
         self._completed_digest: str | None = None
         self._descriptor_backoff, self._disk_backoff = Backoff(), Backoff(*_DISK_FULL_RETRY_RANGE_SECONDS)
-        self._deliveries: list[Delivery] = []
         self._record = ClientRecord()
         self._has_foreign_job = False
         self._record_version = self._saved_version = self._saving_version = 0
@@ -101,16 +99,13 @@ class ClientMachine:
                 self._enrolment = replace(self._enrolment, credential=event.credential)
                 if job is not None:
                     job.privacy.credential = event.credential
-            case ops.DeliveryRequested(update=update):
-                self._deliveries = [item for item in self._deliveries if item.update is not update]
-                if job is None or job.chain.descriptor.job_id != update.job_id:
-                    error = ConflictError(f"the client is not in job {update.job_id}")
-                    self._actions.append(ops.DeliveryEnded(update, error))
-                elif not event.is_abandoned:
-                    self._deliveries.append(Delivery(update, is_new=True))
+            case ops.UploadAnswered() if (
+                job is not None and job.chain.descriptor.job_id == event.update.job_id
+            ):
+                job.apply_answer(event.update, event.reply)
             case ops.ShutdownRequested():
                 self._enter_phase("stopped")
-                self._deliveries, self._saving = [], None
+                self._saving = None
         self._advance(snapshot)
         self._reconcile_operations()
         actions, self._actions = self._actions, []
@@ -147,13 +142,6 @@ class ClientMachine:
             self._handle_phase_end(ended, snapshot)
         elif operation is self._check_ins.operation:
             self._handle_check_in_end(ended, snapshot)
-        elif delivery := next((item for item in self._deliveries if item.operation is operation), None):
-            if (outcome := delivery.handle(ended, self._servers, snapshot.now)) is not None:
-                self._deliveries.remove(delivery)
-                self._actions.append(ops.DeliveryEnded(delivery.update, outcome))
-            is_same_job = job is not None and job.chain.descriptor.job_id == delivery.update.job_id
-            if job is not None and is_same_job and isinstance(outcome, UploadReply):
-                job.apply_answer(delivery.update, outcome)
         elif job is not None:
             job.handle(ended, snapshot, self._servers)
 
@@ -241,8 +229,6 @@ class ClientMachine:
         elif self.phase == "participating" and job is not None:
             job.advance(snapshot, self._servers)
             self._advance_participation(job, snapshot)
-        for delivery in self._deliveries:
-            delivery.advance(self._servers, snapshot.now)
 
     def _advance_participation(self, job: JobState, snapshot: ops.Snapshot) -> None:
         reply, poll = self._check_ins.reply, self._check_ins.operation
@@ -307,7 +293,6 @@ class ClientMachine:
             (
                 *(self._saving, self._deletion, self._operation, self._check_ins.operation),
                 *(job.list_operations() if job else ()),
-                *(delivery.operation for delivery in self._deliveries),
             )
         )
         for operation in [item for item in self._running if item not in operations]:

@@ -194,11 +194,11 @@ class TransferMeasured(NamedTuple):
     is_whole_body: bool = False
 
 
-class DeliveryRequested(NamedTuple):
-    """Starts, or abandons, the delivery of `update` whatever the state of its round."""
+class UploadAnswered(NamedTuple):
+    """The answer to an upload that was not an operation of the machine."""
 
     update: PendingUpdate
-    is_abandoned: bool = False
+    reply: UploadReply
 
 
 class ShutdownRequested(NamedTuple):
@@ -219,13 +219,6 @@ class LimitTraining(NamedTuple):
     stop_at: float
 
 
-class DeliveryEnded(NamedTuple):
-    """Answers DeliveryRequested."""
-
-    update: PendingUpdate
-    outcome: UploadReply | Exception
-
-
 class Exit(NamedTuple):
     """With stop_after_job: the client's part in a job is over, or failed with `error`."""
 
@@ -238,7 +231,7 @@ Input = (
     | CredentialChanged
     | StepFinished
     | TransferMeasured
-    | DeliveryRequested
+    | UploadAnswered
     | ShutdownRequested
 )
-Action = Start | Cancel | LimitTraining | DeliveryEnded | Exit | Event
+Action = Start | Cancel | LimitTraining | Exit | Event

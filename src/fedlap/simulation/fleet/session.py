@@ -16,6 +16,12 @@ from fedlap.client import events
 from fedlap.client.client import Client
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.interfaces import Learner, ModelStore, PendingUpdate, RoundPlan, TrainedRound
+from fedlap.client.state import operations as ops
+from fedlap.client.state.links import ConnectionTuner
+from fedlap.client.state.servers import ServerDirectory
+from fedlap.client.state.uploads import Delivery
+from fedlap.client.upload.attempt import UploadAttempt
+from fedlap.protocol.device_messages import CheckInReply, UploadReply
 from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.fleet.devices import Device
 from fedlap.simulation.fleet.evidence import Encoding, describe_update
@@ -67,6 +73,7 @@ class Session:
         self._recorder = Recorder(phone.client_id, context.write_record)
         self._tasks = asyncio.TaskGroup()
         self._unsaved_updates: dict[int, UpdateCreated] = {}
+        self._last_invitation = CheckInReply(is_invited=False)
         self._http = HttpClient(
             create_client_context(worker.ca_certificate),
             phone.token,
@@ -94,6 +101,8 @@ class Session:
         self._recorder.record_event(event)
         if isinstance(event, events.TrainingStarted):
             self._on_training_start()
+        elif isinstance(event, events.CheckInAnswered) and event.reply.aggregators:
+            self._last_invitation = event.reply
         elif isinstance(event, events.UpdateEncoded):
             payload, last_encoder = event.update.payload, self._context.encoders.pop(event.update.round)
             if (encoding := self._context.device.preserve_payload(payload)) is None:
@@ -143,7 +152,31 @@ class Session:
             async with asyncio.timeout(_LATE_DELIVERY_TIMEOUT_ROUNDS * self._behaviour.train_seconds):
                 if self._context.windows is not None:
                     await self._context.windows.wait_until(True)
-                await self._client.deliver_update(dataclasses.replace(update))
+                reply = await self._send_in_background(dataclasses.replace(update))
+                self._client.apply_upload_reply(update, reply)
+
+    async def _send_in_background(self, update: PendingUpdate) -> UploadReply:
+        """Send `update` whatever the state of its round, as a platform's transfer service would."""
+        delivery, outcome = Delivery(update, is_new=True), None
+        servers = ServerDirectory(self._context.phone.client_id)
+        while outcome is None:
+            servers.apply_reply(self._last_invitation)
+            delivery.advance(servers, time.monotonic())
+            operation = delivery.operation
+            assert operation is not None
+            ended = ops.Ended(operation)
+            if isinstance(operation, ops.Sleep):
+                await asyncio.sleep(operation.seconds)
+            else:
+                attempt = UploadAttempt(operation, self._http, ConnectionTuner())
+                try:
+                    ended = ops.Ended(operation, await attempt.run(self._observe_event, lambda rate: None))
+                except FedlapError as error:
+                    ended = ops.Ended(operation, None, error)
+            outcome = delivery.handle(ended, servers, time.monotonic())
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
 
 
 class _InterceptedLearner:
