@@ -40,10 +40,14 @@ class Recorder:
             await failpoints.reach_step("prepared")
             return self.versions[-1]
 
-        async def release_and_record(store, job, round_number, contributions):
-            self.key_holder_store = store
+        async def release_and_record(store, job, request):
+            self.key_holder_store, round_number, contributions = (
+                store,
+                request.round.round,
+                request.contributions,
+            )
             try:
-                return await record_release(store, job, round_number, contributions)
+                return await record_release(store, job, request)
             finally:
                 if store.state.jobs[job.job_id].released_round == round_number:
                     self.releases.append((round_number, tuple(contributions)))

@@ -12,6 +12,7 @@ from aiohttp import web
 from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregation.noise import generate_noise
 from fedlap.client import events
+from fedlap.client.compute.payload import encode_payload
 from fedlap.codec.master import create_first_master
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.state import decode_state
@@ -41,6 +42,10 @@ class Checker:
         self.offered_updates = defaultdict(dict)
         """By round: the updates that aggregators have reported to a seal."""
         self.descriptor_digest = None
+        self.payloads = {}
+        """By digest: the updates that clients have encoded."""
+        self.positions = []
+        """Of the replies that clients have received."""
         self._cluster = cluster
         self._manifests = {}
         self._blobs = {}
@@ -88,6 +93,8 @@ class Checker:
             case events.UploadEnded(update=update, reply=reply) if reply is not None:
                 if reply.status in ("counted", "stale", "round_closed"):
                     self._outcomes.append((update, reply.status))
+            case events.CheckInAnswered(reply=reply):
+                self.positions.append(reply.position)
             case events.JobOpened():
                 previous_id, _ = self._client_versions.get(client_id, (event.job_id, -1))
                 if self._cluster.job_ids.index(event.job_id) < self._cluster.job_ids.index(previous_id):
@@ -181,7 +188,7 @@ class Checker:
         contributions = contributors["contributions"]
         if contributors["base"] != self.announcements[job_id, max(version - 2, 0)][0]:
             self.report("P4", f"version {version} counts updates of another base than version {version - 2}")
-        job = self._get_descriptor(self._manifests[self.announcements[job_id, 0][0]]["parent"])
+        job = self.get_descriptor(self._manifests[self.announcements[job_id, 0][0]]["parent"])
         if len({item["client_id"] for item in contributions}) < max(len(contributions), job.min_updates):
             self.report("P2", f"version {version} counts a client twice, or fewer than {job.min_updates}")
         errors = self._measure_part_errors(job, version, contributions)
@@ -220,7 +227,7 @@ class Checker:
         min_sum_size = self._cluster.settings.policy.min_sum_size
         return trained.count_words([0, *stripe_counts][-min(min_sum_size, len(stripe_counts) + 1)])
 
-    def _get_descriptor(self, digest):
+    def get_descriptor(self, digest):
         return decode_message(self._blobs[digest], JobDescriptor)
 
     def _read_master(self, job, version, *, is_previous=False):
@@ -244,6 +251,11 @@ class Checker:
             messages[id(request)] = message = await read_message(request, *arguments, **options)
             return message
 
+        async def encode_and_keep(*arguments):
+            payload = await encode_payload(*arguments)
+            self.payloads[payload.digest] = payload.data
+            return payload
+
         def observe_route(route, *arguments, **options):
             async def handle_request(request):
                 try:
@@ -258,6 +270,7 @@ class Checker:
 
         with (
             replace_everywhere(read_message, read_and_keep),
+            replace_everywhere(encode_payload, encode_and_keep),
             replace_everywhere(protect_route, observe_route),
         ):
             yield
@@ -282,7 +295,7 @@ class Checker:
 
     def _check_sum_sizes(self, request, body):
         """The masks of a stripe with too few updates must stay secret. Without noise its words are 0."""
-        job, number = self._get_descriptor(request.round.descriptor_digest), request.round.round
+        job, number = self.get_descriptor(request.round.descriptor_digest), request.round.round
         start = FIRST_VALUE_SUM + self._count_released_words(job, number, self.releases[request.round])
         words = np.frombuffer(body, np.uint8).reshape(request.stop - request.start, -1)
         if start < request.stop and job.guarantee is None:

@@ -56,6 +56,10 @@ class Settings:
 
 
 DEFAULT_SETTINGS = Settings()
+PRODUCTION_SETTINGS = Settings(
+    is_masked=True, policy=PrivacyPolicy(), client_count=130, clients_per_round=100, median_example_count=7
+)
+"""The default policy: sums of at least 100, and noise. Most clients have fewer examples than steps."""
 
 
 class Cluster:
@@ -155,6 +159,9 @@ class Cluster:
     def run_as_operator(self, coroutine):
         return self.network.hosts["operator"].process.start_task(coroutine)
 
+    async def get_status(self):
+        return await self.run_as_operator(self.operator.get_job(JOB_ID))
+
     async def diagnose(self):
         """Return what `fedlap cluster status` reports."""
         return diagnose_cluster(await self.run_as_operator(self.operator.get_node_statuses()))
@@ -180,7 +187,7 @@ class Cluster:
             self.settings.rounds, 60 + 4 * self.settings.rounds * self.settings.train_seconds
         )
         if not self.checker.violations:
-            self.checker.check_final_status(await self.run_as_operator(self.operator.get_job(JOB_ID)))
+            self.checker.check_final_status(await self.get_status())
 
     async def kill_host(self, host):
         self.replicas.pop(host, None)

@@ -6,6 +6,7 @@ import logging
 import math
 
 from fedlap.protocol.errors import ConflictError, UnavailableError
+from tests.deterministic.hosts import Link
 
 logger = logging.getLogger("fedlap.faults")
 
@@ -115,6 +116,27 @@ async def slow_link(cluster, host):
 
 
 @contextlib.asynccontextmanager
+async def slow_paths(cluster, host, other_hosts):
+    """Limit only the traffic between `host` and `other_hosts`, which share one rate in each direction."""
+    outgoing, incoming = Link(), Link()
+    for link in (outgoing, incoming):
+        link.set_rate(SLOW_LINK_BYTES_PER_PARAMETER_SECOND * cluster.settings.parameter_count)
+    for other in other_hosts:
+        cluster.network.paths |= {(host, other): outgoing, (other, host): incoming}
+    yield
+    for link in (outgoing, incoming):
+        link.set_rate(math.inf)
+
+
+def slow_to_aggregators(cluster, host):
+    return slow_paths(cluster, host, cluster.list_hosts("aggregator"))
+
+
+def slow_to_key_holder_leader(cluster, host):
+    return slow_paths(cluster, host, _list_key_holder_leader(cluster, host))
+
+
+@contextlib.asynccontextmanager
 async def cut(cluster, clients, servers, *, is_mutual=False):
     restore_links = (cluster.partition_hosts if is_mutual else cluster.cut_links)(clients, servers)
     yield
@@ -144,8 +166,20 @@ def cut_from_aggregators(cluster, host):
     return cut(cluster, [host], cluster.list_hosts("aggregator"), is_mutual=True)
 
 
+def cut_from_key_holders(cluster, host):
+    return cut(cluster, [host], cluster.list_hosts("key-holder"), is_mutual=True)
+
+
+def cut_from_key_holder_leader(cluster, host):
+    return cut(cluster, [host], _list_key_holder_leader(cluster, host), is_mutual=True)
+
+
 def cut_from_clients(cluster, host):
     return cut(cluster, cluster.list_hosts("client"), [host])
+
+
+def _list_key_holder_leader(cluster, host):
+    return [leader for leader in [cluster.find_leader("key-holder")] if leader not in (None, host)]
 
 
 def _list_peers(cluster, host):
@@ -167,6 +201,9 @@ FAULTS = (
     cut_incoming_from_peers,
     cut_outgoing,
     cut_from_aggregators,
+    cut_from_key_holders,
+    cut_from_key_holder_leader,
+    slow_to_key_holder_leader,
     cut_from_clients,
     *DISK_FAULTS,
 )

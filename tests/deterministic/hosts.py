@@ -20,17 +20,17 @@ def get_current_host():
 
 class Link:
     def __init__(self):
-        self._bytes_per_second = math.inf
+        self.bytes_per_second = math.inf
         self._idle_time = 0.0
 
     def set_rate(self, bytes_per_second):
         """The bytes that are already queued do not delay those at the new rate."""
-        self._bytes_per_second, self._idle_time = bytes_per_second, 0.0
+        self.bytes_per_second, self._idle_time = bytes_per_second, 0.0
 
     def reserve(self, size_bytes):
         """Return the seconds until `size_bytes` have passed, behind the bytes that are already queued."""
         now = asyncio.get_running_loop().time()
-        self._idle_time = max(self._idle_time, now) + size_bytes / self._bytes_per_second
+        self._idle_time = max(self._idle_time, now) + size_bytes / self.bytes_per_second
         return self._idle_time - now
 
 

@@ -12,6 +12,8 @@ from aiohttp.helpers import ceil_timeout
 from tests.deterministic.hosts import get_current_host, get_current_process
 
 SEGMENT_BYTES = 16 * 2**10
+MAX_SEGMENT_SECONDS = 0.1
+PACKET_BYTES = 1460
 SEND_BUFFER_BYTES = 64 * 2**10
 RETRANSMISSION_SECONDS = 0.25
 _TCP_INFO = struct.Struct("=24xI92xQ16xI")
@@ -24,6 +26,8 @@ class Network:
         self.listeners = {}
         self.cuts = set()
         """(client host, server host): its connections, open or new, carry nothing, as behind a firewall."""
+        self.paths = {}
+        """By (sender, receiver): a Link that only these two hosts share."""
         self._generator = generator
 
     def draw_latency(self):
@@ -144,9 +148,15 @@ class Endpoint(asyncio.Transport):
         if self._is_sending or self._is_finished or not (self._unsent or self._is_closing):
             return
         self._is_sending = True
-        size_bytes = min(len(self._unsent), SEGMENT_BYTES)
         sender, receiver = self._process.host, self.peer._process.host
-        delay_seconds = max(sender.uplink.reserve(size_bytes), receiver.downlink.reserve(size_bytes))
+        links = [
+            sender.uplink,
+            receiver.downlink,
+            *filter(None, [self._network.paths.get((sender, receiver))]),
+        ]
+        max_size_bytes = max(MAX_SEGMENT_SECONDS * min(link.bytes_per_second for link in links), PACKET_BYTES)
+        size_bytes = int(min(len(self._unsent), SEGMENT_BYTES, max_size_bytes))
+        delay_seconds = max(link.reserve(size_bytes) for link in links)
         self._call_later(delay_seconds + self._network.draw_latency(), self._deliver_segment, size_bytes)
 
     def _deliver_segment(self, size_bytes):

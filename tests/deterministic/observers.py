@@ -4,7 +4,10 @@ import asyncio
 import contextlib
 
 import msgspec
+import numpy as np
 
+from fedlap.aggregation.masked import MaskedScheme
+from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, compute_check_digest
 from fedlap.protocol import key_holder_messages as key_holder_api
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.manifest import Contribution
@@ -43,9 +46,13 @@ async def request_other_releases(cluster):
     checker = cluster.checker
 
     async def request_release(url, reference, updates):
-        request = key_holder_api.ReleaseRequest(
-            reference, msgspec.convert(updates, tuple[Contribution, ...]), "0" * 64
-        )
+        job = checker.get_descriptor(reference.descriptor_digest)
+        scheme = MaskedScheme(job, reference.descriptor_digest)
+        sums = np.zeros(FIRST_STATISTICS_SUM, scheme.sum_dtype)
+        scheme.fold_updates(sums, 0, [checker.payloads[update["digest"]] for update in updates])
+        contributions = msgspec.convert(updates, tuple[Contribution, ...])
+        check_digest = compute_check_digest(sums, job.masking.ring_bits)
+        request = key_holder_api.ReleaseRequest(reference, contributions, check_digest)
         with contextlib.suppress(FedlapError):
             await http.request_json("POST", url + key_holder_api.RELEASE_PATH, request, timeout_seconds=5.0)
         cluster.event_counts["release_request"] += 1

@@ -8,7 +8,7 @@ from contextlib import nullcontext
 from dataclasses import replace
 
 from fedlap.codec.warm_up import compile_kernels
-from tests.deterministic.cluster import Settings, run_simulation
+from tests.deterministic.cluster import PRODUCTION_SETTINGS, Settings, run_simulation
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.observers import start_observers
@@ -26,12 +26,14 @@ async def run_random_faults(cluster):
         cluster.checker.report("P1", f"{cluster.checker.list_incomplete_replicas()} lack blobs of versions")
 
 
-def run_seed(seed, mutation_name=None):
+def run_seed(seed, mutation_name=None, is_production=False):
     """Return the finished Cluster. Odd seeds are masked, half of them on a part of each block."""
     with apply_mutation(MUTATIONS[mutation_name]) if mutation_name else nullcontext():
         settings = Settings(is_masked=seed % 2 == 1, rounds=FAULT_ROUNDS + 1)
         if seed % 4 == 3:
             settings = replace(settings, upload_bits=8, client_count=5, clients_per_round=6)
+        if is_production:
+            settings = replace(PRODUCTION_SETTINGS, rounds=settings.rounds)
         return run_simulation(run_random_faults, seed, settings)
 
 
@@ -46,10 +48,13 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--mutation", choices=MUTATIONS)
+    parser.add_argument("--production", action="store_true", help="130 clients under the default policy")
     parser.add_argument("--verbose", action="store_true", help="print the hosts' log of passing seeds too")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
-    summarise_seed = functools.partial(_summarise_seed, mutation_name=options.mutation)
+    summarise_seed = functools.partial(
+        _summarise_seed, mutation_name=options.mutation, is_production=options.production
+    )
     compile_kernels()
     event_counts, failed_count = Counter(), 0
     with multiprocessing.Pool(options.processes, maxtasksperchild=20) as pool:

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from tests.deterministic import faults
-from tests.deterministic.cluster import Settings, run_simulation
+from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 
 SETTINGS = Settings(rounds=5)
 
@@ -65,14 +65,65 @@ def test_job_continues_through_a_partial_failure(fault, find_target, problem_cod
 
 
 def test_leader_whose_link_carries_heartbeats_but_no_seal_is_replaced():
-    schedule = create_schedule(faults.slow_link, find_leader, {"no_aggregator_reachable"})
+    schedule = create_schedule(faults.slow_to_aggregators, find_leader, {"no_aggregator_reachable"})
     assert not run_simulation(schedule, 0, Settings(rounds=5, parameter_count=2**18)).checker.violations
 
 
-@pytest.mark.parametrize("fault", [faults.hang_fsync, faults.cut_incoming_from_peers])
-def test_masked_job_continues_through_a_partial_failure_of_the_key_holders_leader(fault):
-    schedule = create_schedule(fault, find_key_holder_leader, set())
-    assert not run_simulation(schedule, 0, Settings(is_masked=True, rounds=5)).checker.violations
+@pytest.mark.parametrize(
+    ("fault", "find_target", "problem_codes"),
+    [
+        (faults.hang_fsync, find_key_holder_leader, set()),
+        (faults.cut_incoming_from_peers, find_key_holder_leader, set()),
+        (faults.cut_from_aggregators, find_key_holder_leader, {"handover_requested"}),
+        (faults.slow_link, find_key_holder_leader, set()),
+        (faults.slow_link, find_leader, set()),
+        (faults.cut_from_key_holder_leader, find_leader, {"key_holder_unreachable"}),
+        (faults.slow_to_key_holder_leader, find_leader, {"handover_requested"}),
+        (faults.cut_from_key_holders, find_leader, {"no_key_holder_reachable"}),
+        (faults.cut_from_key_holder_leader, find_aggregator, set()),
+        (faults.cut_from_key_holders, find_aggregator, set()),
+    ],
+    ids=lambda value: getattr(value, "__name__", ""),
+)
+def test_masked_job_continues_through_a_failed_or_slow_link(fault, find_target, problem_codes):
+    settings = Settings(is_masked=True, rounds=4, parameter_count=2**16)
+    assert not run_simulation(
+        create_schedule(fault, find_target, problem_codes), 0, settings
+    ).checker.violations
+
+
+def test_an_outage_of_the_key_holders_is_named_and_changes_no_cohort():
+    async def run_schedule(cluster):
+        await cluster.start()
+        async with faults.cut(cluster, cluster.list_hosts("aggregator"), cluster.list_hosts("key-holder")):
+            await asyncio.sleep(30 * settings.train_seconds)
+            assert (await cluster.get_status()).reason_code == "no_key_holder"
+            assert "range_checks_overdue" in {problem.code for problem in (await cluster.diagnose()).problems}
+        end_time = asyncio.get_running_loop().time()
+        await cluster.finish_job()
+        assert cluster.checker.announcements[JOB_ID, 1][1] < end_time + 2 * settings.train_seconds
+        assert all(item.assigned_count <= 5 for item in (await cluster.get_status()).history)
+
+    settings = Settings(is_masked=True, rounds=3, train_seconds=2.0, client_count=12)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
+
+
+@pytest.mark.parametrize("pause_seconds", [1.0, 2.5, 3.6, 6.0])
+def test_an_aggregator_that_pauses_during_the_reduce_costs_no_update(pause_seconds):
+    async def run_schedule(cluster):
+        await cluster.start()
+        _, resumed = await cluster.wait_for_step("seal.selected", 2)
+        offered_count = len(cluster.checker.offered_updates[2])
+        async with faults.pause(cluster, find_aggregator(cluster)):
+            resumed.set()
+            await asyncio.sleep(pause_seconds)
+        await asyncio.sleep(1.0)
+        assert not (await cluster.diagnose()).problems
+        await cluster.finish_job()
+        assert len(cluster.checker.get_contributors(2)["contributions"]) >= offered_count
+
+    settings = Settings(is_masked=True, rounds=2, client_count=10, clients_per_round=10)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
 def test_command_reaches_a_successor_when_the_leader_cannot_write_its_blobs():

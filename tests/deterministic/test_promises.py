@@ -1,11 +1,12 @@
 """Random faults violate no promise, and every check catches a planted bug."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
 from tests.deterministic import faults
-from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
+from tests.deterministic.cluster import JOB_ID, PRODUCTION_SETTINGS, Settings, run_simulation
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.observers import start_observers
 from tests.deterministic.run import run_seed
@@ -41,6 +42,32 @@ def test_one_seed_gives_one_execution():
     first, second = (run_simulation(run_schedule, 5, Settings(rounds=2)) for _ in range(2))
     assert first.checker.announcements == second.checker.announcements
     assert first.random.getstate() == second.random.getstate()
+
+
+def test_a_job_under_the_production_policy_commits_with_few_examples_per_client():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.finish_job()
+
+    cluster = run_simulation(run_schedule, 0, replace(PRODUCTION_SETTINGS, rounds=3))
+    assert not cluster.checker.violations
+    assert cluster.checker.get_descriptor(cluster.checker.descriptor_digest).guarantee.epsilon == 8
+    assert max(cluster.checker.list_commit_gaps(0.0)[1:]) < 1.5 * PRODUCTION_SETTINGS.train_seconds
+
+
+def test_a_cluster_keeps_its_id_through_a_failover_and_another_has_its_own():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(0)
+        async with faults.kill(cluster, cluster.find_leader()):
+            await cluster.finish_job()
+
+    first, second = (
+        run_simulation(run_schedule, seed, Settings(rounds=1)).checker.positions for seed in (0, 1)
+    )
+    assert len({position.epoch for position in first}) == 2
+    assert len({position.cluster_id for position in first + second}) == 2
+    assert not first[0].precedes(second[-1]) and first[0].precedes(first[-1])
 
 
 async def slow_all_clients_but_one(cluster):
