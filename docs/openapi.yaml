@@ -576,6 +576,7 @@ components:
           - {$ref: '#/components/schemas/FormalGuarantee'}
           - {type: 'null'}
           default: null
+        operator_holds_keys: {type: boolean, default: false}
       required: [envelope_key, ring_bits, scale, max_level, clip_level, min_stripes, max_stripes, max_stripe_updates,
         min_sum_size, noise_multiplier, rate_factor]
     EnvelopeKey:

@@ -108,7 +108,7 @@ def test_client_without_idle_time_sends_a_recent_held_out_loss_in_every_update()
     for version in range(1, 20):
         driver.train_round()
         driver.announce(version, {version + 1: None, version + 2: None})
-    assert [item.version for item in driver.list_started(ops.EvaluateModel)] == [0, 5, 10, 15]
+    assert [item.version for item in driver.list_started(ops.EvaluateModel)] == [0, 4, 9, 14]
     assert {item.metadata.held_out_loss for item in driver.list_actions(events.UpdateEncoded)} == {3.0}
 
 

@@ -17,7 +17,7 @@ BlockBits = NDArray[np.uint16]
 class ModelLoadError(Exception):
     """Trainer.load_model cannot build the model. The operator sees the message, so it holds no private data.
 
-    Of any other exception the operator sees only the type.
+    Of any other exception the operator sees at most the type.
     """
 
 
@@ -28,7 +28,7 @@ class RoundResult:
     example_count: int
     """Distinct examples that the round trained on: the update's weight."""
     train_loss: float | None = None
-    """NaN or infinity reports the round as diverged, and discards the update."""
+    """NaN or infinity reports the round as diverged, and `delta` is not sent."""
     is_trained_only: bool = False
     """`delta` holds only the job's trained values, in block order. See codec/stripes.py."""
 
@@ -46,7 +46,10 @@ class Trainer(Protocol):
     def load_model(
         self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits]
     ) -> int:
-        """Build the model from the job's assets and blocks. Return the number of usable examples."""
+        """Build the model from the job's assets and blocks. Return the number of usable examples.
+
+        The operator learns whether it is 0. Under job.guarantee that must not depend on the job's assets.
+        """
 
     def write_block(self, block: int, bits: BlockBits) -> None:
         """Copy `bits` into the tensors of `block`."""

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from fedlap.client.interfaces import Download, DownloadKind
 from fedlap.codec.patch import compute_max_patch_size
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.manifest import ManifestChain
 
 _FULL_BITS_PER_PARAMETER = 11.0
@@ -113,15 +114,17 @@ def _plan_block(chain: ManifestChain, block: int, history: _History) -> BlockPla
 
     if job.spec.download == "raw":
         return create_plan("raw", layout.size_bytes)
-    full_bits = _FULL_GRID_BITS_PER_PARAMETER if job.quanta and newest_version else _FULL_BITS_PER_PARAMETER
+    trained = get_block_values(job, block)
+    is_on_grid = job.quanta and newest_version and trained.is_whole_block
+    full_bits = _FULL_GRID_BITS_PER_PARAMETER if is_on_grid else _FULL_BITS_PER_PARAMETER
     full_size_bytes = layout.parameter_count * full_bits / 8
     if history.source_digest is None:
         return create_plan("full", full_size_bytes)
     changes = (chain.manifests[version].change for version in history.versions)
     patch_sizes = [change.patch_size_bytes for change in changes if change]
-    # The variances of independent changes add, and each doubling costs at most half a bit per parameter.
+    # The variances of independent changes add, and each doubling costs at most half a bit per trained value.
     jump_size_bytes = min(
-        max(patch_sizes) + layout.parameter_count * math.log2(len(patch_sizes)) / 16,
+        max(patch_sizes) + trained.count * math.log2(len(patch_sizes)) / 16,
         max(patch_sizes) * len(patch_sizes) ** _SPARSE_JUMP_EXPONENT,
     )
     if sum(patch_sizes) <= min(jump_size_bytes, full_size_bytes) or len(patch_sizes) == 1:
