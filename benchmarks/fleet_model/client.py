@@ -3,8 +3,10 @@
 import bisect
 from typing import TYPE_CHECKING
 
+from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.client.state.pacing import Pacer, StepProgress
 from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.privacy import BudgetReport
 from fedlap.simulation.scenario.plan import PhoneProfile
 
 if TYPE_CHECKING:
@@ -30,6 +32,8 @@ class Client:
         self._usable_at = self._base_usable_at = self._uplink_free_at = self._unfinished_seconds = 0.0
         self._is_loaded = self._is_training = self.is_stopped = self._knows_job = self.is_invited = False
         self._pacer: Pacer | None = None
+        guarantee = service.descriptor.guarantee
+        self.budget = guarantee and BudgetReport(compute_max_cost(guarantee.epsilon))
         self._is_online = True
         if fleet.online_rounds and fleet.offline_rounds:
             online_share = fleet.online_rounds / (fleet.online_rounds + fleet.offline_rounds)
@@ -50,6 +54,7 @@ class Client:
             loading_bytes=missing_bytes,
             is_available=self._is_online,
             contributed_rounds=self.contributed_rounds,
+            budget=self.budget,
             pace=self._pacer.pace,
             upload_bytes_per_second=self._pacer.upload_rate.bytes_per_second,
             download_bytes_per_second=self._pacer.download_rate.bytes_per_second,
@@ -142,6 +147,8 @@ class Client:
                 continue
             if not pacer.can_fit_step(terms.block, terms.deadline - now):
                 continue
+            if self.budget and self._compute_cost(number) > self.budget.remaining_cost:
+                continue
             is_latest = service.descriptor.get_base_version(number) == self._version
             if now < (self._usable_at if is_latest else self._base_usable_at):
                 return
@@ -185,6 +192,9 @@ class Client:
                 self.send_report()
             return
         self._is_training = False
+        if (budget := self.budget) is not None:
+            cost = self._compute_cost(number)
+            self.budget = BudgetReport(budget.remaining_cost - cost, add_round(budget.charged_rounds, number))
         pacer.record_round_end(number, progress._replace(should_continue=False), self._clock.now)
         self._service.figures.trained_steps += step_count
         width = pacer.choose_width(terms.block, terms.deadline - self._clock.now, terms.transfer_seconds)
@@ -193,6 +203,9 @@ class Client:
         if self._random.random() >= self._fleet.delayed_fraction / 2 + self._fleet.invalid_fraction:
             self.start_upload(number, step_count, self._service.get_update_size(terms.block, width))
         self._start_round(session)
+
+    def _compute_cost(self, number: int) -> float:
+        return compute_round_cost(self._service.descriptor, self.budget.charged_rounds, number)
 
     def start_upload(self, number: int, step_count: int, size_bytes: int) -> None:
         service = self._service

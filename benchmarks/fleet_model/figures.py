@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
+from fedlap.aggregation.tuning import estimate_noise_variance
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.simulation.scenario import Fault
 
@@ -17,8 +18,9 @@ if TYPE_CHECKING:
 class Figures:
     def __init__(self) -> None:
         self.start_time = self.end_time = self.download_bytes = 0.0
-        self.trained_steps = self.best_steps = self.update_count = self.max_cohort_size = 0
+        self.trained_steps = self.best_steps = self.max_cohort_size = 0
         self.commit_times: list[float] = []
+        self.update_counts: list[int] = []
         self.widths: list[float] = []
         self.faults: list[Fault] = []
         self.steps_by_client: Counter[str] = Counter()
@@ -29,7 +31,7 @@ class Figures:
         self.commit_times.append(summary.committed_unix_seconds)
         self.steps_by_client.update(step_counts)
         self.best_steps += sum(sorted(step_counts.values(), reverse=True)[:clients_per_round])
-        self.update_count += len(step_counts)
+        self.update_counts.append(len(step_counts))
         self.max_cohort_size = max(self.max_cohort_size, summary.assigned_count)
 
     @staticmethod
@@ -40,6 +42,12 @@ class Figures:
         spec, profiles = service.job.spec, [client.profile for client in service.clients.values()]
         if len(self.commit_times) < spec.rounds:
             return {"rounds_committed": len(self.commit_times)}
+        job, noise = service.descriptor, 0.0
+        if job.guarantee:
+            noise = (
+                job.masking.noise_multiplier
+                * estimate_noise_variance(job, job.guarantee.noise_correlation) ** 0.5
+            )
         counted_steps = self.steps_by_client.total()
         counted_work = self.best_steps / (spec.rounds * spec.clients_per_round * spec.local_steps)
         train_seconds = sum(service.block_seconds[block] for block in service.descriptor.schedule)
@@ -57,7 +65,9 @@ class Figures:
             "slow_compute_share": compute_slow_share("speed"),
             "discarded_work": 1 - counted_steps / self.trained_steps,
             "mean_upload_bits": statistics.fmean(self.widths),
-            "download_kb_per_update": self.download_bytes / self.update_count / 1000,
+            "download_kb_per_update": self.download_bytes / sum(self.update_counts) / 1000,
+            "last_pass_updates": statistics.fmean(self.update_counts[-len(service.block_seconds) :]),
+            "noise_deviation": noise * spec.clients_per_round / statistics.fmean(self.update_counts),
             "round_seconds_p50": statistics.median(periods),
             "round_seconds_max": max(periods),
             "max_selection_factor": self.max_cohort_size / spec.clients_per_round,

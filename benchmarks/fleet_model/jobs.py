@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from fedlap.aggregation.planning import add_masking
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.coordinator.scheduling.round_machine import RoundMachine
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.job import JobDescriptor
@@ -10,7 +10,6 @@ from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Change
 from fedlap.protocol.operator_messages import ImportedModel, RoundSummary
-from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, EnvelopeKey, PrivacyPolicy
 from fedlap.simulation.scenario import Scenario
 from fedlap.simulation.scenario.plan import RunPlan
 
@@ -37,8 +36,7 @@ def create_plan(scenario: Scenario, block_cost_spread: float) -> tuple[RunPlan, 
     )
     descriptor = plan.create_job_descriptor()
     if scenario.job.get("secure_aggregation", True):
-        min_sum_size = max(min(scenario.fleet.clients_per_round // 20, DEFAULT_MIN_SUM_SIZE), 2)
-        descriptor = add_masking(descriptor, PrivacyPolicy(min_sum_size=min_sum_size), EnvelopeKey("", ""))
+        descriptor = add_masking(descriptor, scenario.create_policy(), BLANK_KEY, scenario.fleet.population)
     return plan, descriptor
 
 

@@ -28,8 +28,8 @@ _MAX_PERIODS_PER_ROUND = 30
 class Assumptions:
     """What a scenario does not state. The defaults follow runs of `fedlap simulate`."""
 
-    patch_bits: float = 0.7
-    jump_exponent: float = 0.3
+    patch_bits: float = 0.6
+    jump_exponent: float = 0.1
     """A jump over n passes is n ** this times as large as a patch."""
     latency_seconds: float = 0.02
     commit_seconds: float = 0.15

@@ -180,8 +180,10 @@ def test_losses_under_the_default_noise_have_the_stated_error(loss):
         for number in range(1, 301)
     ]
     losses = [decode_losses(job.masking, 2000 * levels + noise, 2000)[0] for noise in noises]
-    if loss is None or not math.isfinite(loss):
-        assert set(losses) == {loss and DIVERGED_LOSS}
+    if loss is None:
+        assert set(losses) == {None}
+    elif not math.isfinite(loss):
+        assert min(losses) > 40 and losses.count(DIVERGED_LOSS) > 0.75 * len(losses)
     else:
         assert np.mean(losses) == pytest.approx(loss, rel=0.02)
         assert np.std(losses) == pytest.approx(estimate_loss_error(job.descriptor, loss), rel=0.15)

@@ -84,7 +84,7 @@ def test_infinite_epsilon_survives_json_and_a_huge_one_is_refused():
 
 
 def test_budget_leaves_slack_and_an_unknown_fleet_may_take_part_in_every_round():
-    assert 1.3 * 30 < count_affordable_rounds(MaskedJob(**MAIN_JOB).descriptor) < 2 * 30
+    assert 2 * 30 <= count_affordable_rounds(MaskedJob(**MAIN_JOB).descriptor) < 2.5 * 30
     assert count_affordable_rounds(MaskedJob(**MAIN_JOB | {"fleet_size": None}).descriptor) == 300
     assert count_affordable_rounds(MaskedJob(**MAIN_JOB, tenure_rounds=10_000).descriptor) == 300
     with pytest.raises(ValueError, match="fleet_size"):

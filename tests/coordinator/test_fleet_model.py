@@ -52,3 +52,17 @@ def test_the_job_outlives_its_whole_cohort_within_the_cohort_limit():
     figures = run_fleet(faults=(Fault(10, target="clients", count=400, duration_seconds=0),))
     assert figures["max_selection_factor"] <= 1.3
     assert figures["round_seconds_max"] < 15 * 12.0
+
+
+def test_the_privacy_budget_lasts_to_the_last_pass_of_a_fleet_with_charging_windows():
+    fields = {"online_rounds": 120, "offline_rounds": 200, "compute_sigma": 0.25, "dropout_fraction": 0.06}
+    fleet = FleetTable(population=300, clients_per_round=30, train_seconds=12.0, **fields)
+    model = ModelTable(block_count=30, block_parameters=1_000_000)
+    figures = run_model(Scenario(rounds=300, model=model, fleet=fleet), Assumptions())
+    assert figures["last_pass_updates"] > 30
+    assert 0 < figures["noise_deviation"] < 11
+
+
+def test_clients_are_replaced_before_their_budget_ends():
+    figures = run_fleet(job={"fleet_size": 10_000}, population=400)
+    assert figures["counted_work"] > 0.98 and figures["round_seconds_max"] < 1.5 * 12.0

@@ -1,10 +1,17 @@
+import math
+
 import pytest
 from msgspec.structs import replace
 
+from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
+from fedlap.aggregation.noise import generate_noise
+from fedlap.aggregation.statistics import decode_losses, encode_losses, estimate_loss_error
 from fedlap.coordinator.feedback.losses import LossReportStore, find_divergence
 from fedlap.protocol.device_messages import LossReport
 from fedlap.protocol.log import Log
+from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.jobs import create_job, create_summary
+from tests.support.masking import MaskedJob
 
 
 def create_record(summaries, **fields):
@@ -68,3 +75,30 @@ def test_a_job_that_is_worse_than_its_version_0_from_the_start_has_diverged(
     ]
     reason = find_divergence(create_record(history, resumed_version=resumed_version))
     assert (reason is not None and "from 2.430 at version 0 to 3.500" in reason) == is_diverged
+
+
+def test_the_noise_of_a_small_private_cohort_pauses_no_healthy_job_and_hides_no_diverged_one():
+    job = MaskedJob(
+        10**6, PrivacyPolicy(), clients_per_round=100, rounds=300, block_count=30, fleet_size=1000
+    )
+
+    def find_pause(secret, losses):
+        history = []
+        for number, loss in enumerate(losses, start=1):
+            noise = generate_noise(job.descriptor, secret, number, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM)
+            train, held_out = decode_losses(
+                job.masking, 110 * encode_losses(job.masking, (loss, loss)) + noise, 110
+            )
+            initial = held_out if number == 1 else None
+            history.append(
+                create_summary(
+                    number, train_loss=train, held_out_loss=held_out, initial_held_out_loss=initial
+                )
+            )
+            if find_divergence(create_record(history, loss_error=estimate_loss_error(job.descriptor))):
+                return number
+
+    for secret in (b"%d" % index for index in range(8)):
+        assert find_pause(secret, [2.5] * 150) is None
+        assert 20 < find_pause(secret, [2.5] * 20 + [8.0] * 20) < 35
+        assert find_pause(secret, [math.inf] * 20) is not None

@@ -13,8 +13,8 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import FormalGuarantee
 
 # Consecutive rounds that a client can pay for, over the mean that the job needs of each. Cohorts exceed
-# clients_per_round, and clients are online for unequal times.
-_ROUND_MARGIN = 1.45
+# clients_per_round, and clients are online for unequal times, and fast ones take more rounds.
+_ROUND_MARGIN = 2.2
 _CORRELATIONS = [index / 20 for index in range(20)]
 # A job that continues others must have this share of the budget left.
 _MIN_REMAINING_SHARE = 0.05

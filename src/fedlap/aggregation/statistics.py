@@ -21,7 +21,7 @@ _LOSS_COUNT = 2
 # Each coordinate is spread over this many words, which gives a narrow ring enough precision.
 _COPY_COUNT = (FIRST_VALUE_SUM - FIRST_STATISTICS_SUM) // (2 * _LOSS_COUNT)
 _MIN_REPORT_COUNT = 1.5
-_NOISE_DEVIATIONS = 4
+_NOISE_DEVIATIONS = 4.5
 
 
 def _get_radius(masking: MaskingParameters) -> float:
@@ -37,7 +37,7 @@ def compute_statistics_deviation(masking: MaskingParameters) -> float:
     return masking.noise_multiplier * max_norm / math.sqrt(masking.guarantee.statistics_share)
 
 
-def estimate_loss_error(job: JobDescriptor, loss: float) -> float:
+def estimate_loss_error(job: JobDescriptor, loss: float = _CENTRAL_LOSS) -> float:
     """Return the standard deviation that the noise gives a full cohort's mean loss near `loss`."""
     if job.masking is None or job.guarantee is None:
         return 0.0
@@ -64,8 +64,8 @@ def decode_losses(
     copies = levels.reshape(_LOSS_COUNT, 2, _COPY_COUNT)
     # An honest client's copies differ by 1 at most. A few others can pass the range check.
     medians, spread = np.median(copies, axis=2, keepdims=True), update_count + _NOISE_DEVIATIONS * deviation
-    noise_length = _NOISE_DEVIATIONS * deviation * math.sqrt(_COPY_COUNT)
-    min_length = max(_MIN_REPORT_COUNT * _get_radius(masking), noise_length)
+    noise_length = deviation * math.sqrt(_COPY_COUNT)
+    min_length = max(_MIN_REPORT_COUNT * _get_radius(masking), _NOISE_DEVIATIONS * noise_length)
     losses: list[float | None] = []
     for x, y in copies.clip(medians - spread, medians + spread).sum(axis=2):
         if y <= noise_length and -x > min_length:

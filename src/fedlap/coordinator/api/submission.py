@@ -8,6 +8,7 @@ import numpy as np
 
 from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.statistics import estimate_loss_error
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS, LocalBlobs
@@ -65,6 +66,7 @@ async def create_job_record(
         spec=descriptor.spec,
         submitted_unix_seconds=time.time(),
         privacy=describe_privacy(descriptor),
+        loss_error=estimate_loss_error(descriptor),
         descriptor_digest=descriptor_digest,
         manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
         permanent_blobs=BlobLog([descriptor_digest, *model_digests]),

@@ -6,6 +6,7 @@ from statistics import fmean, median_low
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.statistics import DIVERGED_LOSS
 from fedlap.coordinator.scheduling.round_machine import RoundMachine
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.device_messages import LossReport
@@ -23,6 +24,8 @@ _DIVERGENCE_ROUNDS = 3
 _MIN_DIVERGENCE_NATS = 0.5
 # Held-out loss is measured on the same examples every time, so this share of the margin suffices.
 _HELD_OUT_MARGIN_SHARE = 0.5
+# Under a guarantee the best level and the initial loss are partly noise.
+_NOISE_MARGIN_ERRORS = 3
 
 
 class LossReportStore:
@@ -51,7 +54,7 @@ class LossReportStore:
     def merge_into_summaries(
         self, summaries: Sequence[RoundSummary], released_losses: Mapping[int, float]
     ) -> tuple[RoundSummary, ...]:
-        """Add the reported losses, and the held-out losses by version that the key holders released."""
+        """Add the reported losses, and the held-out losses by version that came inside a masked sum."""
         return tuple(self._merge_into_summary(summary, released_losses) for summary in summaries)
 
     def find_diverged_round(self, open_rounds: Sequence[RoundMachine], resumed_version: int) -> str | None:
@@ -94,7 +97,10 @@ def find_divergence(job: JobRecord) -> str | None:
     losses = [summary.train_loss for summary in summaries if summary.train_loss is not None]
     earlier, recent = losses[:-_DIVERGENCE_ROUNDS], losses[-_DIVERGENCE_ROUNDS:]
     levels = [fmean(earlier[max(end - _LEVEL_WINDOW_ROUNDS, 0) : end]) for end in range(1, len(earlier) + 1)]
-    if levels and min(recent) > min(levels) + _compute_margin(min(levels), factor):
+    if job.loss_error and recent.count(DIVERGED_LOSS) == _DIVERGENCE_ROUNDS:
+        return f"most clients reported a diverging loss for {_DIVERGENCE_ROUNDS} rounds"
+    noise_margin = _NOISE_MARGIN_ERRORS * job.loss_error
+    if levels and min(recent) - noise_margin > min(levels) + _compute_margin(min(levels), factor):
         return (
             f"the training loss rose from {min(levels):.3f} to {recent[-1]:.3f}, and stayed above "
             f"divergence_factor = {factor} times its best level for {_DIVERGENCE_ROUNDS} rounds"
@@ -105,7 +111,8 @@ def find_divergence(job: JobRecord) -> str | None:
     # An operator who resumed the job has accepted the loss at that time.
     accepted = job.history[max(job.resumed_version - _LEVEL_WINDOW_ROUNDS - 2, 0) : job.resumed_version]
     level = max([initial_loss, *(summary.held_out_loss or 0.0 for summary in accepted)])
-    if min(losses[-_DIVERGENCE_ROUNDS:]) <= level + _HELD_OUT_MARGIN_SHARE * _compute_margin(level, factor):
+    margin = _HELD_OUT_MARGIN_SHARE * _compute_margin(level, factor) + noise_margin
+    if min(losses[-_DIVERGENCE_ROUNDS:]) <= level + margin:
         return None
     return f"the held-out loss rose from {initial_loss:.3f} at version 0 to {losses[-1]:.3f}"
 

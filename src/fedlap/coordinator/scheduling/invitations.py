@@ -12,8 +12,8 @@ from fedlap.coordinator.scheduling.planner import (
 )
 from fedlap.coordinator.scheduling.selection import (
     CatchUpBudget,
+    can_afford,
     count_required_clients,
-    get_round_limit,
 )
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.announcements import ClientReport
@@ -41,6 +41,8 @@ class Invitations:
     def __init__(self, job: JobDescriptor, record: JobRecord, now: float) -> None:
         self._job = job
         self._member_ids: set[str] = set()
+        self._exhausted_ids: set[str] = set()
+        """Clients whose privacy budget has not paid for an invitation since the latest version."""
         self._excluded_until: dict[str, int] = {}
         self._supply_count = self._peak_ready_count = 0
         model_size_bytes = sum(block.size_bytes for block in job.layout.blocks)
@@ -81,10 +83,15 @@ class Invitations:
 
     def describe_readiness(self) -> str:
         readiness = self.readiness
-        return (
+        parts = [
             f"{len(readiness.ready)} invited clients are ready, {len(readiness.catching_up)} are loading the "
             f"model, {len(readiness.stalled)} make no progress and {len(readiness.absent)} are absent"
-        ) + ("; busy aggregators limit the catch-up traffic" if self.budget.saturation else "")
+        ]
+        if self._exhausted_ids:
+            parts.append(f"{len(self._exhausted_ids)} others have too little privacy budget left")
+        if self.budget.saturation:
+            parts.append("busy aggregators limit the catch-up traffic")
+        return "; ".join(parts)
 
     def record_reports(self, reports: Sequence[ClientReport], now: float) -> list[str]:
         """Return the invited clients among those whose aggregator did not know of an invitation."""
@@ -165,6 +172,7 @@ class Invitations:
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
         if has_new_round:
+            self._exhausted_ids.clear()
             members = [self.clients[key] for key in job.cohorts[-1].client_ids if key in self.clients]
             # A client that is invited now would be ready too late for the last cohort.
             self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
@@ -177,7 +185,9 @@ class Invitations:
             self.clients.pop(client_id, None)
 
     def _try_invite_client(self, report: ClientReport, required_count: int) -> bool:
-        if report.check_in.contributed_rounds >= get_round_limit(self._job):
+        last_round = min(self.latest_version + self._job.open_round_count + 1, self._job.spec.rounds)
+        if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
+            self._exhausted_ids.add(report.client_id)
             return False
         if self._supply_count < required_count:
             return True

@@ -109,7 +109,7 @@ class Scheduler:
             return CohortChange()
         readiness = self.invitations.classify_clients(self.estimator.patch_size_bytes, now)
         client_ids, released_ids = select_cohort(
-            job, readiness, newest.client_ids, self.invitations.cohort_size
+            job, readiness, newest.number + 1, newest.client_ids, self.invitations.cohort_size
         )
         if newest.number + 1 == job.spec.rounds:
             released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)

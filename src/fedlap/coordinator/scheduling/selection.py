@@ -5,16 +5,17 @@ have contributed most are released. One budget bounds the catch-up traffic.
 """
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from statistics import median
 
+from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 
 # Limits on catch-up bytes / the bytes of the cohort's patches, for clients with no contribution and others.
 _NEW_CLIENT_CATCH_UP_RATIO = 1.5
-_RETURNING_CLIENT_CATCH_UP_RATIO = 0.25
+_RETURNING_CLIENT_CATCH_UP_RATIO = 0.75
 # A jump over n passes of the blocks is about n ** this times as large as a patch.
 _JUMP_EXPONENT = 0.3
 # A client's first round has no provisional block, so very short tenures cost quality.
@@ -59,13 +60,15 @@ class CatchUpBudget:
     def _compute_cost(self, missed_count: int, catch_up_ratio: float) -> float:
         block_count = len(self._job.layout.blocks)
         patch_count = min(missed_count, block_count * math.pow(missed_count / block_count, _JUMP_EXPONENT))
-        tenure_rounds = self._job.spec.tenure_rounds or max(patch_count / catch_up_ratio, _MIN_TENURE_ROUNDS)
-        return min(tenure_rounds, get_round_limit(self._job))
+        return self._job.spec.tenure_rounds or max(patch_count / catch_up_ratio, _MIN_TENURE_ROUNDS)
 
 
-def get_round_limit(job: JobDescriptor) -> float:
-    """Return the most updates that one client may contribute."""
-    return math.inf
+def can_afford(job: JobDescriptor, check_in: CheckIn, rounds: Iterable[int]) -> bool:
+    """Return whether the privacy budget that a client has reported pays for `rounds`."""
+    if (budget := check_in.budget) is None or job.guarantee is None:
+        return True
+    costs = (compute_round_cost(job, budget.charged_rounds, number) for number in rounds)
+    return sum(costs) <= budget.remaining_cost
 
 
 def count_required_clients(cohort_size: int) -> int:
@@ -74,10 +77,10 @@ def count_required_clients(cohort_size: int) -> int:
 
 
 def select_cohort(
-    job: JobDescriptor, readiness: ClientReadiness, previous_ids: Sequence[str], cohort_size: int
+    job: JobDescriptor, readiness: ClientReadiness, number: int, previous_ids: Sequence[str], cohort_size: int
 ) -> tuple[tuple[str, ...], set[str]]:
-    """Return the cohort that follows `previous_ids`, and the ready clients that are no longer needed."""
-    member_ids, round_limit = set(previous_ids), get_round_limit(job)
+    """Return the cohort of round `number`, and the ready clients that are no longer needed."""
+    member_ids = set(previous_ids)
     median_offset = median(
         [client.offset for client in readiness.ready if client.offset is not None] or [0.0]
     )
@@ -88,7 +91,7 @@ def select_cohort(
         return client.was_assigned, client.report.contributed_rounds * penalty
 
     def is_eligible(client: InvitedClient) -> bool:
-        return client.report.contributed_rounds + (client.client_id in member_ids) < round_limit
+        return can_afford(job, client.report, range(number - (client.client_id in member_ids), number + 1))
 
     retained = sorted(filter(is_eligible, readiness.ready), key=rank_client)[
         : count_required_clients(cohort_size)

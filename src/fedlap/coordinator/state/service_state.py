@@ -54,6 +54,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """When the job left the queue. Format 1 did not record it."""
     privacy: str = PLAIN_PRIVACY
     """The descriptor's privacy settings in words."""
+    loss_error: float = 0.0
+    """The standard deviation that the noise of a guarantee gives one round's loss, in nats."""
     descriptor_digest: str
     manifest_digests: BlobLog
     permanent_blobs: BlobLog
