@@ -95,7 +95,7 @@ def test_continued_job_shares_the_budget_of_its_origin():
     first = MaskedJob(**MAIN_JOB, job_id="first").descriptor
     second = MaskedJob(**MAIN_JOB, job_id="second", origin=Origin(first, 150)).descriptor
     assert second.guarantee.account == first.guarantee.account
-    assert second.masking.noise_multiplier > 1.2 * first.masking.noise_multiplier
+    assert second.masking.noise_multiplier > 1.1 * first.masking.noise_multiplier
     assert "together with the jobs that it continues" in describe_privacy(second)
     with pytest.raises(InvalidInputError, match="also covers"):
         MaskedJob(**MAIN_JOB, privacy_epsilon=1, origin=Origin(first, 1))

@@ -13,7 +13,9 @@ def run_fleet(assumptions=None, faults=(), job=None, **fields):
     random.seed(1)
     fleet = FleetTable(**{"population": 400, "clients_per_round": 60, "train_seconds": 12.0} | fields)
     model = ModelTable(block_count=12, block_parameters=1_000_000)
-    scenario = Scenario(rounds=40, model=model, fleet=fleet, faults=faults, job=job or {})
+    scenario = Scenario(
+        rounds=40, model=model, fleet=fleet, faults=faults, job={"upload_bits": 4} | (job or {})
+    )
     return run_model(scenario, assumptions or Assumptions())
 
 
@@ -27,7 +29,7 @@ def test_an_uneven_fleet_hides_its_transfers():
 
 @pytest.mark.parametrize("share", [0.2, 0.6])
 def test_clients_that_never_load_do_not_stop_the_job(share):
-    figures = run_fleet(Assumptions(never_loading_share=share))
+    figures = run_fleet(Assumptions(never_loading_share=share), job={"fleet_size": int(400 * (1 - share))})
     assert figures["effective_ratio"] < 1.05
 
 

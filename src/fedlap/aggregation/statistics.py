@@ -21,7 +21,7 @@ _LOSS_COUNT = 2
 # Each coordinate is spread over this many words, which gives a narrow ring enough precision.
 _COPY_COUNT = (FIRST_VALUE_SUM - FIRST_STATISTICS_SUM) // (2 * _LOSS_COUNT)
 _MIN_REPORT_COUNT = 1.5
-_NOISE_DEVIATIONS = 4.5
+_NOISE_DEVIATIONS = 4
 
 
 def _get_radius(masking: MaskingParameters) -> float:

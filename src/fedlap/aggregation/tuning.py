@@ -21,7 +21,7 @@ _FULL_COHORT_SIZE = 16
 _VECTOR_NOISE_FACTOR = 10.0
 # Of the angle that encodes a loss: about 0.06 nats.
 _TARGET_STATISTICS_ERROR = 0.025
-_STATISTICS_SHARE_RANGE = (0.01, 0.2)
+_STATISTICS_SHARE_RANGE = (0.01, 0.3)
 
 
 def estimate_noise_variance(job: JobDescriptor, correlation: float) -> float:
