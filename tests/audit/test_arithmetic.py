@@ -1,18 +1,26 @@
 """The audit's arithmetic and the codec are two implementations of docs/formats.md. They must agree."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.codec.floats import round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.master import create_first_master
+from fedlap.codec.stripes import TrainedValues
 from fedlap.codec.update import UpdateHeader, encode_update
+from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
-from fedlap.simulation.audit import arithmetic, durability
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.simulation.audit import arithmetic, budget, durability
+from fedlap.simulation.audit.documents import JobDocument
+from fedlap.simulation.audit.sampling import UploadOrder
 from fedlap.simulation.history import ManifestAccepted, ReplicaObserved
 from fedlap.simulation.history_files import History, HistoryWriter
+from tests.support.masking import MaskedJob
 
 
 @pytest.mark.parametrize("bits", [2, 4, 8, 16])
@@ -50,6 +58,28 @@ def test_announcement_must_follow_the_second_of_three_replicas(tmp_path, announc
     history = History(tmp_path)
     violations = durability.check_announcements(history, durability.find_majority_times(history, 3), 0.0)
     assert len(list(violations)) == violation_count
+
+
+@pytest.mark.parametrize("parameter_count", [1, 5000, 70_001, 2**18])
+@pytest.mark.parametrize("stripe_count", [1, 51, 256])
+def test_upload_order_equals_the_codecs(parameter_count, stripe_count):
+    order, trained = UploadOrder(parameter_count, stripe_count), TrainedValues(parameter_count, stripe_count)
+    indices = order.find_indices(order.list_words(order.all_chunks))
+    expected = trained.arrange_for_upload(trained.gather(np.arange(1, parameter_count + 1)), stripe_count)
+    np.testing.assert_array_equal(np.where(indices < parameter_count, indices + 1, 0), expected)
+    assert order.value_count == trained.count
+
+
+@pytest.mark.parametrize("rounds", [(1,), (1, 2), (1, 3, 4, 9), tuple(range(2, 30))])
+def test_accounting_equals_the_products(rounds):
+    job = MaskedJob(policy=PrivacyPolicy(min_sum_size=2), rounds=30).descriptor
+    cost, charged = 0.0, ()
+    for number in rounds:
+        cost, charged = cost + compute_round_cost(job, charged, number), add_round(charged, number)
+    document = msgspec.json.decode(encode_message(job), type=JobDocument)
+    assert document.guarantee.noise_correlation > 0
+    assert budget.compute_squared_sensitivity(document, rounds) == pytest.approx(cost)
+    assert budget.compute_delta(compute_max_cost(8.0), 8.0) == pytest.approx(1e-6)
 
 
 def test_the_dither_equals_the_codecs():

@@ -1,5 +1,6 @@
 """The audit of masked jobs passes real ones, and fails for each bug planted in servers or clients."""
 
+import re
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,32 +8,36 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import failpoints
-from fedlap.aggregation import masked, planning, range_check, stripes
+from fedlap.aggregation import budget, masked, masked_encoder, noise, range_check
+from fedlap.client.state import privacy
+from fedlap.client.state.job import JobState
 from fedlap.codec.ring import get_word_dtype, pack_words
-from fedlap.coordinator.commit.means import MaskedMean
-from fedlap.key_holder import mask_sums, store
+from fedlap.key_holder import mask_sums
+from fedlap.key_holder.budgets import JobBudgets
 from fedlap.key_holder.server import ENDPOINTS
 from fedlap.protocol import key_holder_messages as api
-from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.simulation.audit.checks import audit_history
-from fedlap.simulation.fleet import updates
+from fedlap.simulation.fleet import synthetic_learner, updates
 from fedlap.simulation.fleet.spec import Behaviour
-from fedlap.simulation.history import SpoolSampled
+from fedlap.simulation.history import SpoolSampled, UpdateCreated
 from fedlap.simulation.history_files import History
+from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from tests.support.cluster import wait_until
 from tests.support.fleet import open_model_store, run_fleet
 from tests.support.trainer import create_tiny_model
 
-SPEC = JobSpec(rounds=2, clients_per_round=3, min_updates=3, local_steps=4, secure_aggregation=True)
-NOISY_POLICY = PrivacyPolicy(min_sum_size=2, min_noise=0.01)
+SPEC = JobSpec(rounds=2, clients_per_round=3, min_updates=3, local_steps=4, fleet_size=3)
+THREE_PASSES = replace(SPEC, rounds=6)
+NOISY_POLICY = PrivacyPolicy(min_sum_size=3)
 
 
-async def run_job(directory, spec=SPEC, parameter_count=5000, **options):
+async def run_job(directory, spec=SPEC, parameter_count=5000, policy=NOISY_POLICY, example_count=0):
     model = create_tiny_model(open_model_store(directory), 2, parameter_count)
-    async with run_fleet(directory, model, spec, Behaviour(train_seconds=0.1), **options):
+    behaviour = Behaviour(train_seconds=0.1, median_example_count=example_count)
+    async with run_fleet(directory, model, spec, behaviour, policy=policy):
         pass
     return audit_history(History(directory / "history"), directory / "model", 1)
 
@@ -41,48 +46,112 @@ def list_details(audit, promise):
     return [finding.detail for finding in audit.findings if finding.promise == promise]
 
 
-@pytest.mark.parametrize(
-    ("settings", "policy", "expected_error"),
-    [
-        # Each of 16 phones sends a quarter of the values, so a value is the mean of 4 updates and not of 16.
-        ({"upload_bits": 4}, NOISY_POLICY, 0.93 * (1 / 4 - 1 / 16) ** 0.5),
-        ({"privacy_epsilon": 50.0, "fleet_size": 16}, PrivacyPolicy(min_sum_size=2), None),
-    ],
-)
-async def test_versions_with_stripes_and_noise_are_recomputed(tmp_path, settings, policy, expected_error):
-    spec = replace(SPEC, clients_per_round=16, min_updates=16, **settings)
-    audit = await run_job(tmp_path, spec, 70_001, policy=policy)
+@pytest.fixture
+def one_slow_phone(monkeypatch):
+    """phone-0 sends the fewest stripes, so that the others have too few clients for a release."""
+    encode_update = JobState._encode_update
+
+    def encode_narrow_update(job, *arguments):
+        width_index = -1 if job._client_id == "phone-0" else 0
+        job.pacer.choose_width = lambda *_: job.scheme.widths[width_index]
+        encode_update(job, *arguments)
+
+    monkeypatch.setattr(JobState, "_encode_update", encode_narrow_update)
+
+
+@pytest.mark.usefixtures("one_slow_phone")
+async def test_versions_with_correlated_noise_few_examples_and_withheld_stripes_are_recomputed(tmp_path):
+    audit = await run_job(tmp_path, replace(THREE_PASSES, upload_bits=8), 140_001, example_count=1)
     assert audit.findings == []
-    assert audit.ledger.job.masking.noise_multiplier > 0
-    if expected_error is not None:
-        assert audit.aggregation_error == pytest.approx(expected_error, rel=0.25)
+    assert audit.ledger.job.guarantee.noise_correlation > 0
+    assert len({update.width for update in audit.ledger.updates.values()}) == 2
+    assert {update.step_count for update in audit.ledger.updates.values()} == {1, 2, 3}
 
 
-async def test_round_without_contributors_leaves_its_block_unchanged(tmp_path, monkeypatch):
-    verify_check_row = MaskedMean.verify_check_row
-
-    async def fail_round_1(mean):
-        if failpoints.current_round.get() == 1:
-            raise IntegrityError("planted")
-        await verify_check_row(mean)
-
-    monkeypatch.setattr(MaskedMean, "verify_check_row", fail_round_1)
-    audit = await run_job(tmp_path)
-    assert [len(listed.contributions) for _, listed in audit.ledger.list_rounds()] == [0, 3]
-    assert audit.findings == []
+@pytest.mark.usefixtures("one_slow_phone")
+async def test_stripe_below_the_minimum_size(tmp_path, monkeypatch):
+    monkeypatch.setattr(masked, "count_released_stripes", lambda items, _: max(i.stripe_count for i in items))
+    assert (
+        list_details(await run_job(tmp_path), "P5")[0]
+        == "round 1 released a stripe below the minimum sum size"
+    )
 
 
-async def test_wrong_divisor_of_one_stripe(tmp_path, monkeypatch):
-    compute_divisors = masked.MaskedScheme.compute_divisors
+async def test_update_that_the_client_encodes_for_a_diverged_round_is_recomputed(tmp_path, monkeypatch):
     monkeypatch.setattr(
-        masked.MaskedScheme, "compute_divisors", lambda *call: (2, *compute_divisors(*call)[1:])
+        synthetic_learner._SyntheticRound, "is_finite", property(lambda _: False, lambda *_: None)
+    )
+    audit = await run_job(tmp_path, replace(SPEC, rounds=1))
+    assert audit.findings == []
+    assert {
+        item.masking.levels_per_unit for item in History(tmp_path / "history").get_records(UpdateCreated)
+    } == {0}
+
+
+async def test_error_of_a_mean_without_noise_is_that_of_the_rounding(tmp_path):
+    audit = await run_job(tmp_path, policy=DEMO_POLICY)
+    assert audit.findings == []
+    level_rms = SYNTHETIC_UPDATE_RMS / audit.ledger.job.masking.scale
+    assert audit.aggregation_error == pytest.approx((1 / 6 / 3) ** 0.5 / level_rms, rel=0.2)
+
+
+async def test_wrong_divisor(tmp_path, monkeypatch):
+    unmask_round = masked.MaskedScheme.unmask_round
+    monkeypatch.setattr(
+        masked.MaskedScheme,
+        "unmask_round",
+        lambda *call: (r := unmask_round(*call))._replace(mean=r.mean * 0.999),
     )
     assert "version 1 is not the sum of its contributors" in list_details(await run_job(tmp_path), "P2")[0]
 
 
-async def test_release_without_noise(tmp_path, monkeypatch):
-    monkeypatch.setattr(mask_sums, "generate_noise", lambda seed, start, count, _: np.zeros(count, np.int64))
-    assert "version 1 lacks its noise" in list_details(await run_job(tmp_path, policy=NOISY_POLICY), "P5")[0]
+def list_weights_without_correlation(job, number):
+    return {number: float(np.linalg.norm(list(LIST_DRAW_WEIGHTS(job, number).values())))}
+
+
+def list_weights_of_the_other_block(job, number):
+    return LIST_DRAW_WEIGHTS(job, number - (number + 1) % 2)
+
+
+LIST_DRAW_WEIGHTS, COMPUTE_DEVIATION = noise.list_draw_weights, noise.compute_statistics_deviation
+
+
+@pytest.mark.parametrize(
+    ("name", "replacement", "expected_pattern"),
+    [
+        ("list_draw_weights", lambda job, number: {number: 0}, "round 1 has the deviation 0,"),
+        (
+            "list_draw_weights",
+            lambda *call: {key: 0.9 * value for key, value in LIST_DRAW_WEIGHTS(*call).items()},
+            "round 1 has the deviation",
+        ),
+        (
+            "list_draw_weights",
+            list_weights_without_correlation,
+            r"round 3 has the correlation -?0\.0.* round 1,",
+        ),
+        ("list_draw_weights", list_weights_of_the_other_block, "round 2 has the correlation 1.000"),
+        ("compute_statistics_deviation", lambda masking: COMPUTE_DEVIATION(masking) / 2, "the losses' noise"),
+    ],
+    ids=["absent", "small", "independent", "reused", "losses"],
+)
+async def test_wrong_noise(tmp_path, monkeypatch, name, replacement, expected_pattern):
+    monkeypatch.setattr(noise, name, replacement)
+    assert re.search(expected_pattern, list_details(await run_job(tmp_path, THREE_PASSES, 20_000), "P6")[0])
+
+
+async def test_rounds_past_the_budget(tmp_path, monkeypatch):
+    compute_stay_cost = budget._compute_stay_cost
+    monkeypatch.setattr(budget, "_compute_stay_cost", lambda *call: 0.99 * compute_stay_cost(*call))
+    monkeypatch.setattr(privacy, "compute_round_cost", lambda *_: 0.0)
+    monkeypatch.setattr(JobBudgets, "charge_round", lambda *_: True)
+    assert "the 6 rounds of phone-" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]
+
+
+async def test_update_above_the_clipping_norm(tmp_path, monkeypatch):
+    compute_max_norm = masked_encoder.compute_max_norm
+    monkeypatch.setattr(masked_encoder, "compute_max_norm", lambda *call: 1.01 * compute_max_norm(*call))
+    assert "exceeds the clipping norm" in list_details(await run_job(tmp_path), "P6")[0]
 
 
 async def test_second_release_without_one_phone(tmp_path, monkeypatch):
@@ -102,31 +171,16 @@ async def test_second_release_without_one_phone(tmp_path, monkeypatch):
     assert list_details(await run_job(tmp_path), "P5")[0] == "round 1 has a second release with other updates"
 
 
-async def test_sum_below_the_minimum_size(tmp_path, monkeypatch):
-    count_released_updates = stripes.count_released_updates
-    for module in (stripes, masked, store):
-        monkeypatch.setattr(
-            module, "count_released_updates", lambda items, _: count_released_updates(items, 1)
-        )
-    monkeypatch.setattr(planning, "_get_min_updates", lambda job, masking: 2)
-    audit = await run_job(
-        tmp_path, replace(SPEC, rounds=1), policy=PrivacyPolicy(min_sum_size=3), spare_phone_count=-1
-    )
-    assert list_details(audit, "P5") == [
-        f"round 1 released stripes {list(range(16))} below the minimum sum size"
-    ]
-
-
 async def test_updates_without_a_mask(tmp_path, monkeypatch):
     def pack_levels(encoder, levels, word_index):
-        ring_bits = encoder._header.ring_bits
+        ring_bits = encoder.header.ring_bits
         return pack_words(levels.astype(get_word_dtype(ring_bits)), ring_bits)
 
     async def wait_for_spool_sample(step, round_number):
         if step == "seal.frozen":
             await wait_until(lambda: History(tmp_path / "history").get_records(SpoolSampled))
 
-    monkeypatch.setattr(masked.MaskedEncoder, "_mask_levels", pack_levels)
+    monkeypatch.setattr(masked_encoder.MaskedEncoder, "_mask_levels", pack_levels)
     monkeypatch.setattr(mask_sums, "generate_words", lambda seed, start, count, dtype: np.zeros(count, dtype))
     monkeypatch.setattr(
         range_check, "sample_words", lambda seed, indices, dtype: np.zeros(indices.size, dtype)

@@ -3,6 +3,7 @@ import json
 import pytest
 
 from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.simulation.audit.checks import AuditResult
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Violation, load_ledger
 from fedlap.simulation.history import (
@@ -15,7 +16,14 @@ from fedlap.simulation.history import (
 from fedlap.simulation.history_files import History, HistoryWriter
 from fedlap.simulation.report.figures import create_report
 from fedlap.simulation.report.html_report import render_report
-from fedlap.simulation.results import FaultObserved, FaultStarted, HostFinished, HostReady, LeaderObserved
+from fedlap.simulation.results import (
+    FaultObserved,
+    FaultStarted,
+    HostFinished,
+    HostReady,
+    LeaderObserved,
+    RoundSummarised,
+)
 from tests.support.scenarios import create_plan, format_fault
 
 
@@ -113,6 +121,27 @@ def test_report_gives_the_delay_of_each_fault_that_had_an_effect(tmp_path):
     ]
     assert (report.faults_injected, report.max_fault_delay_periods) == (2, 2.5)
     assert "faults[2] (pause leader, round 9) did not fire" in report.errors
+
+
+def test_commit_steps_run_from_the_deadline_to_the_announcement(tmp_path):
+    def summarise_round(time, number, step_seconds):
+        fields = dict.fromkeys(RoundSummary.__struct_fields__, 0)
+        fields |= {"round": number, "committed_unix_seconds": 10 * number, "step_seconds": step_seconds}
+        return RoundSummarised(time, RoundSummary(**fields | {"refusal_counts": {}, "was_paused": False}))
+
+    records = [
+        *(ManifestAccepted(10 * version + 2, "phone-0", version, "") for version in range(3)),
+        summarise_round(11, 1, {"grace": 1}),
+        summarise_round(21, 1, {"grace": 1, "store": 0.5, "replicate": 0.25}),
+        summarise_round(21, 2, {"grace": 3}),
+    ]
+    steps = create_report_from(create_plan(tmp_path), tmp_path, records).commit_step_seconds
+    assert {name: (step.p50, step.max) for name, step in steps.items()} == {
+        "grace": (2, 3),
+        "store": (0.5, 0.5),
+        "replicate": (0.25, 0.25),
+        "announce": (1.25, 1.25),
+    }
 
 
 def test_missing_evidence_is_an_error_and_no_violation(tmp_path):

@@ -1,3 +1,4 @@
+import math
 import statistics
 from pathlib import Path
 
@@ -41,7 +42,8 @@ def test_overrides_take_toml_values_and_bare_strings(tmp_path):
         ("data.train=chats.jsonl", "model.name"),
         ("seed", "table.key=value"),
         ("rounds.count=1", "not a table"),
-        ("faults=[{round=1,peer='clients'}]", 'need action = "partition"'),
+        ("faults=[{round=1,peer='clients'}]", 'peer needs action = "partition" or "slow_link"'),
+        ("faults=[{round=1,action='slow_link',direction='incoming'}]", "direction needs"),
         ("faults=[{round=1,action='hang_load'}]", "does not apply to target"),
         ("faults=[{round=1,action='explode'}]", "slow_link"),
         pytest.param("seed=" + "[" * 5000, "nested", id="nested"),
@@ -73,6 +75,20 @@ def test_phone_profiles_follow_the_fleet_table(tmp_path):
     assert all(phone.uplink_bytes_per_second == phone.downlink_bytes_per_second / 2 for phone in phones)
     example_counts = sorted((phone.example_count for phone in phones), reverse=True)
     assert example_counts[0] / example_counts[9] == pytest.approx(10, rel=0.01)
+
+
+def test_example_counts_are_log_normal_around_their_median(tmp_path):
+    plan = create_plan(tmp_path, overrides=["fleet.population=1001", "fleet.median_example_count=12"])
+    counts = sorted(phone.example_count for phone in plan.create_phone_profiles())
+    assert (counts[0], counts[500], counts[842]) == (1, 12, round(12 * math.e))
+
+
+@pytest.mark.parametrize(("cohort_size", "expected_sum_size"), [(3, 2), (99, 49), (100, 100), (2000, 100)])
+def test_synthetic_job_runs_under_the_production_policy(tmp_path, cohort_size, expected_sum_size):
+    overrides = [f"fleet.clients_per_round={cohort_size}", "fleet.population=3000"]
+    masking = create_plan(tmp_path, overrides=overrides).create_job_descriptor().masking
+    assert masking.min_sum_size == expected_sum_size
+    assert (masking.guarantee.epsilon, masking.guarantee.fleet_size) == (8, 3000)
 
 
 def test_faults_of_one_round_and_phase_share_a_trigger(tmp_path):

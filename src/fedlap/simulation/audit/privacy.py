@@ -58,14 +58,5 @@ def check_releases(ledger: Ledger, history: History) -> Iterator[Violation]:
             yield Violation(MISSING_EVIDENCE, f"no key holder recorded the release of round {number}")
         elif digests != set(releases[number].update_digests):
             yield Violation("P5", f"version {number} lists other updates than the round's release")
-    assert ledger.job.masking is not None
-    senders = {digest[:SHORT_DIGEST_LENGTH]: client_id for client_id, digest in ledger.updates}
-    for number, release in releases.items():
-        # Other checks report unknown updates. Several updates of one phone count as one.
-        if (
-            len({senders.get(item, item) for item in release.update_digests})
-            < ledger.job.masking.min_sum_size
-        ):
-            yield Violation("P5", f"round {number} released a sum below the minimum sum size")
     for number in {reply.round for reply in history.get_records(MaskSumServed)} - releases.keys():
         yield Violation("P5", f"round {number} has a sum of masks and no release")
