@@ -72,7 +72,7 @@ def test_upload_order_equals_the_codecs(parameter_count, stripe_count):
 
 @pytest.mark.parametrize("rounds", [(1,), (1, 2), (1, 3, 4, 9), tuple(range(2, 30))])
 def test_accounting_equals_the_products(rounds):
-    job = MaskedJob(policy=PrivacyPolicy(min_sum_size=2), rounds=30).descriptor
+    job = MaskedJob(policy=PrivacyPolicy(min_sum_size=2), block_count=3, rounds=30, fleet_size=400).descriptor
     cost, charged = 0.0, ()
     for number in rounds:
         cost, charged = cost + compute_round_cost(job, charged, number), add_round(charged, number)

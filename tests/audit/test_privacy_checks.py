@@ -11,7 +11,7 @@ from fedlap import failpoints
 from fedlap.aggregation import budget, masked, masked_encoder, noise, range_check
 from fedlap.client.state import privacy
 from fedlap.client.state.job import JobState
-from fedlap.codec.ring import get_word_dtype, pack_words
+from fedlap.codec.ring import get_word_dtype
 from fedlap.key_holder import mask_sums
 from fedlap.key_holder.budgets import JobBudgets
 from fedlap.key_holder.server import ENDPOINTS
@@ -44,6 +44,12 @@ async def run_job(directory, spec=SPEC, parameter_count=5000, policy=NOISY_POLIC
 
 def list_details(audit, promise):
     return [finding.detail for finding in audit.findings if finding.promise == promise]
+
+
+@pytest.fixture(autouse=True)
+def correlate_noise(monkeypatch):
+    """The planner finds no use for correlation if every client takes part in every round."""
+    monkeypatch.setattr(budget, "_CORRELATIONS", [0.8])
 
 
 @pytest.fixture
@@ -172,15 +178,14 @@ async def test_second_release_without_one_phone(tmp_path, monkeypatch):
 
 
 async def test_updates_without_a_mask(tmp_path, monkeypatch):
-    def pack_levels(encoder, levels, word_index):
-        ring_bits = encoder.header.ring_bits
-        return pack_words(levels.astype(get_word_dtype(ring_bits)), ring_bits)
+    def generate_zeros(encoder, word_index, count):
+        return np.zeros(count, get_word_dtype(encoder.header.ring_bits))
 
     async def wait_for_spool_sample(step, round_number):
         if step == "seal.frozen":
             await wait_until(lambda: History(tmp_path / "history").get_records(SpoolSampled))
 
-    monkeypatch.setattr(masked_encoder.MaskedEncoder, "_mask_levels", pack_levels)
+    monkeypatch.setattr(masked_encoder.MaskedEncoder, "_generate_masks", generate_zeros)
     monkeypatch.setattr(mask_sums, "generate_words", lambda seed, start, count, dtype: np.zeros(count, dtype))
     monkeypatch.setattr(
         range_check, "sample_words", lambda seed, indices, dtype: np.zeros(indices.size, dtype)

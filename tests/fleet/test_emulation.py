@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masked_format import MaskedHeader
-from fedlap.aggregation.range_check import is_in_range
+from fedlap.aggregation.range_check import sample_mask
 from fedlap.client.interfaces import Download
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
@@ -100,7 +100,9 @@ async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defec
     elif defect == "random_values":
         mask_seed = bytes.fromhex(job.open_envelope(data).mask_seed)
         query = create_range_query(data, payload.digest)
-        assert not is_in_range(query, MaskedHeader.parse(data), mask_seed, job.masking.clip_level)
+        assert not sample_mask(MaskedHeader.parse(data), query.seed, mask_seed).is_in_range(
+            query, job.masking.clip_level
+        )
     else:
         with pytest.raises(InvalidUpdateError) as error:
             scheme.create_validator(terms, len(data)).feed(data)

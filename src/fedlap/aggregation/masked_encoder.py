@@ -3,17 +3,16 @@
 import math
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedlap.aggregation import masked_format as layout
 from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
 from fedlap.aggregation.keystream import derive_seed, generate_normals, generate_words
 from fedlap.aggregation.noise import compute_max_norm
 from fedlap.aggregation.range_check import BLINDING_DEVIATION
-from fedlap.aggregation.scheme import Sums, UpdateEncoder, UpdateMetadata
+from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.aggregation.statistics import encode_losses
-from fedlap.codec.kernels import Floats
-from fedlap.codec.ring import get_word_dtype, pack_words
+from fedlap.codec.kernels import Floats, view_read_only
+from fedlap.codec.ring import Words, add_rounded_levels, get_word_dtype, pack_words
 from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.errors import InvalidInputError
@@ -63,7 +62,9 @@ class MaskedEncoder(UpdateEncoder):
             np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
             encode_losses(masking, (metadata.train_loss, metadata.held_out_loss)),
         )
-        self.prefix = header.encode() + envelope + self._mask_levels(np.concatenate(leading_levels), 0)
+        words = self._generate_masks(0, layout.FIRST_VALUE_WORD)
+        words += np.concatenate(leading_levels).astype(words.dtype)
+        self.prefix = header.encode() + envelope + pack_words(words, masking.ring_bits)
         self.size_bytes = header.size_bytes
 
     def set_norm(self, norm: float) -> None:
@@ -80,17 +81,14 @@ class MaskedEncoder(UpdateEncoder):
         sum_index = layout.FIRST_VALUE_SUM + index * UPDATE_CHUNK_PARAMETERS
         return layout.get_sum_offset(sum_index, self.header.ring_bits)
 
-    def round_chunk(self, index: int, values: Floats) -> NDArray[np.int32]:
-        levels = values * np.float32(self.levels_per_unit)
-        draws = generate_words(self._rounding_seed, _get_word_index(index), levels.size, "<u2")
-        levels += (draws + np.float32(0.5)) * np.float32(2**-16)
-        limit = self._masking.max_level
-        return np.asarray(np.floor(levels, out=levels).clip(-limit, limit, out=levels), np.int32)
-
     def encode_chunk(self, index: int, values: Floats) -> bytes:
-        levels = self.round_chunk(index, values)
-        self._square_sum += int(np.einsum("i,i", levels, levels, dtype=np.int64))
-        return self._mask_levels(levels, _get_word_index(index))
+        word_index, limit = _get_word_index(index), np.float32(self._masking.max_level)
+        words = self._generate_masks(word_index, values.size)
+        draws = generate_words(self._rounding_seed, word_index, values.size, "<u2")
+        self._square_sum += add_rounded_levels(
+            words, view_read_only(values, np.float32), draws, np.float32(self.levels_per_unit), limit
+        )
+        return pack_words(words, self.header.ring_bits)
 
     def encode_update(self, delta: Floats) -> bytearray:
         """Scale `delta` down until the norm of its rounded levels is within the limit."""
@@ -110,8 +108,5 @@ class MaskedEncoder(UpdateEncoder):
                 return payload
             self.levels_per_unit *= _RETRY_SHRINKAGE
 
-    def _mask_levels(self, levels: Sums, word_index: int) -> bytes:
-        ring_bits = self.header.ring_bits
-        words = generate_words(self._mask_seed, word_index, levels.size, get_word_dtype(ring_bits))
-        words += levels.astype(words.dtype)
-        return pack_words(words, ring_bits)
+    def _generate_masks(self, word_index: int, count: int) -> Words:
+        return generate_words(self._mask_seed, word_index, count, get_word_dtype(self.header.ring_bits))

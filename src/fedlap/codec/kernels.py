@@ -106,3 +106,14 @@ def _define_load(value_type: Any) -> Callable[[Any, Any], Any]:
 load_uint8 = _define_load(types.uint8)
 load_uint16 = _define_load(types.uint16)
 load_uint32 = _define_load(types.uint32)
+
+
+@define_intrinsic
+def store_int64(_typing_context: Any, address: Any, offset: Any, value: Any) -> Any:
+    """Write one unaligned int64 at an address plus an offset in bytes, with no bounds check."""
+
+    def generate_store(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        pointer = builder.inttoptr(builder.add(*arguments[:2]), arguments[2].type.as_pointer())
+        builder.store(arguments[2], pointer, align=1)
+
+    return types.void(types.int64, types.int64, types.int64), generate_store

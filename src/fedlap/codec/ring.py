@@ -9,8 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.codec.kernels import (
+    Bits,
     Buffer,
     Bytes,
+    Floats,
     Integers,
     compile_inline,
     compile_kernel,
@@ -18,6 +20,7 @@ from fedlap.codec.kernels import (
     load_uint8,
     load_uint16,
     load_uint32,
+    store_int64,
     view_bytes,
 )
 from fedlap.codec.sampling import gather_word_parts
@@ -37,21 +40,37 @@ def centre_words(words: Words, bits: int) -> Words:
 
 
 @compile_kernel
+def add_rounded_levels(
+    words: Words, values: Floats, draws: Bits, scale: np.float32, limit: np.float32
+) -> int:
+    """Round `values` times `scale` without bias, and add them to `words`. Return the sum of their squares."""
+    square_sum = 0
+    for index in range(words.size):
+        position = np.uint64(index)
+        offset = (np.float32(draws[position]) + np.float32(0.5)) * np.float32(2**-16)
+        level = np.int32(min(max(np.floor(values[position] * scale + offset), -limit), limit))
+        words[position] += level
+        square_sum += np.int64(level) * np.int64(level)
+    return square_sum
+
+
+@compile_kernel
 def _pack_pairs(words: Words, bits: int, output: Bytes) -> None:
-    pair_size_bytes, mask = bits // 4, (1 << bits) - 1
+    """Each store also writes up to 5 bytes of the next pair."""
+    address, mask = get_address(output), (1 << bits) - 1
     for pair in range(words.size // 2):
-        code = np.int64(words[2 * pair]) & mask | (np.int64(words[2 * pair + 1]) & mask) << bits
-        for byte in range(pair_size_bytes):
-            output[pair * pair_size_bytes + byte] = code >> 8 * byte
+        low, high = np.int64(words[np.uint64(2 * pair)]), np.int64(words[np.uint64(2 * pair + 1)])
+        store_int64(address, pair * (bits // 4), low & mask | (high & mask) << bits)
 
 
 def pack_words(words: Words, bits: int) -> bytes:
     """Pack a flat array of an even number of words."""
     if bits == 8 * words.itemsize:
         return words.tobytes()
-    output = np.empty(words.size * bits // 8, np.uint8)
+    size_bytes = words.size * bits // 8
+    output = np.empty(size_bytes + 8, np.uint8)
     _pack_pairs(words, bits, output)
-    return output.tobytes()
+    return output[:size_bytes].tobytes()
 
 
 def gather_words(packed: Buffer, indices: Integers, bits: int) -> NDArray[np.uint32]:

@@ -5,9 +5,9 @@ import numpy as np
 from fedlap.codec.floats import add_scaled_delta, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.grid import Segment
-from fedlap.codec.kernels import view_bytes
+from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.patch import apply_patch, encode_patch
-from fedlap.codec.ring import add_words, gather_words, pack_words
+from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
 from fedlap.codec.sampling import add_samples, locate_samples
 from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
@@ -26,6 +26,8 @@ def compile_kernels() -> None:
     for words in (np.zeros(2, np.uint16), np.zeros(2, np.uint32)):
         packed = pack_words(words, 12)
         add_words(words, packed, 12)
+        zero, values = np.float32(0), view_read_only(np.zeros(2), np.float32)
+        add_rounded_levels(words, values, np.zeros(2, np.uint16), zero, zero)
     draws = np.zeros(1, np.uint32)
     add_samples(draws, draws, gather_words(packed, locate_samples(draws, 0, 1, 1), 12))
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")

@@ -15,7 +15,6 @@ from fedlap.simulation.history import SpoolSampled
 from fedlap.simulation.history_files import HistoryWriter
 
 _PAYLOAD_MAGIC = b"FLUP"
-_UNWRITTEN_BYTES = bytes(16)
 _FILES_PER_SCAN = 4
 _MIN_SAMPLE_BYTES = 256
 _MIN_INTERVAL_SECONDS = 0.05
@@ -52,6 +51,6 @@ def _read_payloads(pid: int) -> Iterator[bytes]:
                             file.read(PREFIX_SIZE_BYTES),
                             file.read(SAMPLE_STOP - PREFIX_SIZE_BYTES),
                         )
-                    data = prefix + values.partition(_UNWRITTEN_BYTES)[0]
+                    data = prefix + values.rstrip(b"\0")
                     if data.startswith(_PAYLOAD_MAGIC) and len(data) >= PREFIX_SIZE_BYTES + _MIN_SAMPLE_BYTES:
                         yield data
