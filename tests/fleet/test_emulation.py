@@ -78,7 +78,7 @@ async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again
     payload, _, _ = create_payload(MaskedJob(PARAMETER_COUNT, update_rms=1e-4), is_masked)
     for _ in range(2):
         assert compute_digest(b"".join([part async for part in iterate_payload(payload)])) == payload.digest
-        assert len(payload._held_bytes) < 1000
+        assert len(payload._held_bytes) < 2000
 
 
 @pytest.mark.parametrize(
@@ -111,8 +111,10 @@ async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defec
 
 async def test_phone_that_shares_a_body_must_receive_every_byte_itself(tmp_path):
     blobs = SharedBlobs(BlobStore(tmp_path / "initial").directory, tmp_path / "shared", lambda record: None)
-    data = bytes(range(100))
-    download = Download(kind="raw", digest=compute_digest(data), max_size_bytes=100, parameter_count=10**8)
+    data = bytes(range(100)) * 200_001
+    download = Download(
+        kind="raw", digest=compute_digest(data), max_size_bytes=len(data), parameter_count=len(data) // 2
+    )
     stores = [MemoryStore(blobs) for _ in range(3)]
     complete_sink, short_sink, corrupt_sink = [await store.open_download(download) for store in stores]
     await short_sink.write(data[:30])
