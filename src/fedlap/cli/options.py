@@ -89,11 +89,9 @@ def run_operator_call(
 
 def send_enrolled_count(directory: Path) -> None:
     """Tell the key holders of `directory`, if it exists, how many clients they have enrolled."""
-    import asyncio
-
     from fedlap.operations import key_holders
 
-    if directory.exists() and not asyncio.run(key_holders.send_enrolled_count(directory)):
+    if directory.exists() and not key_holders.send_enrolled_count(directory):
         typer.echo(
             "The key holders did not answer. They learn the number of enrolled clients when their "
             "directories are copied, or from `fedlap key-holder status`.",

@@ -151,16 +151,19 @@ def write_enrolments(
     record_enrolments(directory, client_ids)
 
 
-async def send_enrolled_count(directory: Path) -> bool:
+def send_enrolled_count(directory: Path) -> bool:
     """Return whether the key holders have the count. On loopback they read it from `directory`."""
-    count = record_enrolments(directory)
-    if count and not load_topology(directory).is_loopback:
+
+    async def send_count(count: int) -> None:
         profile = load_access_profile(directory / OPERATOR_PROFILE_NAME)
-        try:
-            async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
-                await client.send_enrolled_count(count)
-        except (FedlapError, TimeoutError):
-            return False
+        async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
+            await client.send_enrolled_count(count)
+
+    try:
+        if (count := record_enrolments(directory)) and not load_topology(directory).is_loopback:
+            asyncio.run(send_count(count))
+    except (FedlapError, TimeoutError):
+        return False
     return True
 
 
