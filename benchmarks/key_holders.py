@@ -39,6 +39,7 @@ from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.transport.config import load_access_profile
 
 _REQUESTS_PER_SECOND = 40
+_UPLOADS_PER_ABANDONED = 50
 _TIMEOUT_SECONDS = 60.0
 
 
@@ -52,17 +53,20 @@ class ZeroUpdates:
             *(masking.ring_bits, masking.max_stripes, job.count_parameters(round_number)),
             *(FULL_TIME_SHARE, round_number, digest),
         )
-        self.queries, self.contributions = [], []
+        self.queries, self.contributions, self.abandoned_digests = [], [], set()
         check_sums = np.zeros(FIRST_STATISTICS_SUM, get_word_dtype(masking.ring_bits))
         for index, credential in enumerate(credentials):
             mask_seed, seed = secrets.token_bytes(16), secrets.token_bytes(16)
             content, key = EnvelopeContent(mask_seed.hex(), credential), masking.envelope_key.public_key
             prefix = header.encode() + seal_envelope(content, key, digest, header.encode())
             sample, name = sample_mask(header, seed, mask_seed), compute_digest(prefix)
-            add_masks(check_sums, 0, [Mask(mask_seed, header.sum_count, name)])
             self.queries.append(
                 api.RangeQuery(name, prefix, seed, sample.sums.tobytes(), sample.check_digest)
             )
+            if index % _UPLOADS_PER_ABANDONED == 0:
+                self.abandoned_digests.add(name)
+                continue
+            add_masks(check_sums, 0, [Mask(mask_seed, header.sum_count, name)])
             self.contributions.append(
                 Contribution(
                     client_id=f"client-{index}",
@@ -87,6 +91,7 @@ async def send_checks(aggregator: KeyHolderClient, updates: ZeroUpdates, round_s
         await asyncio.sleep(0.9 * round_seconds * index / request_count)
         await aggregator.check_updates(api.CheckRequest(updates.reference, (), hints), _TIMEOUT_SECONDS)
         await asyncio.sleep(0.1 * round_seconds)
+        queries = tuple(query for query in queries if query.update_digest not in updates.abandoned_digests)
         start_time = time.monotonic()
         reply = await aggregator.check_updates(api.CheckRequest(updates.reference, queries), _TIMEOUT_SECONDS)
         assert all(result.verdict == "accepted" for result in reply.results)

@@ -12,7 +12,7 @@ from fedlap.codec.kernels import Integers
 
 SEED_SIZE_BYTES = 16
 _BLOCK_SIZE_BYTES = 16
-_ZEROS = memoryview(bytes(2**18))
+_ZEROS = memoryview(bytes(2**21))
 
 
 def generate_words(seed: bytes, start: int, count: int, dtype: DTypeLike) -> NDArray[Any]:

@@ -5,12 +5,10 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, MaskedHeader, compute_check_digest
-from fedlap.codec.ring import get_word_dtype
-from fedlap.key_holder.mask_sums import Mask, add_masks
+from fedlap.aggregation.masked_format import MaskedHeader
+from fedlap.key_holder.mask_sums import Mask
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CheckResult, Release, Verdict
@@ -90,7 +88,7 @@ class RoundLedger:
             envelopes.append(envelope)
         return envelopes
 
-    def create_release(self, contributions: Sequence[Contribution], check_digest: str) -> Release:
+    def create_release(self, contributions: Sequence[Contribution]) -> Release:
         """Raise ConflictError unless the sum of `contributions` may be released."""
         envelopes = self.get_envelopes(contributions)
         if len({envelope.subject for envelope in envelopes}) < len(envelopes):
@@ -103,8 +101,4 @@ class RoundLedger:
                 f"the selection has {len(envelopes)} updates, "
                 f"expected {masking.min_sum_size} to {masking.max_stripe_updates}"
             )
-        check_sums = np.zeros(FIRST_STATISTICS_SUM, get_word_dtype(masking.ring_bits))
-        add_masks(check_sums, 0, list_masks(envelopes))
-        if compute_check_digest(check_sums, masking.ring_bits) != check_digest:
-            raise ConflictError("check_digest shows that the masked sums are not those of the selection")
         return Release(tuple(contributions))

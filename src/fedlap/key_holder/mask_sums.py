@@ -32,14 +32,16 @@ def add_masks(sums: Words, start: int, masks: Iterable[Mask], sign: int = 1) -> 
 
 
 class MaskSegment:
-    """Up to SEGMENT_SIZE sums from `start`. The methods block and are thread-safe."""
+    """The sums [start, stop). The methods block and are thread-safe."""
 
-    def __init__(self, job: JobDescriptor, round_number: int, noise_secret: bytes, start: int) -> None:
+    def __init__(
+        self, job: JobDescriptor, round_number: int, noise_secret: bytes, start: int, stop: int
+    ) -> None:
         self._job = job
         self._round_number = round_number
         self._noise_secret = noise_secret
         self._start = start
-        self._size = min(_count_sums(job, round_number) - start, SEGMENT_SIZE)
+        self._size = stop - start
         self._sums: Words | None = None
         self._noise: Words | None = None
         self._masks: frozenset[Mask] = frozenset()
@@ -78,10 +80,9 @@ class MaskSegment:
         return self._noise
 
 
-def _count_sums(job: JobDescriptor, round_number: int) -> int:
-    return count_summed_words(job.count_parameters(round_number), job.stripe_count)
-
-
 def create_segments(job: JobDescriptor, round_number: int, noise_secret: bytes) -> list[MaskSegment]:
-    starts = range(0, _count_sums(job, round_number), SEGMENT_SIZE)
-    return [MaskSegment(job, round_number, noise_secret, start) for start in starts]
+    count = count_summed_words(job.count_parameters(round_number), job.stripe_count)
+    return [
+        MaskSegment(job, round_number, noise_secret, start, min(start + SEGMENT_SIZE, count))
+        for start in range(0, count, SEGMENT_SIZE)
+    ]

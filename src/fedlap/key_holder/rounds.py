@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, compute_check_digest
 from fedlap.codec.ring import Words
 from fedlap.key_holder.ledger import CheckedEnvelope, list_masks
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, Mask, MaskSegment, create_segments
@@ -21,6 +22,8 @@ _MAX_PASS_MASKS = 64
 @dataclass
 class _RoundSums:
     segments: list[MaskSegment]
+    check_segment: MaskSegment
+    """The check words alone, which a release needs before it is recorded."""
     read_batches: set[str] = field(default_factory=set)
     known_masks: set[Mask] = field(default_factory=set)
     pending_masks: list[Mask] = field(default_factory=list)
@@ -56,9 +59,9 @@ class RoundCache:
     async def add_pending_masks(self, state: KeyHolderState) -> bool:
         """Follow `state` by one pass over the oldest round that lacks masks. Return whether there was one."""
         digests = {job.descriptor_digest for job in state.jobs.values()}
-        seeds = state.list_tag_keys()
+        tag_keys = state.list_tag_keys()
         self._descriptors = {digest: item for digest, item in self._descriptors.items() if digest in digests}
-        self._rounds = {seed: sums for seed, sums in self._rounds.items() if seed in seeds}
+        self._rounds = {tag_key: sums for tag_key, sums in self._rounds.items() if tag_key in tag_keys}
         for job in state.jobs.values():
             for number in sorted(job.rounds.keys() - {job.released_round}):
                 sums = await self._load_round(job, number)
@@ -68,11 +71,16 @@ class RoundCache:
                 if masks := frozenset(sums.pending_masks[-_MAX_PASS_MASKS:]):
                     del sums.pending_masks[-_MAX_PASS_MASKS:]
                     run = asyncio.get_running_loop().run_in_executor
-                    await asyncio.gather(
-                        *(run(self._executor, item.add_masks, masks) for item in sums.segments)
-                    )
+                    segments = (sums.check_segment, *sums.segments)
+                    await asyncio.gather(*(run(self._executor, item.add_masks, masks) for item in segments))
                     return True
         return False
+
+    async def compute_check_digest(self, job: JobKeyRecord, round_number: int, masks: frozenset[Mask]) -> str:
+        """It skips the executor's queue: only the masks that were not summed ahead cost anything."""
+        segment = (await self._load_round(job, round_number)).check_segment
+        ring_bits = (await self.load_descriptor(job)).get_masking().ring_bits
+        return compute_check_digest(segment.read_sums(masks, FIRST_STATISTICS_SUM), ring_bits)
 
     async def read_sums(
         self, job: JobKeyRecord, masks: frozenset[Mask], released_count: int, start: int, stop: int
@@ -89,7 +97,9 @@ class RoundCache:
         return np.concatenate(parts)[start % SEGMENT_SIZE :][: stop - start]
 
     async def _load_round(self, job: JobKeyRecord, round_number: int) -> _RoundSums:
-        descriptor, seed = await self.load_descriptor(job), job.rounds[round_number].tag_key
-        if seed not in self._rounds:
-            self._rounds[seed] = _RoundSums(create_segments(descriptor, round_number, job.noise_secret))
-        return self._rounds[seed]
+        descriptor, tag_key = await self.load_descriptor(job), job.rounds[round_number].tag_key
+        if tag_key not in self._rounds:
+            arguments = (descriptor, round_number, job.noise_secret)
+            check_segment = MaskSegment(*arguments, 0, FIRST_STATISTICS_SUM)
+            self._rounds[tag_key] = _RoundSums(create_segments(*arguments), check_segment)
+        return self._rounds[tag_key]

@@ -124,7 +124,10 @@ class KeyHolderStore:
         if round_number not in job.rounds:
             raise ConflictError(f"the key holders have accepted no update of round {round_number}")
         ledger = await self._load_ledger(job, round_number)
-        release = ledger.create_release(request.contributions, request.check_digest)
+        release = ledger.create_release(request.contributions)
+        released = await self._describe_release(job, round_number, release)
+        if await self._cache.compute_check_digest(job, round_number, released.masks) != request.check_digest:
+            raise ConflictError("check_digest shows that the masked sums are not those of the selection")
         await reach_step("key_holder.selection_checked", round_number)
         # The release deletes the envelopes of earlier rounds, from which the spending follows until then.
         if (await self._cache.load_descriptor(job)).guarantee:
@@ -132,6 +135,7 @@ class KeyHolderStore:
             job = replace(job, spending=await budgets.save_changes(self._blobs, job.spending))
         job = job.record_release(round_number, await self._blobs.write_blob(encode_message(release)))
         await self.write_state(self.state.put_job(job))
+        self._released_rounds[job.rounds[round_number].tag_key] = released
         await reach_step("key_holder.release_recorded", round_number)
         return job
 
@@ -141,14 +145,14 @@ class KeyHolderStore:
             raise ConflictError(f"the latest released round is {job.released_round}, not {round_number}")
         if record.tag_key not in self._released_rounds:
             release = decode_message(await self._blobs.read_blob(record.release), api.Release)
-            envelopes = (await self._load_ledger(job, round_number)).get_envelopes(release.contributions)
-            scheme = MaskedScheme(await self._cache.load_descriptor(job), job.descriptor_digest or "")
-            self._released_rounds[record.tag_key] = ReleasedRound(
-                release,
-                frozenset(list_masks(envelopes)),
-                scheme.count_released_sums(round_number, release.contributions),
-            )
+            self._released_rounds[record.tag_key] = await self._describe_release(job, round_number, release)
         return self._released_rounds[record.tag_key]
+
+    async def _describe_release(self, job: JobKeyRecord, number: int, release: api.Release) -> ReleasedRound:
+        envelopes = (await self._load_ledger(job, number)).get_envelopes(release.contributions)
+        scheme = MaskedScheme(await self._cache.load_descriptor(job), job.descriptor_digest or "")
+        released_count = scheme.count_released_sums(number, release.contributions)
+        return ReleasedRound(release, frozenset(list_masks(envelopes)), released_count)
 
     async def _load_ledger(self, job: JobKeyRecord, round_number: int) -> RoundLedger:
         record = job.rounds[round_number]
