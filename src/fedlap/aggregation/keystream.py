@@ -12,6 +12,7 @@ from fedlap.codec.kernels import Integers
 
 SEED_SIZE_BYTES = 16
 _BLOCK_SIZE_BYTES = 16
+# Each call releases the interpreter lock and waits for it again, so calls are large.
 _ZEROS = memoryview(bytes(2**21))
 
 

@@ -1,10 +1,7 @@
 """One term of leadership: runs the job queue and answers for the service."""
 
 import contextlib
-import secrets
 from collections.abc import Callable
-
-from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
 from fedlap.coordinator.aggregators.pool import AggregatorPool
@@ -19,6 +16,7 @@ from fedlap.coordinator.scheduling.round_machine import Reason
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, start_next_job
 from fedlap.coordinator.state.store import StateStore
+from fedlap.coordinator.upgrade import upgrade_state
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
 from fedlap.replication.service import Leadership
@@ -113,9 +111,7 @@ class Leader:
         return None
 
     async def _run_jobs(self, on_ready: Callable[["Leader"], None]) -> None:
-        await self.store.update_state(
-            lambda state: replace(state, cluster_id=state.cluster_id or secrets.token_hex(8))
-        )
+        await upgrade_state(self.store, self.blobs)
         while True:
             await self.store.update_state(lambda state: start_next_job(state, get_time()))
             job = self.store.state.get_current_job()

@@ -39,7 +39,7 @@ from fedlap.security.roles import USER_ROLES, Role
 from fedlap.security.signing_keys import encode_raw_public_key, load_signing_key
 from fedlap.transport.server import create_response, read_message
 
-# AES holds the interpreter lock. A second thread adds the masks and draws the noise meanwhile.
+# More threads would delay the envelope checks, with which they share the interpreter lock.
 _MAX_SUM_THREADS = 2
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**20
 
