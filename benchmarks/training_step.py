@@ -4,7 +4,7 @@
     python benchmarks/training_step.py import llama-3b store           # or a hub name
     python benchmarks/training_step.py run store --blocks 0 14 27
 
-`run` prints one line of JSON per block. It uses only the Trainer interface, so it runs on older commits.
+`run` prints one line of JSON per block. It trains the stripes of a private job with 2,000 clients a round.
 """
 
 import argparse
@@ -23,9 +23,11 @@ import torch
 import transformers
 from safetensors.torch import save_file
 
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.model.importer import import_checkpoint
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
+from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.storage.blobs import BlobStore
 from fedlap.training.trainer import TransformersTrainer
 
@@ -34,23 +36,42 @@ CAPABILITIES = {
     "arm-bf16": {"architecture": "arm64", "bf16": True},
 }
 WORDS = ("the", "of", "and", "to", "in", "is", "you", "that", "it", "he", "was", "for", "on", "are", "as")
+# The sizes of Llama 3.2 3B, Granite 3.1 3B-A800M, Mamba-2 2.7B and Gemma 2 2B.
+LAYOUTS = {
+    "llama": {"vocab_size": 128_256, "hidden_size": 3072, "intermediate_size": 8192, "num_hidden_layers": 28}
+    | {"num_attention_heads": 24, "num_key_value_heads": 8},
+    "granitemoe": {
+        "vocab_size": 49_152,
+        "hidden_size": 1536,
+        "intermediate_size": 512,
+        "num_hidden_layers": 32,
+    }
+    | {
+        "num_attention_heads": 24,
+        "num_key_value_heads": 8,
+        "num_local_experts": 40,
+        "num_experts_per_tok": 8,
+    },
+    "mamba2": {
+        "vocab_size": 50_288,
+        "hidden_size": 2560,
+        "num_hidden_layers": 64,
+        "num_heads": 80,
+        "n_groups": 1,
+    },
+    "gemma2": {},
+}
 
 
-def create_checkpoint(directory: Path) -> None:
-    """Save the layout of Llama 3.2 3B, one shard per layer, with a tokenizer of its vocabulary size."""
-    config = transformers.LlamaConfig(
-        vocab_size=128_256,
-        hidden_size=3072,
-        intermediate_size=8192,
-        num_hidden_layers=28,
-        num_attention_heads=24,
-        num_key_value_heads=8,
-        tie_word_embeddings=True,
-        dtype="bfloat16",
+def create_checkpoint(directory: Path, model_type: str) -> None:
+    """Save random weights, one shard per layer, with a tokenizer of the model's vocabulary size."""
+    config = transformers.AutoConfig.for_model(
+        model_type, tie_word_embeddings=True, dtype="bfloat16", **LAYOUTS[model_type]
     )
     config.save_pretrained(directory)
     with torch.device("meta"):
-        shapes = {name: item.shape for name, item in transformers.LlamaForCausalLM(config).named_parameters()}
+        model = transformers.AutoModelForCausalLM.from_config(config)
+    shapes = {name: parameter.shape for name, parameter in model.named_parameters()}
     weight_map = {
         name: f"model-{name.split('.')[2] if 'layers' in name else 'other'}.safetensors" for name in shapes
     }
@@ -98,12 +119,13 @@ def run_steps(arguments: argparse.Namespace, chat_path: Path) -> None:
         torch.cpu.get_capabilities = lambda: CAPABILITIES[arguments.cpu]
     model = msgspec.json.decode((arguments.store / "imported.json").read_bytes(), type=ImportedModel)
     spec = JobSpec(
-        rounds=2, clients_per_round=2, max_length=arguments.tokens, batch_size=arguments.batch_size
+        rounds=300, clients_per_round=2000, max_length=arguments.tokens, batch_size=arguments.batch_size
     )
+    job = create_descriptor("benchmark", spec, model.layout)
     paths = [arguments.store / "blobs" / digest for digest in model.block_digests]
     trainer = TransformersTrainer(chat_path)
     trainer.load_model(
-        create_descriptor("benchmark", spec, model.layout),
+        job if arguments.dense else add_masking(job, PrivacyPolicy(), BLANK_KEY, enrolled_count=20_000),
         arguments.store,
         lambda block: np.asarray(np.memmap(paths[block], np.uint16, mode="c")),
     )
@@ -129,7 +151,9 @@ def run_steps(arguments: argparse.Namespace, chat_path: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("create").add_argument("directory", type=Path)
+    command = commands.add_parser("create")
+    command.add_argument("directory", type=Path)
+    command.add_argument("--layout", choices=LAYOUTS, default="llama")
     command = commands.add_parser("import")
     command.add_argument("model")
     command.add_argument("store", type=Path)
@@ -141,10 +165,11 @@ def main() -> None:
     command.add_argument("--steps", type=int, default=2, help="timed steps, after one untimed step")
     command.add_argument("--threads", type=int, default=2)
     command.add_argument("--cpu", choices=CAPABILITIES, help="replace the CPU's reported capabilities")
+    command.add_argument("--dense", action="store_true", help="train every value of a block")
     command.add_argument("--data", type=Path, help="a chat file, instead of generated chats")
     arguments = parser.parse_args()
     if arguments.command == "create":
-        create_checkpoint(arguments.directory)
+        create_checkpoint(arguments.directory, arguments.layout)
     elif arguments.command == "import":
         import_model(arguments.model, arguments.store)
     else:

@@ -110,7 +110,7 @@ class StreamedWeight(torch.Tensor):
 
     @property
     def row_length(self) -> int:
-        return self.tiles[0].words.shape[1] * _WORD_BYTES // self.tiles[0].dtype.itemsize
+        return self.tiles[0].words[0].nbytes // self.tiles[0].dtype.itemsize
 
     def is_whole_matrix(self) -> bool:
         shape = (self.tiles[-1].rows.stop, self.row_length)
