@@ -8,6 +8,7 @@ import transformers
 from safetensors.torch import load_file, save_file
 
 from fedlap.model.importer import import_checkpoint
+from fedlap.model.tensor_file import StoredTensor, serialise_tensors
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
 from tests.support.checkpoints import create_checkpoint
@@ -147,3 +148,22 @@ def test_incomplete_checkpoints_are_refused(tmp_path):
     shard_path.write_bytes(shard_path.read_bytes()[:-1])
     with pytest.raises(InvalidInputError, match="not a valid safetensors file"):
         import_checkpoint(source, compute_chunks_digest)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "cause"),
+    [
+        ({f"h.{index}.weight": 1 for index in range(1025)}, "1,025 layers; the limit is 1,024"),
+        ({"h.0.weight": 2**31, "h.1.weight": 1}, "layer h.0 has 2,147,483,648 parameters"),
+        ({"h.0.weight": 1, "h.1.weight": 1, "wte.weight": 2**33}, "frozen.safetensors has 17,179,869,"),
+        ({f"h.{index}.{'a' * 2**21}.weight": 1 for index in range(2)}, "list of tensors"),
+    ],
+)
+def test_a_model_past_a_limit_of_the_service_is_refused_before_any_blob_is_written(tmp_path, sizes, cause):
+    tensors = [StoredTensor(name, "BF16", (size,), 2 * size, list) for name, size in sizes.items()]
+    with (tmp_path / "model.safetensors").open("wb") as file:
+        file.writelines(serialise_tensors(tensors))
+        file.truncate(file.tell() + 2 * sum(sizes.values()))  # A sparse file.
+
+    with pytest.raises(InvalidInputError, match=cause):
+        import_checkpoint(tmp_path, lambda chunks: pytest.fail("a blob was written"))

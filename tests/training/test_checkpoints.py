@@ -1,18 +1,24 @@
 """A checkpoint that passes inspection trains whole. Any other is refused with the cause."""
 
+import collections
 import json
+import weakref
 
 import numpy as np
 import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
+from torch.utils._python_dispatch import TorchDispatchMode
+from transformers.models.llama.modeling_llama import LlamaMLP
 
 from fedlap.client.trainer import ModelLoadError
 from fedlap.model.provenance import verify_export
 from fedlap.operations.job_file import validate_job_file
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.training import stored_model
+from fedlap.training.causal_model import load_encoder, load_tokenizer
+from fedlap.training.chats import read_chats
 from fedlap.training.inspection import inspect_model
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_tokenizer, write_chats
@@ -26,7 +32,11 @@ MULTIMODAL = {"text_config": TEXT, "vision_config": VISION}
 CONFIGS = {
     "gpt_oss": TEXT | {"num_local_experts": 2, "num_experts_per_tok": 2},
     "llama4_text": TEXT | {"num_local_experts": 2, "intermediate_size_mlp": 64},
-    "mixtral": TEXT | {"num_local_experts": 2},
+    "mixtral": TEXT | {"num_local_experts": 11},
+    "granitemoe": TEXT | {"num_local_experts": 4},
+    "zamba2": SIZES
+    | {"vocab_size": 264, "num_hidden_layers": 3, "layers_block_type": ["hybrid", "mamba", "hybrid"]}
+    | {"n_mamba_heads": 2, "mamba_d_state": 8, "chunk_size": 8},
     "gemma3": MULTIMODAL | {"mm_tokens_per_image": 4},
     "mistral3": {"text_config": TEXT, "vision_config": VISION | {"head_dim": 16}},
     "llava": MULTIMODAL,
@@ -41,18 +51,19 @@ CONFIGS = {
     },
     "mpt": {"vocab_size": 264, "d_model": 32, "n_heads": 2, "n_layers": 2, "max_seq_len": 24},
     "bert": SIZES | {"vocab_size": 264, "initializer_range": 0.5},
+    "rwkv": {"vocab_size": 264, "hidden_size": 32, "num_hidden_layers": 2, "rescale_every": 1},
 }
 
 
-def save_model(directory, family, **save_options):
-    config = transformers.AutoConfig.for_model(family, **json.loads(json.dumps(CONFIGS[family])))
+def save_model(directory, family, dtype=torch.bfloat16, **settings):
+    config = transformers.AutoConfig.for_model(family, **json.loads(json.dumps(CONFIGS[family] | settings)))
     is_multimodal = "vision_config" in CONFIGS[family]
     auto_class = (
         transformers.AutoModelForImageTextToText if is_multimodal else transformers.AutoModelForCausalLM
     )
     torch.manual_seed(0)
-    model = auto_class.from_config(config, dtype=torch.bfloat16)
-    model.save_pretrained(directory, **save_options)
+    model = auto_class.from_config(config, dtype=dtype)
+    model.save_pretrained(directory)
     create_tokenizer().save_pretrained(directory)
     return model
 
@@ -61,26 +72,116 @@ def update_json(path, **fields):
     path.write_text(json.dumps(json.loads(path.read_text()) | fields))
 
 
-@pytest.mark.parametrize("family", sorted(CONFIGS.keys() - {"bert"}))
-def test_every_parameter_of_the_text_layers_trains(tmp_path, monkeypatch, family):
-    monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 2048)
-    monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
-    model = save_model(tmp_path / "source", family)
-    job = ImportedJob(tmp_path / "source", tmp_path)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+@pytest.fixture(params=["resident", "streamed"])
+def storage(request, monkeypatch):
+    """A streamed model also recomputes every layer."""
+    if request.param == "streamed":
+        monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 2048)
+        monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
+        monkeypatch.setattr(stored_model, "ACTIVATION_BUDGET_BYTES", 0)
+
+
+def compute_stored_gradients(model_class, directory, example):
+    """Return plain Transformers' gradients, in the names and shapes of the checkpoint."""
+    model = model_class.from_pretrained(directory, dtype=torch.float32)
+    logits, targets = model(example.token_ids[None, :-1]).logits[0], example.target_positions
+    torch.nn.functional.cross_entropy(
+        logits[targets - 1], example.token_ids[targets], reduction="sum"
+    ).backward()
+    for parameter in model.parameters():
+        parameter.data = torch.zeros_like(parameter) if parameter.grad is None else parameter.grad
+    model.save_pretrained(directory.parent / "gradients")
+    return load_file(directory.parent / "gradients/model.safetensors")
+
+
+@pytest.mark.parametrize("family", sorted(CONFIGS.keys() - {"bert", "rwkv"}))
+def test_the_text_layers_train_as_in_transformers_and_export_as_stored(tmp_path, storage, family):
+    source, chat_path = tmp_path / "source", write_chats(tmp_path / "chats.jsonl", chats_per_client=1)
+    model = save_model(source, family, torch.float16)
+    job, trainer = ImportedJob(source, tmp_path), TransformersTrainer(chat_path)
     job.load_trainer(trainer)
+    (example,) = load_encoder(source, 64).encode_chats(read_chats(chat_path))
+    gradients = compute_stored_gradients(type(model), source, example)
 
     layers = next(item for item in model.get_decoder().modules() if isinstance(item, torch.nn.ModuleList))
-    for block, (layer, layout) in enumerate(zip(layers, job.descriptor.layout.blocks, strict=True)):
-        assert layout.parameter_count == sum(parameter.numel() for parameter in layer.parameters())
+    assert sum(block.parameter_count for block in job.descriptor.layout.blocks) == sum(
+        parameter.numel() for parameter in layers.parameters()
+    )
+    for block, layout in enumerate(job.descriptor.layout.blocks):
         trainer.start_round(block, seed=0)
         assert trainer.train_step()
-        offsets = np.cumsum([np.prod(tensor.shape) for tensor in layout.tensors])[:-1]
-        assert all(part.any() for part in np.split(trainer.finish_round().delta, offsets))
-    _, loading_info = type(model).from_pretrained(
-        job.export_version(0, tmp_path / "export"), output_loading_info=True
+        gradient = torch.cat([gradients[tensor.name].flatten() for tensor in layout.tensors]).numpy()
+        is_significant = abs(gradient) > 1e-5
+        assert is_significant.mean() > 0.3
+        np.testing.assert_array_equal(  # Adam's first step.
+            np.sign(trainer.finish_round().delta[is_significant]), -np.sign(gradient[is_significant])
+        )
+    export = job.export_version(0, tmp_path / "export")
+    torch.testing.assert_close(*(load_file(path / "model.safetensors") for path in (export, source)))
+
+
+class LiveBytesMode(TorchDispatchMode):
+    """Records the peak size of the storages that operations have created and that still exist."""
+
+    def __init__(self):
+        super().__init__()
+        self.sizes, self.peak_bytes = {}, 0
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        output = func(*args, **kwargs or {})
+        if type(output) is torch.Tensor and not output.is_meta and not func.is_view:
+            storage = output.untyped_storage()
+            self.sizes[id(storage)] = storage.nbytes()
+            weakref.finalize(storage, self.sizes.pop, id(storage), None)
+            self.peak_bytes = max(self.peak_bytes, sum(self.sizes.values()))
+        return output
+
+
+@pytest.mark.parametrize(
+    ("family", "settings"),
+    [
+        ("granitemoe", {"num_local_experts": 16, "num_experts_per_tok": 4, "intermediate_size": 128}),
+        ("gpt_oss", {"num_local_experts": 16, "intermediate_size": 128}),
+        ("nemotron_h", {"layers_block_type": ["mamba"] * 12, "ssm_state_size": 64}),
+    ],
+)
+def test_a_step_keeps_to_the_budget_whatever_the_layers_save(tmp_path, monkeypatch, family, settings):
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
+    save_model(tmp_path / "source", family, torch.float16, num_hidden_layers=12, **settings)
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", chats_per_client=2))
+    ImportedJob(tmp_path / "source", tmp_path).load_trainer(trainer)
+    trainer.start_round(0, seed=0)
+
+    with LiveBytesMode() as unlimited:
+        assert trainer.train_step()
+    monkeypatch.setattr(stored_model, "ACTIVATION_BUDGET_BYTES", unlimited.peak_bytes / 4)
+    with LiveBytesMode() as limited:
+        assert trainer.train_step()
+
+    assert limited.peak_bytes < unlimited.peak_bytes / 2.5
+
+
+def test_a_model_whose_training_would_differ_from_a_plain_pass_is_refused(tmp_path, monkeypatch):
+    call_counts, forward = collections.Counter(), LlamaMLP.forward
+
+    def run_stateful_forward(module, inputs):
+        """The first two calls agree. The third is the recomputation."""
+        call_counts[module] += 1
+        return forward(module, inputs * (1 if call_counts[module] < 3 else 2))
+
+    monkeypatch.setattr(LlamaMLP, "forward", run_stateful_forward)
+
+    with pytest.raises(InvalidInputError, match=r"trial gradient of tensor model\.layers\.0"):
+        ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+
+
+def store_shared_tensor_twice(directory):
+    tensors, name = load_file(directory / "model.safetensors"), "shared_transformer.input_layernorm.weight"
+    save_file(
+        tensors | {f"model.layers.2.{name}": tensors[f"model.layers.0.{name}"].clone()}, directory / "new"
     )
-    assert not any(loading_info.values())
+    (directory / "new").replace(directory / "model.safetensors")
 
 
 def remove_tokenizer(directory):
@@ -106,10 +207,12 @@ def add_layer_tensor(directory):
         ("llama", {"num_hidden_layers": 4}, "lacks 9 tensors"),
         ("llama", {"model_type": "t5"}, "not a decoder-only"),
         ("bert", {}, "not causal"),
+        ("rwkv", {}, "changes its own tensor"),
+        ("zamba2", store_shared_tensor_twice, "stores both"),
     ],
 )
 def test_other_checkpoints_are_refused_with_the_cause_except_for_a_custom_trainer(
-    tmp_path, family, change, cause
+    tmp_path, storage, family, change, cause
 ):
     source, job_path = tmp_path / "model", tmp_path / "job.toml"
     save_model(source, family) if family in CONFIGS else create_checkpoint(source, family)
@@ -140,12 +243,23 @@ def test_an_export_stops_at_the_end_of_turn_and_keeps_the_files_that_loaders_rea
     for name in ("preprocessor_config.json", "tekken.json", "LICENSE", "trainer_state.json", "train.py"):
         (source / name).write_text("{}")
 
-    export = ImportedJob(source, tmp_path).export_version(0, tmp_path / "export")
+    job = ImportedJob(source, tmp_path)
+    export = job.export_version(0, tmp_path / "export")
 
     eos_token_ids = transformers.AutoModelForCausalLM.from_pretrained(export).generation_config.eos_token_id
     assert {5, tokenizer.convert_tokens_to_ids("<|im_end|>")} <= set(eos_token_ids)
     assert transformers.AutoTokenizer.from_pretrained(export).chat_template == tokenizer.chat_template
-    names = {path.name for path in export.iterdir()}
-    assert names >= {"preprocessor_config.json", "tekken.json", "LICENSE"}
+    assert load_tokenizer(job.asset_directory).chat_template == tokenizer.chat_template
+    names = {path.name for path in export.rglob("*")}
+    assert names >= {
+        "chat_template.jinja",
+        "tool_use.jinja",
+        "preprocessor_config.json",
+        "tekken.json",
+        "LICENSE",
+    }
     assert not names & {"trainer_state.json", "train.py"}
     assert verify_export(export).version == 0
+    (export / "additional_chat_templates/rag.jinja").write_text("")
+    with pytest.raises(IntegrityError, match="rag"):
+        verify_export(export)

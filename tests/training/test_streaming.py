@@ -1,5 +1,7 @@
 """Streamed weights, on a tiny model whose size thresholds are lowered."""
 
+import tracemalloc
+
 import numpy as np
 import psutil
 import pytest
@@ -52,6 +54,7 @@ def test_the_loss_and_gradient_are_those_of_transformers(
     tmp_path, monkeypatch, family, dtype, tolerance, budget_bytes
 ):
     monkeypatch.setattr(stored_model, "ACTIVATION_BUDGET_BYTES", budget_bytes)
+    monkeypatch.setattr(stored_model, "MAX_LOGIT_BYTES", 50_000)
     source, batch = create_checkpoint(tmp_path, family), create_batch()
     reference = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=dtype)
     expected_losses = []
@@ -109,6 +112,31 @@ def test_a_streamed_round_equals_a_resident_round_and_copies_written_blocks(tmp_
     assert np.linalg.norm(deltas[0] - deltas[1]) < 0.01 * np.linalg.norm(deltas[1])
 
 
+def test_a_provisional_block_costs_only_its_changed_values(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    paths = [job.store.get_path(digest) for digest in job.chain.manifests[0].blocks]
+    trainers = [TransformersTrainer(write_chats(tmp_path / "chats.jsonl")) for _ in range(2)]
+    job.load_trainer(trainers[0])
+    trainers[1].load_model(
+        job.descriptor, job.asset_directory, lambda block: np.memmap(paths[block], np.uint16, "c")
+    )
+    provisional, retained_bytes = job.blocks[1].copy(), []
+    provisional[::500] = 0x4000
+
+    for trainer in trainers:
+        tracemalloc.start()
+        trainer.write_block(1, provisional)
+        arrays = tracemalloc.take_snapshot().filter_traces(
+            [tracemalloc.DomainFilter(True, np.lib.tracemalloc_domain)]
+        )
+        tracemalloc.stop()
+        retained_bytes.append(sum(trace.size for trace in arrays.traces))
+        np.testing.assert_array_equal(np.concatenate(list(trainer.read_block(1))), provisional)
+
+    assert retained_bytes[1] < provisional.nbytes / 4 < retained_bytes[0]
+    assert trainers[0].evaluate_held_out() == trainers[1].evaluate_held_out()
+
+
 def test_no_page_of_a_streamed_file_stays_resident(tmp_path):
     model = load_stored_model(create_checkpoint(tmp_path))
 
@@ -129,3 +157,5 @@ def test_native_bfloat16_is_used_on_arm_and_x86(monkeypatch, capabilities, expec
     monkeypatch.setattr(torch.cpu, "get_capabilities", lambda: capabilities)
 
     assert choose_compute_dtype("bfloat16") == expected
+    monkeypatch.setattr(torch.backends.mkldnn, "is_available", lambda: False)
+    assert choose_compute_dtype("bfloat16") == torch.float32

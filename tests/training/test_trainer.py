@@ -6,13 +6,23 @@ import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
+from torch.nn.utils import parameters_to_vector
 
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training import stored_model
 from fedlap.training.causal_model import load_encoder
 from fedlap.training.chats import read_chats
 from fedlap.training.evaluation import compute_held_out_loss, evaluate_model
 from fedlap.training.trainer import TransformersTrainer
-from tests.support.checkpoints import create_checkpoint, create_messages, write_chats
+from tests.support.checkpoints import (
+    CHATML_TEMPLATE,
+    create_checkpoint,
+    create_messages,
+    create_tokenizer,
+    write_chats,
+)
 from tests.support.imported_job import ImportedJob
 
 
@@ -71,27 +81,62 @@ def test_under_a_guarantee_the_example_count_does_not_show_that_no_chat_is_usabl
     assert trainer.count_examples() == 1
 
 
-def test_a_round_equals_adam_on_the_whole_model_with_masked_labels(tmp_path):
+@pytest.mark.parametrize("resident_bytes", [0, 1e9], ids=["streamed", "resident"])
+@pytest.mark.parametrize("policy", [None, PrivacyPolicy()], ids=["dense", "private"])
+def test_a_round_equals_adam_on_the_trained_values_with_masked_labels(
+    tmp_path, monkeypatch, policy, resident_bytes
+):
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", resident_bytes)
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
     source = create_checkpoint(tmp_path / "source", dtype="float16")
-    job = ImportedJob(source, tmp_path, batch_size=3)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", chats_per_client=3))
+    job = ImportedJob(source, tmp_path, policy, clients_per_round=100, learning_rate=0.003)
+    chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=3)
+    chat_path.write_text(chat_path.read_text().replace("01?", "00?").replace("02?", "00?"))
+    trainer = TransformersTrainer(chat_path)
     job.load_trainer(trainer)
     model = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
-    examples = list(load_encoder(source, 64).encode_chats(read_chats(tmp_path / "chats.jsonl")))
-    token_ids = torch.stack([example.token_ids for example in examples])
-    labels = token_ids.clone()
-    labels[:, : examples[0].target_positions[0]] = -100
-    loss = model(token_ids, labels=labels).loss
-    loss.backward()
-    tensors = job.descriptor.layout.blocks[1].tensors
-    gradient = torch.cat([model.get_parameter(tensor.name).grad.flatten() for tensor in tensors]).numpy()
+    example = next(load_encoder(source, 64).encode_chats(read_chats(chat_path)))
+    labels = example.token_ids.clone()
+    labels[: example.target_positions[0]] = -100
+    parameters = [model.get_parameter(tensor.name) for tensor in job.descriptor.layout.blocks[1].tensors]
+    initial, optimiser, losses = (
+        parameters_to_vector(parameters).detach(),
+        torch.optim.Adam(parameters, 0.003),
+        [],
+    )
+    indexes = get_block_values(job.descriptor, 1).list_indices(0, len(initial))
+    masks = torch.zeros_like(initial).index_fill(0, torch.from_numpy(indexes), 1)
+    for _ in range(3):
+        optimiser.zero_grad()
+        losses.append(model(example.token_ids[None], labels=labels[None]).loss)
+        (losses[-1] * len(example.target_positions)).backward()
+        for parameter, mask in zip(
+            parameters, masks.split([item.numel() for item in parameters]), strict=True
+        ):
+            parameter.grad *= mask.view_as(parameter)
+        optimiser.step()
 
     result = train_round(trainer, 1)
 
-    assert (result.example_count, result.train_loss) == (3, pytest.approx(loss.item(), rel=1e-5))
-    is_significant = abs(gradient) > 1e-5
-    expected = -job.descriptor.learning_rate * np.sign(gradient)
-    np.testing.assert_allclose(result.delta[is_significant], expected[is_significant], rtol=0.01)
+    assert (result.example_count, result.train_loss) == (3, pytest.approx(sum(losses).item() / 3, rel=1e-5))
+    assert result.is_trained_only and (len(indexes) < len(initial) / 16) == bool(policy)
+    expected = (parameters_to_vector(parameters).detach() - initial).numpy()[indexes]
+    assert np.linalg.norm(result.delta - expected) < 0.001 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("fault", ["template", "embedding"])
+def test_under_a_guarantee_no_text_causes_an_error_or_an_empty_dataset(tmp_path, fault):
+    source = create_checkpoint(tmp_path / "source")
+    refusal = "{% if '369' in messages[-1]['content'] %}{{ raise_exception('') }}{% endif %}"
+    tokenizer = create_tokenizer(refusal * (fault == "template") + CHATML_TEMPLATE)
+    tokenizer.add_tokens([*(f"unused{index}" for index in range(9)), "369"])
+    tokenizer.save_pretrained(source)
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", reply="The code is 369"))
+
+    assert ImportedJob(source, tmp_path, PrivacyPolicy(), clients_per_round=100).load_trainer(trainer) > 0
+
+    assert not train_round(trainer, 0).delta.any()
+    assert trainer.evaluate_held_out() is None
 
 
 def test_gpt2_files_without_prefix_and_with_mask_buffers_train(tmp_path):

@@ -42,7 +42,10 @@ _ASSET_PATTERNS = (
     *(f"{prefix}*" for prefix in LICENCE_PREFIXES),
 )
 _CODE_PATTERN = "*.py"
-_NAMED_TEMPLATE_PATTERN = "additional_chat_templates/*.jinja"
+_TEMPLATE_DIRECTORY_NAME = "additional_chat_templates"
+_NAMED_TEMPLATE_PATTERN = f"{_TEMPLATE_DIRECTORY_NAME}/*.jinja"
+NAMED_TEMPLATE_PREFIX = f"{_TEMPLATE_DIRECTORY_NAME}."
+"""An asset has no directory, so its name has this prefix instead."""
 _ASSET_FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9._-]{0,127}")
 _HUB_REFERENCE = re.compile(r"(?P<name>\w[\w.-]*(/\w[\w.-]*)?)(@(?P<revision>\w[\w./-]*))?")
 
@@ -125,7 +128,15 @@ def list_asset_names(directory: Path) -> list[str]:
         b'"auto_map"' in (directory / name).read_bytes() for name in names if name.endswith("config.json")
     ):
         names += [path.name for path in paths if path.match(_CODE_PATTERN)]
+    names += [NAMED_TEMPLATE_PREFIX + path.name for path in directory.glob(_NAMED_TEMPLATE_PATTERN)]
     return sorted(set(names))
+
+
+def get_asset_path(directory: Path, file_name: str) -> Path:
+    """Return where the checkpoint or export in `directory` has the asset `file_name`."""
+    if file_name.startswith(NAMED_TEMPLATE_PREFIX) and file_name.endswith(".jinja"):
+        return directory / _TEMPLATE_DIRECTORY_NAME / file_name.removeprefix(NAMED_TEMPLATE_PREFIX)
+    return directory / file_name
 
 
 def _decode_tokenizer_config(content: bytes) -> dict[str, Any]:
@@ -136,8 +147,8 @@ def _decode_tokenizer_config(content: bytes) -> dict[str, Any]:
 
 
 def read_asset_files(directory: Path) -> dict[str, bytes]:
-    """Return the assets, with every chat template where a tokenizer finds it, or else the default one."""
-    files = {name: (directory / name).read_bytes() for name in list_asset_names(directory)}
+    """Return the assets, with the chat template where a tokenizer finds it, or else the default one."""
+    files = {name: get_asset_path(directory, name).read_bytes() for name in list_asset_names(directory)}
     if "adapter_config.json" in files:
         raise InvalidInputError(f"{directory} has adapter_config.json; merge the adapter into the weights")
     tokenizer_config = _decode_tokenizer_config(files.get("tokenizer_config.json", b"{}"))
@@ -147,11 +158,4 @@ def read_asset_files(directory: Path) -> dict[str, bytes]:
         # Multimodal checkpoints keep the template in their processor's file.
         processor_config = decode_message(files.get("chat_template.json", b"{}"), _ProcessorTemplate)
         files.setdefault(TEMPLATE_FILE_NAME, processor_config.chat_template.encode())
-    # An asset has no directory, so named templates move to the tokenizer's configuration.
-    if templates := {
-        path.stem: path.read_bytes() for path in sorted(directory.glob(_NAMED_TEMPLATE_PATTERN))
-    }:
-        templates |= {"default": files.pop(TEMPLATE_FILE_NAME)} if TEMPLATE_FILE_NAME in files else {}
-        entries = [{"name": name, "template": content.decode()} for name, content in templates.items()]
-        files["tokenizer_config.json"] = json.dumps(tokenizer_config | {"chat_template": entries}).encode()
     return files

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME
+from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME, get_asset_path
 from fedlap.model.history import (
     list_history_blobs,
     list_version_blobs,
@@ -64,7 +64,9 @@ def _write_model(
         if asset.file_name == FROZEN_FILE_NAME:
             tensors += list_tensors(path)
         else:
-            shutil.copyfile(path, directory / asset.file_name)
+            output_path = get_asset_path(directory, asset.file_name)
+            output_path.parent.mkdir(exist_ok=True)
+            shutil.copyfile(path, output_path)
     with (directory / WEIGHTS_FILE_NAME).open("wb") as file:
         file.writelines(serialise_tensors(tensors))
 

@@ -8,6 +8,7 @@ from typing import Any
 
 import ml_dtypes
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedlap.model.checkpoint import (
@@ -19,9 +20,18 @@ from fedlap.model.checkpoint import (
 )
 from fedlap.model.partition import partition_tensors
 from fedlap.model.tensor_file import Chunk, StoredTensor, serialise_tensors
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.layout import Asset, BlockDtype, BlockLayout, ModelLayout, TensorLayout
-from fedlap.protocol.operator_messages import ImportedModel
+from fedlap.protocol.layout import (
+    MAX_BLOCK_COUNT,
+    MAX_BLOCK_PARAMETERS,
+    Asset,
+    BlockDtype,
+    BlockLayout,
+    ModelLayout,
+    TensorLayout,
+)
+from fedlap.protocol.operator_messages import MAX_BLOB_SIZE_BYTES, MAX_SUBMISSION_SIZE_BYTES, ImportedModel
 
 WriteBlob = Callable[[Iterable[Chunk]], str]
 """Consumes the chunks of one blob and returns its digest."""
@@ -66,17 +76,23 @@ class _BlockReader:
         return math.sqrt(self._square_sum / max(self._element_count, 1))
 
 
-def _write_asset(file_name: str, chunks: Iterable[Chunk], write_blob: WriteBlob) -> Asset:
-    size_bytes = 0
-
-    def count_chunks() -> Iterator[Chunk]:
-        nonlocal size_bytes
-        for chunk in chunks:
-            size_bytes += len(chunk)
-            yield chunk
-
-    digest = write_blob(count_chunks())
-    return Asset(file_name, digest, size_bytes)
+def _check_limits(layout: ModelLayout) -> None:
+    """Refuse what the service would refuse, before any tensor is converted or uploaded."""
+    encoded_layout = encode_message(layout)
+    limits = [
+        ("the model", len(layout.blocks), "layers", MAX_BLOCK_COUNT),
+        *(
+            (f"layer {item.name}", item.parameter_count, "parameters", MAX_BLOCK_PARAMETERS)
+            for item in layout.blocks
+        ),
+        *((item.file_name, item.size_bytes, "bytes", MAX_BLOB_SIZE_BYTES) for item in layout.assets),
+        # A job's descriptor has the same limit, and adds two numbers to each tensor.
+        ("the list of tensors", len(encoded_layout), "bytes", MAX_SUBMISSION_SIZE_BYTES // 4),
+    ]
+    for subject, count, unit, limit in limits:
+        if count > limit:
+            raise InvalidInputError(f"{subject} has {count:,} {unit}; the limit is {limit:,}")
+    decode_message(encoded_layout, ModelLayout)
 
 
 def import_checkpoint(
@@ -92,22 +108,27 @@ def import_checkpoint(
     if inspect_model is not None and CONFIG_FILE_NAME in inspection.assets:
         inspection = inspect_model(inspection.assets, tensors)
     partition = partition_tensors(tensors, inspection.trainable_names)
+    blocks = tuple(
+        BlockLayout(
+            name=name,
+            parameter_count=sum(tensor.element_count for tensor in tensors),
+            tensors=tuple(TensorLayout(tensor.name, tensor.shape) for tensor in tensors),
+        )
+        for name, tensors in partition.blocks.items()
+    )
+    frozen_header = next(serialise_tensors(partition.frozen_tensors))
+    asset_sizes = {name: len(data) for name, data in sorted(inspection.assets.items())}
+    asset_sizes[FROZEN_FILE_NAME] = len(frozen_header) + sum(
+        item.size_bytes for item in partition.frozen_tensors
+    )
+    assets = tuple(Asset(name, "0" * 64, size_bytes) for name, size_bytes in asset_sizes.items())
+    _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets))
+
     reader = _BlockReader(partition.dtype)
     block_digests = tuple(write_blob(reader.read_block(tensors)) for tensors in partition.blocks.values())
-    assets = [_write_asset(name, [data], write_blob) for name, data in sorted(inspection.assets.items())]
-    assets.append(_write_asset(FROZEN_FILE_NAME, serialise_tensors(partition.frozen_tensors), write_blob))
-    layout = ModelLayout(
-        source=source,
-        dtype=partition.dtype,
-        weight_rms=reader.compute_weight_rms(),
-        blocks=tuple(
-            BlockLayout(
-                name=name,
-                parameter_count=sum(tensor.element_count for tensor in tensors),
-                tensors=tuple(TensorLayout(tensor.name, tensor.shape) for tensor in tensors),
-            )
-            for name, tensors in partition.blocks.items()
-        ),
-        assets=tuple(assets),
+    contents: dict[str, Iterable[Chunk]] = {name: [data] for name, data in inspection.assets.items()}
+    contents[FROZEN_FILE_NAME] = serialise_tensors(partition.frozen_tensors)
+    assets = tuple(replace(asset, digest=write_blob(contents[asset.file_name])) for asset in assets)
+    return ImportedModel(
+        replace(layout, weight_rms=reader.compute_weight_rms(), assets=assets), block_digests
     )
-    return ImportedModel(layout, block_digests)

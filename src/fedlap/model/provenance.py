@@ -6,7 +6,13 @@ from typing import Literal
 
 import msgspec
 
-from fedlap.model.checkpoint import FROZEN_FILE_NAME, LICENCE_PREFIXES, WEIGHTS_FILE_NAME, list_asset_names
+from fedlap.model.checkpoint import (
+    FROZEN_FILE_NAME,
+    LICENCE_PREFIXES,
+    WEIGHTS_FILE_NAME,
+    get_asset_path,
+    list_asset_names,
+)
 from fedlap.model.history import verify_chunks, verify_history
 from fedlap.model.tensor_file import StoredTensor, list_tensors, read_file_chunks, serialise_tensors
 from fedlap.protocol.encoding import decode_message, encode_message
@@ -110,7 +116,9 @@ def verify_export(directory: Path) -> VerifiedExport:
             verify_chunks(serialise_tensors(tensors.values()), asset.digest, "the set of frozen tensors")
             tensors.clear()
         else:
-            verify_chunks(read_file_chunks(directory / asset.file_name), asset.digest, asset.file_name)
+            verify_chunks(
+                read_file_chunks(get_asset_path(directory, asset.file_name)), asset.digest, asset.file_name
+            )
     added_file_names = set(list_asset_names(directory)) - {asset.file_name for asset in layout.assets}
     if added_names := [
         *tensors,

@@ -9,6 +9,7 @@ from fedlap.protocol.encoding import Count, Digest, Message
 BlockDtype = Literal["bfloat16", "float16"]
 BYTES_PER_PARAMETER = 2
 MAX_BLOCK_PARAMETERS = 2**31 - 1
+MAX_BLOCK_COUNT = 1024
 
 
 class TensorLayout(Message, frozen=True):
@@ -42,5 +43,5 @@ class ModelLayout(Message, frozen=True):
     dtype: BlockDtype
     weight_rms: Annotated[float, msgspec.Meta(ge=0)]
     """Root mean square of the blocks' matrix weights. The default learning rate scales with it."""
-    blocks: Annotated[tuple[BlockLayout, ...], msgspec.Meta(min_length=1, max_length=1024)]
+    blocks: Annotated[tuple[BlockLayout, ...], msgspec.Meta(min_length=1, max_length=MAX_BLOCK_COUNT)]
     assets: tuple[Asset, ...] = ()

@@ -19,6 +19,9 @@ NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordi
 
 JobPhase = Literal["queued", "running", "paused", "finished", "cancelled"]
 
+MAX_BLOB_SIZE_BYTES = 16 * 2**30
+MAX_SUBMISSION_SIZE_BYTES = 16 * 2**20
+
 
 class ImportedModel(Message, frozen=True):
     layout: ModelLayout

@@ -1,1 +1,10 @@
 """PyTorch and Transformers trainer and chat data. The only package that imports torch."""
+
+import os
+
+# PyTorch reads these variables at its first allocation or matrix product. See journal/training-memory.md.
+# oneDNN and its binding each cache 1,024 kernels, one per shape: 640 MB after examples of many lengths.
+os.environ.setdefault("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "64")
+os.environ.setdefault("LRU_CACHE_CAPACITY", "64")
+# Large tensors get huge pages, which saves most page faults.
+os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")

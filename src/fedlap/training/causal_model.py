@@ -9,7 +9,7 @@ from typing import Any
 import torch
 import transformers
 
-from fedlap.model.checkpoint import DEFAULT_CHAT_TEMPLATE, GENERATION_CONFIG_FILE_NAME
+from fedlap.model.checkpoint import DEFAULT_CHAT_TEMPLATE, GENERATION_CONFIG_FILE_NAME, NAMED_TEMPLATE_PREFIX
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BlockDtype
 from fedlap.training.examples import ExampleEncoder
@@ -74,6 +74,14 @@ def load_tokenizer(directory: Path) -> Any:
     if set(token_ids) <= set(tokenizer.all_special_ids):
         raise InvalidInputError("the tokenizer has no vocabulary; add its files, such as tokenizer.json")
     tokenizer.chat_template = tokenizer.chat_template or DEFAULT_CHAT_TEMPLATE
+    if named_templates := {
+        path.stem.removeprefix(NAMED_TEMPLATE_PREFIX): path.read_text("utf-8")
+        for path in directory.glob(f"{NAMED_TEMPLATE_PREFIX}*.jinja")
+    }:
+        templates = tokenizer.chat_template
+        tokenizer.chat_template = (
+            templates if isinstance(templates, dict) else {"default": templates}
+        ) | named_templates
     return tokenizer
 
 

@@ -75,7 +75,7 @@ def iterate_target_logits(model: Any, examples: Sequence[Example], chunk_rows: i
     rows = torch.cat([torch.full_like(example.target_positions, i) for i, example in enumerate(examples)])
     columns = torch.cat([example.target_positions for example in examples]) - 1
     states: list[torch.Tensor] = []
-    chunks: list[Any] = []
+    chunks: list[torch.Tensor] = []
 
     def select_positions(_: torch.nn.Module, inputs: tuple[torch.Tensor, ...]) -> torch.Tensor:
         positions = slice(len(chunks) * chunk_rows, (len(chunks) + 1) * chunk_rows)
@@ -90,7 +90,9 @@ def iterate_target_logits(model: Any, examples: Sequence[Example], chunk_rows: i
         for _ in range(0, len(rows), chunk_rows):
             yield model(input_ids=input_ids, use_cache=False).logits
     if states[0].requires_grad:
-        torch.autograd.backward(states, [chunk.grad for chunk in chunks])
+        torch.cat(states, 1).backward(
+            torch.cat([chunk.grad for chunk in chunks if chunk.grad is not None], 1)
+        )
 
 
 def compute_target_logits(model: Any, examples: Sequence[Example]) -> torch.Tensor:

@@ -1,5 +1,7 @@
 """The Trainer for Transformers language models and chat files."""
 
+import contextlib
+import logging
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -11,7 +13,7 @@ import torch
 from fedlap.client.trainer import BlockBits, ModelLoadError, RoundResult
 from fedlap.model.checkpoint import FROZEN_FILE_NAME
 from fedlap.model.tensor_file import list_tensors
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.training.causal_model import choose_compute_dtype, load_encoder
 from fedlap.training.chats import ChatFile
@@ -23,6 +25,8 @@ from fedlap.training.working_copy import WorkingCopy
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
 _MIN_DIVERGENCE_NATS = 2.0
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -79,11 +83,16 @@ class TransformersTrainer:
             self.model.get_parameter(tensor.name)  # Refuses a block that the model does not use.
 
     def count_examples(self) -> int:
-        """Return the number of usable examples in the chat file as it is now. Not during a round."""
-        example_count, masking = self.dataset.count_examples(), self._job.masking
-        # The operator sees whether it is 0, and the job's template could make that depend on a chat's text.
-        has_guarantee = masking is not None and masking.guarantee is not None
-        return max(example_count, min(self._chat_file.index.size, 1)) if has_guarantee else example_count
+        """Return the number of usable examples in the chat file as it is now. Not during a round.
+
+        Under a guarantee it is 0 only without chats, because the job's template decides which are usable.
+        """
+        example_count = 0
+        with self._hide_data_errors():
+            example_count = self.dataset.count_examples()
+        return (
+            max(example_count, min(self._chat_file.index.size, 1)) if self._job.guarantee else example_count
+        )
 
     def write_block(self, block: int, bits: BlockBits) -> None:
         for name, tensor in self._split_bits(block, bits).items():
@@ -95,9 +104,10 @@ class TransformersTrainer:
 
     def start_round(self, block: int, seed: int) -> None:
         self._round = None
-        self.dataset.start_round(seed)
-        if not self.dataset.guard.has_held_out_loss:
-            self._evaluate_held_out_example()
+        with self._hide_data_errors():
+            self.dataset.start_round(seed)
+            if not self.dataset.guard.has_held_out_loss:
+                self._evaluate_held_out_example()
         element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
         working_copy = WorkingCopy(element_counts, self._job.stripe_count)
         self.model.add_stored_values(working_copy, 1)
@@ -107,15 +117,16 @@ class TransformersTrainer:
     def train_step(self) -> bool:
         current = self._round
         assert current is not None
-        if not (batch := self.dataset.draw_batch(self._job.spec.batch_size)):
-            return False
-        # The loss is a sum, so every token weighs the same; Adam is invariant to its scale.
-        losses = self.model.accumulate_gradients(batch, current.working_copy)
-        current.loss_sums += zip(batch, losses, strict=True)
-        step_factor = self.dataset.guard.compute_step_factor(batch, losses)
-        current.optimiser.param_groups[0]["lr"] = self._job.learning_rate * step_factor
-        current.optimiser.step()
         current.working_copy.gradient.zero_()
+        with self._hide_data_errors():
+            if not (batch := self.dataset.draw_batch(self._job.spec.batch_size)):
+                return False
+            # The loss is a sum, so every token weighs the same; Adam is invariant to its scale.
+            losses = self.model.accumulate_gradients(batch, current.working_copy)
+            current.loss_sums += zip(batch, losses, strict=True)
+            step_factor = self.dataset.guard.compute_step_factor(batch, losses)
+            current.optimiser.param_groups[0]["lr"] = self._job.learning_rate * step_factor
+            current.optimiser.step()
         return True
 
     def finish_round(self) -> RoundResult:
@@ -123,13 +134,27 @@ class TransformersTrainer:
         assert current is not None
         current.optimiser.state.clear()
         self.model.add_stored_values(current.working_copy, -1)
-        train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
+        train_loss = None
+        with self._hide_data_errors():
+            train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
         delta = current.working_copy.values.numpy()
         return RoundResult(delta, len(current.loss_sums), train_loss, is_trained_only=True)
 
     def evaluate_held_out(self) -> float | None:
-        self.dataset.refresh_chats()
-        return self._evaluate_held_out_example()
+        with self._hide_data_errors():
+            self.dataset.refresh_chats()
+            return self._evaluate_held_out_example()
+        return None
+
+    @contextlib.contextmanager
+    def _hide_data_errors(self) -> Iterator[None]:
+        """Under a guarantee, only log an error: a chat may cause it, and the operator sees failures."""
+        try:
+            yield
+        except Exception as error:  # A template, a tokenizer and a model can fail in any way.
+            if self._job.guarantee is None or isinstance(error, IntegrityError):
+                raise
+            logger.warning("skipped an example that the job's model cannot process: %s", type(error).__name__)
 
     def _evaluate_held_out_example(self) -> float | None:
         if self.dataset.held_out_example is None:

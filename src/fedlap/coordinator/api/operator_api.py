@@ -24,8 +24,6 @@ from fedlap.transport.streams import copy_to_blob
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
-_MAX_SUBMISSION_SIZE_BYTES = 16 * 2**20
-_MAX_BLOB_SIZE_BYTES = 16 * 2**30
 # An upload slower than this counts as stalled.
 _MIN_STAGING_BYTES_PER_SECOND = 100_000
 _MIN_STAGING_TIMEOUT_SECONDS = 30.0
@@ -63,7 +61,7 @@ class OperatorApi:
 
     async def _submit_job(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
-        submission = await read_message(request, api.JobSubmission, _MAX_SUBMISSION_SIZE_BYTES)
+        submission = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
         job = await create_job_record(submission, leader.store.state, leader.blobs, leader.key_holders)
         actor = _get_actor(request)
         job = replace(job, submitter=actor.subject)
@@ -100,8 +98,10 @@ class OperatorApi:
         blobs = (await self._confirm_leader()).blobs
         digest, size_bytes = request.match_info["digest"], request.content_length
         blobs.store.get_path(digest)
-        if size_bytes is None or size_bytes > _MAX_BLOB_SIZE_BYTES:
-            raise InvalidInputError(f"a blob needs a Content-Length of at most {_MAX_BLOB_SIZE_BYTES} bytes")
+        if size_bytes is None or size_bytes > api.MAX_BLOB_SIZE_BYTES:
+            raise InvalidInputError(
+                f"a blob needs a Content-Length of at most {api.MAX_BLOB_SIZE_BYTES} bytes"
+            )
         with blobs.store.open_writer() as writer:
             async with asyncio.timeout(
                 _MIN_STAGING_TIMEOUT_SECONDS + size_bytes / _MIN_STAGING_BYTES_PER_SECOND

@@ -19,6 +19,7 @@ from fedlap.training.working_copy import WorkingCopy
 
 _TILE_BYTES = 16 * 2**20
 _WORD_BYTES = 8
+_EXPERT_ROW_MULTIPLE = 32
 # PyTorch for x86 gives float32 products to MKL, which on AMD processors has half of oneDNN's rate.
 _PREFERS_ONEDNN = torch.backends.mkl.is_available() and torch.backends.mkldnn.is_available()
 # Below this many tokens, the bfloat16 backward product is faster with the weight as its second operand.
@@ -110,7 +111,7 @@ class StreamedWeight(torch.Tensor):
 
     @property
     def row_length(self) -> int:
-        return self.tiles[0].words[0].nbytes // self.tiles[0].dtype.itemsize
+        return int(self.tiles[0].words[0].nbytes) // self.tiles[0].dtype.itemsize
 
     def is_whole_matrix(self) -> bool:
         shape = (self.tiles[-1].rows.stop, self.row_length)
@@ -194,9 +195,11 @@ def _multiply_groups(inputs: torch.Tensor, weights: Any, row_stops: torch.Tensor
     output = inputs.new_zeros(len(inputs), weights.shape[2])
     for index, (start, stop) in enumerate(itertools.pairwise([0, *row_stops.tolist()])):
         if start < stop:
-            output[start:stop] = _apply_weight(
-                inputs[start:stop].contiguous(), weights[index].copy_values().T
+            # Each new shape compiles a kernel.
+            rows = torch.nn.functional.pad(
+                inputs[start:stop], (0, 0, 0, (start - stop) % _EXPERT_ROW_MULTIPLE)
             )
+            output[start:stop] = _apply_weight(rows, weights[index].copy_values().T)[: stop - start]
     return output
 
 
