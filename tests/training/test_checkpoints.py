@@ -9,6 +9,7 @@ import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
+from torch.nn.functional import cross_entropy
 from torch.utils._python_dispatch import TorchDispatchMode
 from transformers.models.llama.modeling_llama import LlamaMLP
 
@@ -81,13 +82,12 @@ def storage(request, monkeypatch):
         monkeypatch.setattr(stored_model, "ACTIVATION_BUDGET_BYTES", 0)
 
 
-def compute_stored_gradients(model_class, directory, example):
+def compute_stored_gradients(model_class, directory, examples):
     """Return plain Transformers' gradients, in the names and shapes of the checkpoint."""
     model = model_class.from_pretrained(directory, dtype=torch.float32)
-    logits, targets = model(example.token_ids[None, :-1]).logits[0], example.target_positions
-    torch.nn.functional.cross_entropy(
-        logits[targets - 1], example.token_ids[targets], reduction="sum"
-    ).backward()
+    for example in examples:
+        logits, targets = model(example.token_ids[None, :-1]).logits[0], example.target_positions
+        cross_entropy(logits[targets - 1], example.token_ids[targets], reduction="sum").backward()
     for parameter in model.parameters():
         parameter.data = torch.zeros_like(parameter) if parameter.grad is None else parameter.grad
     model.save_pretrained(directory.parent / "gradients")
@@ -98,10 +98,10 @@ def compute_stored_gradients(model_class, directory, example):
 def test_the_text_layers_train_as_in_transformers_and_export_as_stored(tmp_path, storage, family):
     source, chat_path = tmp_path / "source", write_chats(tmp_path / "chats.jsonl", chats_per_client=1)
     model = save_model(source, family, torch.float16)
-    job, trainer = ImportedJob(source, tmp_path), TransformersTrainer(chat_path)
+    job, trainer = ImportedJob(source, tmp_path, batch_size=8), TransformersTrainer(chat_path)
     job.load_trainer(trainer)
-    (example,) = load_encoder(source, 64).encode_chats(read_chats(chat_path))
-    gradients = compute_stored_gradients(type(model), source, example)
+    examples = load_encoder(source, 64).encode_chats(read_chats(chat_path))
+    gradients = compute_stored_gradients(type(model), source, examples)
 
     layers = next(item for item in model.get_decoder().modules() if isinstance(item, torch.nn.ModuleList))
     assert sum(block.parameter_count for block in job.descriptor.layout.blocks) == sum(

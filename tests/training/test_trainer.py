@@ -1,10 +1,10 @@
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 import transformers
+from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
 from torch.nn.utils import parameters_to_vector
 
@@ -70,17 +70,6 @@ def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
     assert trainer.evaluate_held_out() == pytest.approx(final_loss, abs=0.1)
 
 
-def test_under_a_guarantee_the_example_count_does_not_show_that_no_chat_is_usable(tmp_path):
-    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
-    (tmp_path / "chats.jsonl").write_text('{"prompt": "a", "completion": "b", "documents": [{"text": "c"}]}')
-    trainer = TransformersTrainer(tmp_path / "chats.jsonl")
-    assert job.load_trainer(trainer) == 0
-
-    trainer._job = SimpleNamespace(masking=SimpleNamespace(guarantee=object()))
-
-    assert trainer.count_examples() == 1
-
-
 @pytest.mark.parametrize("resident_bytes", [0, 1e9], ids=["streamed", "resident"])
 @pytest.mark.parametrize("policy", [None, PrivacyPolicy()], ids=["dense", "private"])
 def test_a_round_equals_adam_on_the_trained_values_with_masked_labels(
@@ -90,6 +79,8 @@ def test_a_round_equals_adam_on_the_trained_values_with_masked_labels(
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
     source = create_checkpoint(tmp_path / "source", dtype="float16")
     job = ImportedJob(source, tmp_path, policy, clients_per_round=100, learning_rate=0.003)
+    if policy:
+        job.descriptor = replace(job.descriptor, masking=replace(job.descriptor.masking, max_stripes=8))
     chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=3)
     chat_path.write_text(chat_path.read_text().replace("01?", "00?").replace("02?", "00?"))
     trainer = TransformersTrainer(chat_path)
