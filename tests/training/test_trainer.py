@@ -80,7 +80,9 @@ def test_a_round_equals_adam_on_the_trained_values_with_masked_labels(
     source = create_checkpoint(tmp_path / "source", dtype="float16")
     job = ImportedJob(source, tmp_path, policy, clients_per_round=100, learning_rate=0.003)
     if policy:
-        job.descriptor = replace(job.descriptor, masking=replace(job.descriptor.masking, max_stripes=8))
+        job.descriptor = replace(
+            job.descriptor, masking=replace(job.descriptor.masking, min_stripes=8, max_stripes=8)
+        )
     chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=3)
     chat_path.write_text(chat_path.read_text().replace("01?", "00?").replace("02?", "00?"))
     trainer = TransformersTrainer(chat_path)
