@@ -41,7 +41,7 @@ class LongJob:
             job.append_version(generator.standard_normal(job.blocks[0].size, np.float32) * 1e-4)
             self.bits[job.chain.manifests[-1].blocks[0]] = job.blocks[0]
         self.catalog = JobCatalog(job.chain.descriptor_bytes)
-        for manifest in job.chain.encoded_manifests:
+        for manifest in map(job.chain.get_manifest_bytes, range(len(job.chain.digests))):
             self.catalog.append_manifest(manifest)
         self.revisions = [self.catalog.revisions[digest] for digest in self.bits]
 

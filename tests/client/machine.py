@@ -51,7 +51,7 @@ def create_chain(
 
 def copy_chain(chain: ManifestChain, latest_version: int) -> ManifestChain:
     copy = ManifestChain(chain.descriptor_bytes)
-    for manifest in chain.encoded_manifests[: latest_version + 1]:
+    for manifest in map(chain.get_manifest_bytes, range(latest_version + 1)):
         copy.append_manifest(manifest)
     return copy
 
@@ -124,7 +124,9 @@ class Driver:
         """Answer the running check-in with an invitation. `deadlines` is by assigned round."""
         chain, job, request = self.chain, self.chain.descriptor, self.get_running(ops.SendCheckIn).request
         first_version = request.manifest_version + 1 if request.job_id == job.job_id else 0
-        manifests = tuple(text.decode() for text in chain.encoded_manifests[first_version : version + 1])
+        manifests = tuple(
+            chain.get_manifest_bytes(item).decode() for item in range(first_version, version + 1)
+        )
         bases = {number: job.get_base_version(number) for number in deadlines or {}}
         reply = CheckInReply(
             is_invited=not is_finished,

@@ -124,7 +124,7 @@ def test_manifest_vectors():
     chain = load_chain(2)
     assert chain.descriptor_digest == MANIFESTS["descriptor_digest"]
     assert chain.digests == [manifest["digest"] for manifest in MANIFESTS["manifests"]]
-    assert [encode_message(manifest) for manifest in chain.manifests] == chain.encoded_manifests
+    assert [compute_digest(encode_message(manifest)) for manifest in chain.manifests] == chain.digests
 
 
 @parametrize_vectors(MANIFESTS["invalid_successors_of_version_0"])
@@ -150,7 +150,7 @@ def test_fuzzed_manifest_is_refused_or_continues_the_chain(data):
     try:
         manifest = chain.append_manifest(data)
     except (IntegrityError, InvalidInputError):
-        assert len(chain.manifests) == len(chain.digests) == len(chain.encoded_manifests) == 1
+        assert len(chain.manifests) == len(chain.digests) == 1
         return
     assert (manifest.version, manifest.parent) == (1, chain.digests[0])
     assert manifest.change.block == chain.descriptor.get_block(1)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import tracemalloc
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from fedlap.coordinator.state.service_state import ServiceState, record_version
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.log import SEGMENT_LENGTH, BlobLog, Log
-from fedlap.protocol.manifest import Manifest
+from fedlap.protocol.manifest import Change, Manifest, ManifestChain
 from fedlap.replication.storage import garbage, scrub
 from tests.coordinator.fleet import run_tasks
 from tests.coordinator.jobs import create_change, create_job, create_summary
@@ -140,3 +141,22 @@ async def test_replicas_keep_repair_and_release_a_history_and_a_successor_reads_
             lambda state: replace(state, jobs=(), current_job_id=None)
         )
         await wait_until(lambda: not history & follower.blobs.list_digests())
+
+
+def test_a_chain_of_1024_blocks_grows_by_little_and_returns_each_manifest_as_it_was_served():
+    descriptor = create_job(block_count=1024, rounds=50)[0]
+    chain, blocks = ManifestChain(encode_message(descriptor)), [create_digest(block) for block in range(1024)]
+    chain.append_manifest(
+        b" "
+        + encode_message(Manifest(job_id="job", version=0, parent=chain.head_digest, blocks=tuple(blocks)))
+    )
+    tracemalloc.start()
+    for version, block in enumerate(descriptor.schedule, start=1):
+        blocks[block] = digest = create_digest(version, block)
+        change = Change(block=block, patch=digest, patch_size_bytes=1, master=digest, contributors=digest)
+        fields = {"version": version, "parent": chain.head_digest, "blocks": tuple(blocks), "change": change}
+        chain.append_manifest(encode_message(Manifest(job_id="job", **fields)))
+    size_bytes = tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert size_bytes / 50 < 12_000
+    assert [compute_digest(chain.get_manifest_bytes(version)) for version in range(51)] == chain.digests

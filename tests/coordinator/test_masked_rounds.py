@@ -13,9 +13,11 @@ from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
+from fedlap.protocol.key_holder_messages import Release
 from fedlap.protocol.manifest import Manifest
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.runtime.config import load_node_config
+from fedlap.runtime.key_holders import KeyHolderClient
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer, submit_tiny_job
@@ -94,6 +96,32 @@ async def test_an_interruption_at_each_step_changes_neither_the_release_nor_the_
         assert version.manifest_digest == status.manifest_digests[manifest.version]
         assert version.contributions == dict(recorder.releases)[manifest.version]
     assert 0 < status.history[-1].train_loss < status.history[0].train_loss
+
+
+async def test_a_refused_selection_is_cleared_and_another_leaders_release_pauses_the_job(
+    tmp_path, monkeypatch
+):
+    request_release, round_numbers = KeyHolderClient.request_release, []
+
+    async def request_other_release(client, reference, contributions, check_digest, timeout_seconds):
+        round_numbers.append(reference.round)
+        check_digest = "0" * 64 if len(round_numbers) == 1 else check_digest
+        release = await request_release(client, reference, contributions, check_digest, timeout_seconds)
+        return Release(release.contributions[1:]) if reference.round == 2 else release
+
+    async def record_step(step, round_number):
+        steps.append((step, round_number))
+
+    steps = []
+    monkeypatch.setattr(failpoints, "_handler", record_step)
+    monkeypatch.setattr(KeyHolderClient, "request_release", request_other_release)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(3))
+        status = await wait_for_phase(operator, "tiny", "paused")
+    assert (round_numbers, steps.count(("release.sums_durable", 1))) == ([1, 1, 2], 2)
+    assert (status.latest_version, status.reason_code) == (1, "key_lost")
+    assert list(status.history[0].step_seconds)[:4] == ["grace", "retries", "freeze", "select"]
+    assert min(status.history[0].step_seconds.values()) >= 0
 
 
 async def test_a_job_that_the_policy_forbids_is_refused_with_the_fix(tmp_path):

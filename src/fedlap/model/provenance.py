@@ -56,7 +56,7 @@ def write_provenance(
         job_id=chain.descriptor.job_id,
         version=version,
         descriptor=chain.descriptor_bytes.decode(),
-        manifests=[manifest.decode() for manifest in chain.encoded_manifests[: version + 1]],
+        manifests=[chain.get_manifest_bytes(item).decode() for item in range(version + 1)],
         signature=signature,
         privacy=privacy,
     )

@@ -5,7 +5,7 @@ from typing import Literal, Self
 
 import msgspec
 
-from fedlap.protocol.encoding import Count, Digest, Identifier, compute_digest, decode_message
+from fedlap.protocol.encoding import Count, Digest, Identifier, compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
 
@@ -29,7 +29,7 @@ class Change(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
-    """One version of the model. Its digest is that of its bytes as served; nobody encodes it again."""
+    """One version of the model. Its digest is that of its bytes as served."""
 
     format_version: Literal[1] = 1
     job_id: Identifier
@@ -76,7 +76,8 @@ class ManifestChain:
         self.descriptor = decode_message(descriptor_bytes, JobDescriptor)
         self.manifests: list[Manifest] = []
         self.digests: list[str] = []
-        self.encoded_manifests: list[bytes] = []
+        self._other_encodings: dict[str, bytes] = {}
+        """By digest: the manifests whose bytes are not those that encode_message gives."""
 
     @property
     def latest_version(self) -> int:
@@ -100,17 +101,26 @@ class ManifestChain:
         if manifest.parent != self.head_digest:
             raise IntegrityError(f"manifest {version} has parent {manifest.parent}, not {self.head_digest}")
         self._verify_blocks(manifest)
+        if manifest.change is not None:
+            # Sharing the unchanged digests leaves a version one pointer per block.
+            blocks, block = list(self.manifests[-1].blocks), manifest.change.block
+            blocks[block] = manifest.blocks[block]
+            manifest = msgspec.structs.replace(manifest, blocks=tuple(blocks))
         self.manifests.append(manifest)
         self.digests.append(compute_digest(manifest_bytes))
-        self.encoded_manifests.append(manifest_bytes)
+        if encode_message(manifest) != manifest_bytes:
+            self._other_encodings[self.digests[-1]] = manifest_bytes
         return manifest
+
+    def get_manifest_bytes(self, version: int) -> bytes:
+        """Return the bytes that were appended."""
+        return self._other_encodings.get(self.digests[version]) or encode_message(self.manifests[version])
 
     def copy_prefix(self, manifest_count: int) -> Self:
         """Return an independent chain of the first `manifest_count` manifests."""
         chain = copy.copy(self)
         chain.manifests = self.manifests[:manifest_count]
         chain.digests = self.digests[:manifest_count]
-        chain.encoded_manifests = self.encoded_manifests[:manifest_count]
         return chain
 
     def list_changes(self, block: int, after_version: int, through_version: int) -> list[tuple[int, Change]]:

@@ -101,5 +101,7 @@ class ReplyBuilder:
             latest_version=version,
             latest_digest=chain.digests[version],
             is_finished=self.announcement.job_state == "ended",
-            manifests=tuple(item.decode() for item in chain.encoded_manifests[first_version:stop_version]),
+            manifests=tuple(
+                chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
+            ),
         )

@@ -222,7 +222,7 @@ class DiskStore:
         is_new_job = manifest_digests[0] not in self._saved_manifest_digests
         for version, digest in enumerate(manifest_digests):
             if digest not in self._saved_manifest_digests:
-                self._manifests.write_blob(job.chain.encoded_manifests[version])
+                self._manifests.write_blob(job.chain.get_manifest_bytes(version))
         record = _JobRecord(
             descriptor_digest=job.chain.descriptor_digest,
             manifest_digest=manifest_digests[-1],

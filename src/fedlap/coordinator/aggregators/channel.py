@@ -138,7 +138,7 @@ class AggregatorChannels:
             epoch=self._store.epoch,
             number=next(self._request_numbers),
             view=None if view == session.view else view,
-            blobs=tuple(runner.chain.encoded_manifests[-1:]) if runner and view != session.view else (),
+            blobs=(runner.chain.get_manifest_bytes(-1),) if runner and view != session.view else (),
             announcement=self._age_announcement(announcement) if announcement and is_news else None,
             is_takeover=not session.has_reported,
             invited_ids=session.invited_ids,

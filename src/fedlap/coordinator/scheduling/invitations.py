@@ -1,7 +1,7 @@
 """The table of invited clients, its timeouts, and the decision on each uninvited one. No I/O."""
 
 import math
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Sequence, Set
 from statistics import median
 
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
@@ -58,6 +58,8 @@ class Invitations:
         self.latest_version = 0
         self._grown_at = now
         """When more clients were ready than ever before."""
+        self._unblocked_at = now
+        """When no member last held up a round."""
         self._short_at = now
         """When fewer than min_updates were last ready."""
 
@@ -129,7 +131,7 @@ class Invitations:
         return readiness
 
     def refresh_readiness(
-        self, patch_size_bytes: float, delivered_ids: Set[str], stalled_ids: Iterable[str], now: float
+        self, patch_size_bytes: float, delivered_ids: Set[str], stalled_ids: Sequence[str], now: float
     ) -> None:
         """`stalled_ids` hold up a round, whatever progress they report."""
         for client_id in delivered_ids & self.clients.keys():
@@ -142,7 +144,11 @@ class Invitations:
                 client.progress_at = now
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
         unreplaced_count = max(len(readiness.absent) - count_required_clients(self.cohort_size), 0)
-        self._supply_count = len(readiness.ready) + len(readiness.catching_up) + unreplaced_count
+        # Clients that load for ever must not keep out the replacements that a round is waiting for.
+        self._unblocked_at = self._unblocked_at if stalled_ids else now
+        max_seconds = max(self._load_seconds, (now - self._unblocked_at) / 2) if stalled_ids else math.inf
+        loading_count = sum(now - client.invited_at < max_seconds for client in readiness.catching_up)
+        self._supply_count = len(readiness.ready) + loading_count + unreplaced_count
         if len(readiness.ready) > self._peak_ready_count:
             self._peak_ready_count, self._grown_at = len(readiness.ready), now
         if len(readiness.ready) < self._job.min_updates:

@@ -31,8 +31,9 @@ _REVISION_TOLERANCE = 0.05
 # Later extensions double. Otherwise a round would wait for ever for a client that no extension fits.
 _CONSTANT_EXTENSIONS = 3
 _MAX_DOUBLINGS = 16
-# A member has this many periods to deliver, and a replacement as long as the round had waited before it.
+# A member has this many periods to deliver, or this share of the time that the round had waited before it.
 _REPLACEMENT_PERIODS = 10
+_REPLACEMENT_WAIT_SHARE = 0.25
 
 Action = Literal["wait", "announce", "refill", "seal"]
 """announce: the deadline has changed. refill: add ready clients, also for `list_replaceable_ids`."""
@@ -161,7 +162,9 @@ class RoundMachine:
             if client_id in self.progress.delivered_ids:
                 return client_id in self._uncounted_ids
             waited_seconds = max(self._join_times.get(client_id, -math.inf) - self._oldest_since, 0.0)
-            timeout_seconds = max(_REPLACEMENT_PERIODS * self._period_seconds, waited_seconds)
+            timeout_seconds = max(
+                _REPLACEMENT_PERIODS * self._period_seconds, _REPLACEMENT_WAIT_SHARE * waited_seconds
+            )
             return now > self._oldest_since + waited_seconds + timeout_seconds
 
         return sorted(filter(is_replaceable, self.client_ids), key=self._active_ids.__contains__)

@@ -26,14 +26,12 @@ class _SharingChain(ManifestChain):
 
     def append_manifest(self, manifest_bytes: bytes) -> Manifest:
         super().append_manifest(manifest_bytes)
-        entry = (self.digests[-1], self.manifests[-1], manifest_bytes)
-        self.digests[-1], self.manifests[-1], self.encoded_manifests[-1] = _manifests.setdefault(
-            entry[0], entry
-        )
+        entry = (self.digests[-1], self.manifests[-1])
+        self.digests[-1], self.manifests[-1] = _manifests.setdefault(entry[0], entry)
         return self.manifests[-1]
 
 
-_manifests: dict[str, tuple[str, Manifest, bytes]] = {}
+_manifests: dict[str, tuple[str, Manifest]] = {}
 _create_empty_chain = functools.cache(_SharingChain)
 
 
