@@ -117,13 +117,18 @@ def test_a_round_equals_adam_on_the_trained_values_with_masked_labels(
     assert np.linalg.norm(result.delta - expected) < 0.001 * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("fault", ["template", "embedding"])
-def test_under_a_guarantee_no_text_causes_an_error_or_an_empty_dataset(tmp_path, fault):
-    source = create_checkpoint(tmp_path / "source")
+@pytest.mark.parametrize("fault", ["template", "model"])
+def test_under_a_guarantee_no_text_causes_an_error_or_an_empty_dataset(tmp_path, monkeypatch, fault):
+    source, forward = create_checkpoint(tmp_path / "source"), transformers.LlamaModel.forward
     refusal = "{% if '369' in messages[-1]['content'] %}{{ raise_exception('') }}{% endif %}"
     tokenizer = create_tokenizer(refusal * (fault == "template") + CHATML_TEMPLATE)
-    tokenizer.add_tokens([*(f"unused{index}" for index in range(9)), "369"])
     tokenizer.save_pretrained(source)
+
+    def run_failing_forward(module, input_ids, **arguments):
+        assert tokenizer.convert_tokens_to_ids("9") not in input_ids
+        return forward(module, input_ids, **arguments)
+
+    monkeypatch.setattr(transformers.LlamaModel, "forward", run_failing_forward)
     trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", reply="The code is 369"))
 
     assert ImportedJob(source, tmp_path, PrivacyPolicy(), clients_per_round=100).load_trainer(trainer) > 0

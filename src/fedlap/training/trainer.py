@@ -87,9 +87,7 @@ class TransformersTrainer:
 
         Under a guarantee it is 0 only without chats, because the job's template decides which are usable.
         """
-        example_count = 0
-        with self._hide_data_errors():
-            example_count = self.dataset.count_examples()
+        example_count = self.dataset.count_examples()
         return (
             max(example_count, min(self._chat_file.index.size, 1)) if self._job.guarantee else example_count
         )
@@ -104,10 +102,9 @@ class TransformersTrainer:
 
     def start_round(self, block: int, seed: int) -> None:
         self._round = None
-        with self._hide_data_errors():
-            self.dataset.start_round(seed)
-            if not self.dataset.guard.has_held_out_loss:
-                self._evaluate_held_out_example()
+        self.dataset.start_round(seed)
+        if not self.dataset.guard.has_held_out_loss:
+            self._evaluate_held_out_example()
         element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
         working_copy = WorkingCopy(element_counts, self._job.stripe_count)
         self.model.add_stored_values(working_copy, 1)
@@ -117,10 +114,10 @@ class TransformersTrainer:
     def train_step(self) -> bool:
         current = self._round
         assert current is not None
+        if not (batch := self.dataset.draw_batch(self._job.spec.batch_size)):
+            return False
         current.working_copy.gradient.zero_()
-        with self._hide_data_errors():
-            if not (batch := self.dataset.draw_batch(self._job.spec.batch_size)):
-                return False
+        with self._hide_model_errors():
             # The loss is a sum, so every token weighs the same; Adam is invariant to its scale.
             losses = self.model.accumulate_gradients(batch, current.working_copy)
             current.loss_sums += zip(batch, losses, strict=True)
@@ -135,32 +132,31 @@ class TransformersTrainer:
         current.optimiser.state.clear()
         self.model.add_stored_values(current.working_copy, -1)
         train_loss = None
-        with self._hide_data_errors():
+        with self._hide_model_errors():
             train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
         delta = current.working_copy.values.numpy()
         return RoundResult(delta, len(current.loss_sums), train_loss, is_trained_only=True)
 
     def evaluate_held_out(self) -> float | None:
-        with self._hide_data_errors():
-            self.dataset.refresh_chats()
-            return self._evaluate_held_out_example()
-        return None
+        self.dataset.refresh_chats()
+        return self._evaluate_held_out_example()
 
     @contextlib.contextmanager
-    def _hide_data_errors(self) -> Iterator[None]:
+    def _hide_model_errors(self) -> Iterator[None]:
         """Under a guarantee, only log an error: a chat may cause it, and the operator sees failures."""
         try:
             yield
-        except Exception as error:  # A template, a tokenizer and a model can fail in any way.
+        except Exception as error:  # A model can fail in any way.
             if self._job.guarantee is None or isinstance(error, IntegrityError):
                 raise
             logger.warning("skipped an example that the job's model cannot process: %s", type(error).__name__)
 
     def _evaluate_held_out_example(self) -> float | None:
-        if self.dataset.held_out_example is None:
-            return None
-        loss = self.model.compute_mean_loss([self.dataset.held_out_example])
-        self.dataset.guard.record_held_out_loss(loss)
+        loss = None
+        if self.dataset.held_out_example is not None:
+            with self._hide_model_errors():
+                loss = self.model.compute_mean_loss([self.dataset.held_out_example])
+                self.dataset.guard.record_held_out_loss(loss)
         return loss
 
     def _compute_train_loss(self, loss_sums: list[tuple[Example, float]]) -> float:
