@@ -44,14 +44,14 @@ def add_rounded_levels(
     words: Words, values: Floats, draws: Bits, scale: np.float32, limit: np.float32
 ) -> int:
     """Round `values` times `scale` without bias, and add them to `words`. Return the sum of their squares."""
-    square_sum: Any = 0
+    square_sum = np.int64(0)
     for index in range(words.size):
         position = np.uint64(index)
         offset = (np.float32(draws[position]) + np.float32(0.5)) * np.float32(2**-16)
         level = np.int32(min(max(np.floor(values[position] * scale + offset), -limit), limit))
         words[position] += level
         square_sum += np.int64(level) * np.int64(level)
-    return square_sum
+    return int(square_sum)
 
 
 @compile_kernel

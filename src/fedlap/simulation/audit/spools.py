@@ -1,6 +1,7 @@
 """Observation of the files in which aggregators hold updates."""
 
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -15,6 +16,8 @@ from fedlap.simulation.history import SpoolSampled
 from fedlap.simulation.history_files import HistoryWriter
 
 _PAYLOAD_MAGIC = b"FLUP"
+# A read that overlaps a write can find them between written bytes too.
+_UNWRITTEN_BYTES = re.compile(rb"\x00{16,}|\x00+\Z")
 _FILES_PER_SCAN = 4
 _MIN_SAMPLE_BYTES = 256
 _MIN_INTERVAL_SECONDS = 0.05
@@ -51,6 +54,6 @@ def _read_payloads(pid: int) -> Iterator[bytes]:
                             file.read(PREFIX_SIZE_BYTES),
                             file.read(SAMPLE_STOP - PREFIX_SIZE_BYTES),
                         )
-                    data = prefix + values.rstrip(b"\0")
+                    data = prefix + _UNWRITTEN_BYTES.sub(b"", values)
                     if data.startswith(_PAYLOAD_MAGIC) and len(data) >= PREFIX_SIZE_BYTES + _MIN_SAMPLE_BYTES:
                         yield data
