@@ -16,7 +16,7 @@ from pathlib import Path
 import psutil
 
 from fedlap.protocol.encoding import decode_message
-from fedlap.simulation.network.namespaces import Namespace, Router, get_link_address
+from fedlap.simulation.network.namespaces import Namespace, Router, SegmentCounts, get_link_address
 from fedlap.simulation.network.shaping import compute_max_segment_count, read_shaped_bytes, shape_links
 from fedlap.simulation.scenario import Scenario
 from fedlap.simulation.scenario.plan import get_worker_network
@@ -84,7 +84,8 @@ def run_flower(flower_python: Path, api: str, scenario: Scenario, output_directo
             time.sleep(_POLL_SECONDS)
 
     rate = 2 * parameter_count / (fleet.transfer_ratio * fleet.train_seconds)
-    router = Router(contextlib.ExitStack(), compute_max_segment_count(rate * min(fleet.uplink_factor, 1)))
+    segment_count = compute_max_segment_count(rate * min(fleet.uplink_factor, 1))
+    router = Router(contextlib.ExitStack(), segment_count)
     server_command, client_command = _COMMANDS[api]
     server_namespace = router.create_namespace(0)
     start_process(server_command.split(), server_namespace)
@@ -93,7 +94,9 @@ def run_flower(flower_python: Path, api: str, scenario: Scenario, output_directo
     for index in range(1, fleet.clients_per_round + 1):
         # gRPC cannot bind a source address, so each client has its own namespace.
         namespace, address = (
-            router.create_namespace(index, get_worker_network(index)),
+            router.create_namespace(
+                index, get_worker_network(index), SegmentCounts(segment_count, segment_count)
+            ),
             get_link_address(index),
         )
         shape_links(namespace, {address: rate * fleet.uplink_factor}, {address: rate})

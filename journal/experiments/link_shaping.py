@@ -68,8 +68,13 @@ def run_router(options):
         shaping._QUEUE_PACKETS = options.queue_packets
         shaping._RECEIVE_BUFFER_RANGE_BYTES = (2**22, 2**22)
     with contextlib.ExitStack() as stack:
-        router = network.Router(stack, options.segments or shaping.compute_max_segment_count(options.rate))
-        server, worker = router.create_namespace(0), router.create_namespace(1, get_worker_network(0))
+        router = network.Router(
+            stack, count := options.segments or shaping.compute_max_segment_count(options.rate)
+        )
+        server, worker = (
+            router.create_namespace(0),
+            router.create_namespace(1, get_worker_network(0), network.SegmentCounts(count, count)),
+        )
         rates = {str(get_worker_network(0)[index + 1]): options.rate for index in range(options.phones)}
         start_time = time.monotonic()
         shaping.shape_links(worker, rates, rates, has_priority=not options.single_queue)

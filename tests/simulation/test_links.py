@@ -11,7 +11,12 @@ import time
 import pytest
 
 from fedlap.simulation.network.faults import ConnectionCut
-from fedlap.simulation.network.namespaces import Router, get_isolation_command, is_isolation_permitted
+from fedlap.simulation.network.namespaces import (
+    Router,
+    SegmentCounts,
+    get_isolation_command,
+    is_isolation_permitted,
+)
 from fedlap.simulation.network.shaping import compute_max_segment_count, read_shaped_bytes, shape_links
 from fedlap.simulation.scenario.plan import get_worker_network
 
@@ -68,7 +73,9 @@ def time_transfers(unreachable_address=None):
 def run_router(segment_count):
     with contextlib.ExitStack() as stack:
         router = Router(stack, segment_count)
-        namespace = router.create_namespace(0, get_worker_network(0))
+        namespace = router.create_namespace(
+            0, get_worker_network(0), SegmentCounts(segment_count, segment_count)
+        )
         shape_links(namespace, UPLINKS, DOWNLINKS)
         threading.Thread(target=serve_transfers, args=[socket.create_server(SERVER)], daemon=True).start()
         command = [*namespace.command_prefix, sys.executable, __file__, "phones"]

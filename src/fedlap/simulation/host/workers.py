@@ -20,8 +20,13 @@ from fedlap.simulation.fleet.spec import (
 from fedlap.simulation.history import AssignmentReceived, PresenceChanged, VersionInstalled
 from fedlap.simulation.history_files import HistoryFollower
 from fedlap.simulation.host.processes import ChildProcess
-from fedlap.simulation.network.namespaces import Router
-from fedlap.simulation.network.shaping import MAX_PRIORITISED_PHONES, read_shaped_bytes, shape_links
+from fedlap.simulation.network.namespaces import Router, SegmentCounts
+from fedlap.simulation.network.shaping import (
+    MAX_PRIORITISED_PHONES,
+    compute_max_segment_count,
+    read_shaped_bytes,
+    shape_links,
+)
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario.plan import PhoneProfile, RunPlan, get_worker_network
 
@@ -47,9 +52,10 @@ class Fleet:
     def __init__(self, run: RunDirectory, plan: RunPlan, host_index: int, router: Router | None) -> None:
         self._run, self._plan, self._router = run, plan, router
         profiles = plan.create_phone_profiles() if plan.list_workers(host_index) else []
-        self._phones = {
-            index: profiles[index :: plan.worker_count] for index in plan.list_workers(host_index)
-        }
+        self._phones: dict[int, list[PhoneProfile]] = {index: [] for index in plan.list_workers(host_index)}
+        for phone in profiles:
+            if phone.worker_index in self._phones:
+                self._phones[phone.worker_index].append(phone)
         self.profiles = {phone.client_id: phone for phones in self._phones.values() for phone in phones}
         self.workers: list[ChildProcess] = []
         self._arrival_seconds = plan.scenario.fleet.population / min(
@@ -133,7 +139,11 @@ class Fleet:
         namespace = None
         if self._router is not None:
             link_index = len(self._plan.servers) + index
-            namespace = self._router.create_namespace(link_index, get_worker_network(index))
+            segment_counts = SegmentCounts(
+                compute_max_segment_count(min(phone.uplink_bytes_per_second for phone in phones)),
+                compute_max_segment_count(min(phone.downlink_bytes_per_second for phone in phones)),
+            )
+            namespace = self._router.create_namespace(link_index, get_worker_network(index), segment_counts)
             if self._plan.shaping == "tc":
                 shape_links(
                     namespace,

@@ -78,14 +78,23 @@ def read_device_counters(pid: int | str, device: str) -> DeviceCounters:
     return DeviceCounters(int(counters[0]), int(counters[1]), int(counters[8]))
 
 
+class SegmentCounts(NamedTuple):
+    """The most 1500-byte packets that cross a phone's link together, as one GSO packet."""
+
+    uplink: int = 1
+    downlink: int = 1
+
+
+_SINGLE_SEGMENTS = SegmentCounts()
+
+
 class Namespace:
     """A network namespace that a child process holds open until `close` or the end of this process."""
 
-    def __init__(self, router_device: str, max_segment_count: int) -> None:
+    def __init__(self, router_device: str, segment_counts: SegmentCounts) -> None:
         self.router_device = router_device
         """The other end of DEVICE."""
-        self.max_segment_count = max_segment_count
-        """The most 1500-byte packets that cross a phone's link together, as one GSO packet."""
+        self.segment_counts = segment_counts
         self._holder = subprocess.Popen(
             ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
@@ -126,9 +135,10 @@ def _steer_packets(namespace: Namespace, link_index: int) -> None:
 class Router:
     """Forwards between the namespaces that it creates."""
 
-    def __init__(self, exit_stack: ExitStack, max_segment_count: int = 1) -> None:
+    def __init__(self, exit_stack: ExitStack, server_segment_count: int = 1) -> None:
+        """`server_segment_count` is the size of a GSO packet that every downlink accepts."""
         self._exit_stack = exit_stack
-        self._max_segment_count = max_segment_count
+        self._server_segment_count = server_segment_count
         self._run_batch(["link set lo up", f"address add {_ROUTER_ADDRESS}/32 dev lo"])
         # The rules of a ConnectionCut go before the local table, so that they also cut off the relays.
         self._run_batch(["rule add priority 32000 table local", "rule delete priority 0"])
@@ -137,23 +147,30 @@ class Router:
             # Reverse-path filtering would drop the packets of a ConnectionCut before it counts them.
             Path(f"/proc/sys/net/ipv4/conf/{name}/rp_filter").write_text("0")
 
-    def create_namespace(self, link_index: int, subnet: ipaddress.IPv4Network | None = None) -> Namespace:
+    def create_namespace(
+        self,
+        link_index: int,
+        subnet: ipaddress.IPv4Network | None = None,
+        segment_counts: SegmentCounts = _SINGLE_SEGMENTS,
+    ) -> Namespace:
         """Create a namespace that owns get_link_address(link_index) and every address of `subnet`."""
         address, device = get_link_address(link_index), f"link{link_index}"
-        namespace = Namespace(device, self._max_segment_count)
+        namespace = Namespace(device, segment_counts)
         self._exit_stack.callback(namespace.close)
         # A shaper passes a GSO packet as one burst. The router splits a larger one into single segments.
-        options = _LINK_OPTIONS + (f" gso_max_segs {self._max_segment_count}" if subnet else "")
+        inner, outer = (
+            _LINK_OPTIONS + (f" gso_max_segs {count}" if subnet else "") for count in segment_counts
+        )
         # Older kernels lack these options, which only save CPU time.
         with suppress(FedlapError):
             if subnet:
                 _steer_packets(namespace, link_index)
-            elif self._max_segment_count > 1:
+            elif self._server_segment_count > 1:
                 # TCP then sizes a GSO packet by the larger of this count and 1 ms of its connection's rate.
-                namespace.set_option("ipv4/tcp_min_tso_segs", str(self._max_segment_count))
+                namespace.set_option("ipv4/tcp_min_tso_segs", str(self._server_segment_count))
                 namespace.set_option("ipv4/tcp_tso_rtt_log", "0")
         router_commands = [
-            f"link add name {device} {options} type veth peer name {DEVICE} {options} netns {namespace.pid}",
+            f"link add name {device} {outer} type veth peer name {DEVICE} {inner} netns {namespace.pid}",
             f"link set {device} up",
             f"route add {address} dev {device} metric 1",
         ]

@@ -56,9 +56,11 @@ def shape_links(
     namespace.run_batch(
         "tc",
         [
-            *_list_class_commands(DEVICE, uplinks, namespace.max_segment_count, has_priority),
+            *_list_class_commands(DEVICE, uplinks, namespace.segment_counts.uplink, has_priority),
             *_list_filter_commands(DEVICE, uplinks, _SOURCE_OFFSET, has_priority),
-            *_list_class_commands(_DOWNLINK_DEVICE, downlinks, namespace.max_segment_count, has_priority),
+            *_list_class_commands(
+                _DOWNLINK_DEVICE, downlinks, namespace.segment_counts.downlink, has_priority
+            ),
             *_list_filter_commands(_DOWNLINK_DEVICE, downlinks, _DESTINATION_OFFSET, has_priority),
             f"qdisc add dev {DEVICE} ingress",
             f"filter add dev {DEVICE} ingress protocol ip u32 match u32 0 0"

@@ -2,6 +2,7 @@
 
 import functools
 import ipaddress
+import itertools
 import math
 import random
 from collections.abc import Collection, Sequence
@@ -14,6 +15,7 @@ from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
+from fedlap.simulation.network.shaping import compute_max_segment_count
 from fedlap.simulation.scenario import Scenario
 
 JOB_ID = "simulation"
@@ -30,6 +32,7 @@ MAX_WORKERS = 2 ** (_WORKER_PREFIX_LENGTH - PHONE_NETWORK.prefixlen)
 
 class PhoneProfile(msgspec.Struct, frozen=True, kw_only=True):
     client_id: str
+    worker_index: int
     source_address: str | None
     """The address that every socket of the phone binds. None if links are not shaped."""
     link_factor: float
@@ -69,7 +72,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Empty if the run has one host. The first one submits the job and collects all records."""
     servers: tuple[ServerPlan, ...]
     worker_host_indices: tuple[int, ...]
-    """The host of each fleet worker. Worker w runs the phones whose index modulo the worker count is w."""
+    """The host of each fleet worker."""
 
     @property
     def train_seconds(self) -> float:
@@ -101,11 +104,9 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         return [index for index, host in enumerate(self.worker_host_indices) if host == host_index]
 
     def list_client_ids(self, host_indices: Collection[int]) -> set[str]:
+        phones = self.create_phone_profiles() if host_indices else []
         return {
-            get_client_id(phone_index)
-            for host_index in host_indices
-            for worker_index in self.list_workers(host_index)
-            for phone_index in range(worker_index, self.scenario.fleet.population, self.worker_count)
+            item.client_id for item in phones if self.worker_host_indices[item.worker_index] in host_indices
         }
 
     def needs_router(self, host_index: int) -> bool:
@@ -126,10 +127,12 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
             factors = _draw_log_normal(generator, phone_count, _EXAMPLE_SIGMA)
             example_counts = [max(round(fleet.median_example_count * factor), 1) for factor in factors]
         median_rate = self._compute_median_downlink_rate()
+        slots = self._assign_workers([median_rate * factor for factor in link_factors])
         return [
             PhoneProfile(
                 client_id=get_client_id(index),
-                source_address=self._get_source_address(index),
+                worker_index=slots[index][0],
+                source_address=self._get_source_address(*slots[index]),
                 link_factor=link_factors[index],
                 downlink_bytes_per_second=median_rate * link_factors[index],
                 uplink_bytes_per_second=median_rate * link_factors[index] * fleet.uplink_factor,
@@ -152,10 +155,22 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         block_size_bytes = sum(block.size_bytes for block in blocks) / len(blocks)
         return block_size_bytes / (self.scenario.fleet.transfer_ratio * self.train_seconds)
 
-    def _get_source_address(self, phone_index: int) -> str | None:
+    def _assign_workers(self, rates: Sequence[float]) -> dict[int, tuple[int, int]]:
+        """Return each phone's worker and its position there.
+
+        A worker's slowest link sets the size of its GSO packets, so similar links go together.
+        """
+        indices = sorted(range(len(rates)), key=lambda index: compute_max_segment_count(rates[index]))
+        bounds = [len(rates) * worker // self.worker_count for worker in range(self.worker_count + 1)]
+        return {
+            index: (worker, position)
+            for worker, (start, stop) in enumerate(itertools.pairwise(bounds))
+            for position, index in enumerate(indices[start:stop])
+        }
+
+    def _get_source_address(self, worker_index: int, position: int) -> str | None:
         if self.shaping == "none" and not self.is_isolated:
             return None
-        position, worker_index = divmod(phone_index, self.worker_count)
         return str(get_worker_network(worker_index).network_address + position + 1)
 
 
