@@ -15,7 +15,7 @@ from tests.support.aggregators import iterate_chunks, run_aggregators, start_sta
 
 
 def set_overload(monkeypatch, is_overloaded):
-    monkeypatch.setattr(load.LoadMeter, "measure_busy_share", lambda meter: float(is_overloaded))
+    monkeypatch.setattr(load.LoadMeter, "is_overloaded", lambda meter, client_count: is_overloaded)
 
 
 @pytest.mark.parametrize(("is_overloaded", "expected_grant"), [(False, "8"), (True, "1")])
@@ -29,12 +29,20 @@ async def test_download_grant_follows_the_load(leader, monkeypatch, is_overloade
 async def test_event_loop_with_a_backlog_is_overloaded_although_it_uses_no_cpu(monkeypatch):
     monkeypatch.setattr(load, "_WINDOW_SECONDS", 3600)
     meter = load.LoadMeter()
-    assert not meter.is_overloaded()
+    assert not meter.is_overloaded(1)
     for _ in range(40):
         meter.measure_busy_share()
         time.sleep(0.003)
         await asyncio.sleep(0)
-    assert meter.is_overloaded()
+    assert meter.is_overloaded(1)
+
+
+async def test_busy_host_is_an_overload_only_with_many_clients(monkeypatch):
+    monkeypatch.setattr(load.psutil, "cpu_percent", lambda: 100.0)
+    monkeypatch.setattr(load.time, "thread_time", lambda: 0.0)
+    monkeypatch.setattr(load, "_WINDOW_SECONDS", 0.0)
+    meter = load.LoadMeter()
+    assert (meter.is_overloaded(12), meter.is_overloaded(200)) == (False, True)
 
 
 def test_connection_budget_is_divided_among_the_transferring_clients(monkeypatch):

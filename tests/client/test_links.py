@@ -26,7 +26,7 @@ def transfer_body(
 ) -> int:
     """Feed the tuner parts whose rates vary by 20%. Return the number of requests."""
     generator, request_count = random.Random(0), 0
-    tuner.start_transfer()
+    tuner.start_transfer(10.0)
     while size_bytes > 0:
         is_split = tuner.should_split(size_bytes)
         count, part_bytes = (
@@ -99,7 +99,9 @@ def test_lossy_connection_that_starts_fast_is_probed_again_within_the_transfer()
     assert tuner.proven_count == 8
 
 
-@pytest.mark.parametrize(("size_bytes", "mbit_s", "expected_count"), [(10**6, 1, 1), (50_000_000, 1000, 2)])
+@pytest.mark.parametrize(
+    ("size_bytes", "mbit_s", "expected_count"), [(10**6, 1, 1), (7_800_000, 10, 2), (50_000_000, 1000, 2)]
+)
 def test_short_transfer_is_not_probed(size_bytes: int, mbit_s: int, expected_count: int) -> None:
     assert transfer_body(ConnectionTuner(), size_bytes, mbit_s * MBIT, mbit_s * MBIT) == expected_count
 

@@ -21,6 +21,7 @@ _BACKLOG_SECONDS = 0.002
 _BACKLOG_SAMPLE_COUNT = 16
 # Per direction. It also limits parallel connections where the bottleneck is the aggregator's own link.
 _CONNECTION_BUDGET = 512
+_MIN_HOST_CLIENT_COUNT = _CONNECTION_BUDGET // MAX_TRANSFER_CONNECTIONS
 
 
 class LoadMeter:
@@ -32,10 +33,20 @@ class LoadMeter:
         self._host_share = self._busy_share = self._backlog_share = 0.0
 
     def measure_busy_share(self) -> float:
-        """Return the highest recent busy share among the host, the event loop and the transfer threads.
+        """Return the recent busy share of the host or of this process, whichever is higher."""
+        return max(self._measure_process_share(), self._host_share)
 
-        The threads' wall time and the event loop's backlog also show a slow disk and a CPU quota.
-        """
+    def is_overloaded(self, client_count: int) -> bool:
+        """A host that is busy while `client_count` is small runs other work."""
+        share = (
+            self.measure_busy_share()
+            if client_count >= _MIN_HOST_CLIENT_COUNT
+            else self._measure_process_share()
+        )
+        return share >= _OVERLOAD_BUSY_SHARE
+
+    def _measure_process_share(self) -> float:
+        """The threads' wall time and the event loop's backlog also show a slow disk and a CPU quota."""
         asyncio.get_running_loop().call_soon(self._sample_backlog, time.monotonic())
         if (elapsed_seconds := time.monotonic() - self._measured_at) >= _WINDOW_SECONDS:
             previous_seconds, self._busy_seconds = self._busy_seconds, self._read_busy_seconds()
@@ -44,11 +55,8 @@ class LoadMeter:
             with contextlib.suppress(OSError):
                 self._host_share = psutil.cpu_percent() / 100
             busy_seconds = max(map(operator.sub, self._busy_seconds, previous_seconds))
-            self._busy_share = min(max(self._host_share, busy_seconds / elapsed_seconds), 1.0)
+            self._busy_share = min(busy_seconds / elapsed_seconds, 1.0)
         return max(self._busy_share, self._backlog_share)
-
-    def is_overloaded(self) -> bool:
-        return self.measure_busy_share() >= _OVERLOAD_BUSY_SHARE
 
     def _sample_backlog(self, scheduled_at: float) -> None:
         has_backlog = time.monotonic() - scheduled_at > _BACKLOG_SECONDS
@@ -80,5 +88,6 @@ class TransferAdmission:
 
     def create_grant_header(self) -> dict[str, str]:
         """Return the response header with the number of connections that one client may use."""
-        share = 1 if self._load.is_overloaded() else _CONNECTION_BUDGET // max(len(self._request_counts), 1)
+        client_count = max(len(self._request_counts), 1)
+        share = 1 if self._load.is_overloaded(client_count) else _CONNECTION_BUDGET // client_count
         return {CONNECTION_LIMIT_HEADER: str(min(max(share, 1), MAX_TRANSFER_CONNECTIONS))}

@@ -29,7 +29,7 @@ async def _send_queries(open_round: OpenRound, key_holders: KeyHolderClient) -> 
     """One request is in flight. The uploads that complete meanwhile form the next batch."""
     backoff = Backoff()
     while True:
-        await open_round.check_queued.wait_until(lambda: open_round.unchecked)
+        await open_round.changed.wait_until(lambda: open_round.unchecked)
         uploads = list(itertools.islice(open_round.unchecked, _ENVELOPES_PER_REQUEST))
         queries = tuple(upload.sampler.create_query(upload.digest) for upload in uploads if upload.sampler)
         try:
@@ -48,6 +48,7 @@ async def _send_hints(open_round: OpenRound, key_holders: KeyHolderClient) -> No
     """Paced uploads all end at the deadline. Hints let the key holders do their work before it."""
     hinted: set[SpooledUpload] = set()
     while open_round.job.masking is not None:
+        await open_round.changed.wait_until(lambda: open_round.transfers)
         hints = {
             upload: upload.sampler.hint
             for client_id in open_round.transfers

@@ -2,9 +2,10 @@
 
 import asyncio
 import collections
+import contextlib
 import logging
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Executor
 
 import numpy as np
@@ -21,8 +22,9 @@ from fedlap.protocol.manifest import Contribution, ManifestChain
 from fedlap.protocol.node_messages import RoundProgress
 from fedlap.runtime.signals import ChangeSignal
 
-# Planning a pass takes time in proportion to the segment count, so the interval grows with it.
-_FOLD_INTERVAL_SECONDS_PER_SEGMENT = 0.01
+# Large updates arrive over a longer time, so fewer passes leave no larger share of the work to the seal.
+_FOLD_INTERVAL_SECONDS_PER_SUM = 1e-7
+_FOLD_INTERVAL_RANGE_SECONDS = (0.04, 0.5)
 
 _REFUSAL_MESSAGES = {
     "envelope": "the key holders cannot open the envelope, or do not accept its credential",
@@ -58,7 +60,9 @@ class OpenRound:
         self.refusal_counts: collections.Counter[str] = collections.Counter()
         self.selection_size = 0
         """The updates of all aggregators in the latest selection. It outlives the seal and its leader."""
-        self.check_queued = ChangeSignal()
+        self.changed = ChangeSignal()
+        """Notified when there may be bytes to fold, or an upload to check or to delete."""
+        self._has_unfolded_bytes = False
         self._verdicts_recorded = ChangeSignal()
         self._spool = spool
         self._executor = executor
@@ -96,6 +100,28 @@ class OpenRound:
         self.uploads[client_id] = upload
         return upload
 
+    @contextlib.contextmanager
+    def track_transfer(
+        self, upload: SpooledUpload, transport: asyncio.Transport, extent: range
+    ) -> Iterator[None]:
+        """Register the request that delivers the bytes at `extent`, and record its result."""
+        transfers = self.transfers.setdefault(upload.client_id, {})
+        # An earlier connection with these bytes may be dead without having been closed.
+        for other_transport, other_extent in transfers.items():
+            if other_extent.start < extent.stop and extent.start < other_extent.stop:
+                other_transport.abort()
+        transfers[transport] = extent
+        self.changed.notify()
+        try:
+            yield
+        finally:
+            del transfers[transport]
+            if not transfers:
+                del self.transfers[upload.client_id]
+            self._has_unfolded_bytes = True
+            self.record_validation(upload)
+            self.changed.notify()
+
     def record_validation(self, upload: SpooledUpload) -> None:
         """Admit `upload` or queue its range check if it is complete, or discard it if it failed."""
         if self.uploads.get(upload.client_id) is not upload or upload.client_id in self.contributions:
@@ -106,7 +132,7 @@ class OpenRound:
             self.contributions[upload.client_id] = upload.contribution
         elif upload.contribution is not None:
             self.unchecked.setdefault(upload, time.monotonic())
-            self.check_queued.notify()
+            self.changed.notify()
 
     def record_verdicts(self, results: Iterable[tuple[SpooledUpload, CheckResult]]) -> None:
         for upload, result in results:
@@ -143,20 +169,25 @@ class OpenRound:
     async def fold_continuously(self, is_frozen: Callable[[], bool]) -> None:
         """Fold arriving data while it is in the page cache, and delete discarded uploads."""
         loop = asyncio.get_running_loop()
+        interval_seconds = float(
+            np.clip(_FOLD_INTERVAL_SECONDS_PER_SUM * self.sum_count, *_FOLD_INTERVAL_RANGE_SECONDS)
+        )
         while True:
-            await asyncio.sleep(_FOLD_INTERVAL_SECONDS_PER_SEGMENT * max(len(self._segments), 4))
-            if is_frozen() or not (self.uploads or self._discarded):
-                continue
-            discarded = self._discarded.copy()
+            await self.changed.wait_until(
+                lambda: self.transfers or self._has_unfolded_bytes or self._discarded
+            )
+            await asyncio.sleep(interval_seconds)
+            discarded, self._has_unfolded_bytes = self._discarded.copy(), False
             # One segment at a time: concurrent passes cost more CPU time, and only the seal is urgent.
             for segment in self._segments:
                 if is_frozen():
+                    self._has_unfolded_bytes = True
                     break
                 if (uploads := plan_fold(segment, self.uploads.values())) is not None:
                     try:
                         await loop.run_in_executor(self._executor, segment.set_uploads, uploads)
                     except (OSError, MemoryError):
-                        # The segment is now empty, and the next pass folds it again.
+                        # The segment is now empty, and the next pass or the seal folds it again.
                         logger.exception("fold failed", extra={"round": self.number})
             else:
                 # No segment contains these any more, and no later plan includes them.
@@ -179,6 +210,7 @@ class OpenRound:
     def _discard_upload(self, upload: SpooledUpload) -> None:
         upload.is_discarded = True
         self._discarded.append(self.uploads.pop(upload.client_id))
+        self.changed.notify()
 
     def _discard_interrupted_upload(self) -> None:
         """Free the reservation of the least advanced upload that no connection is continuing."""

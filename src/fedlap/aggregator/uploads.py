@@ -147,7 +147,8 @@ class UploadService:
     def _should_defer(self, open_round: OpenRound) -> bool:
         """Under overload the oldest round goes first, because no later one can be committed before it."""
         oldest_round = self._state.rounds.get(open_round.number - 1)
-        return bool(oldest_round and oldest_round.transfers) and self._state.load.is_overloaded()
+        client_count = len(oldest_round.transfers) if oldest_round else 0
+        return client_count > 0 and self._state.load.is_overloaded(client_count)
 
     def _start_upload(
         self, open_round: OpenRound, ticket: Ticket, digest: str, size_bytes: int
@@ -172,21 +173,11 @@ class UploadService:
 
         if (transport := request.transport) is None:
             return
-        transfers = open_round.transfers.setdefault(upload.client_id, {})
-        # An earlier connection with these bytes may be dead without having been closed.
-        for other_transport, other_extent in transfers.items():
-            if other_extent.start < extent.stop and extent.start < other_extent.stop:
-                other_transport.abort()
-        transfers[transport] = extent
         try:
-            await reach_step("upload.body_started", open_round.number)
-            with contextlib.suppress(UploadClosedError):
+            with open_round.track_transfer(upload, transport, extent), contextlib.suppress(UploadClosedError):
+                await reach_step("upload.body_started", open_round.number)
                 await receive_body(request, upload.size_bytes, write_bytes)
         finally:
-            del transfers[transport]
-            if not transfers:
-                del open_round.transfers[upload.client_id]
-            open_round.record_validation(upload)
             self._metrics.upload_bytes.inc(offset - extent.start)
         if isinstance(upload.error, OSError):
             logger.warning("spool write failed", extra={"error": str(upload.error)})

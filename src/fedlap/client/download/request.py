@@ -44,7 +44,7 @@ class DownloadAttempt:
         """Add the verified blob to the store. After an error or a cancellation, the next attempt resumes."""
         fetch, sink, started_at, is_complete = self._fetch, self._sink, time.monotonic(), False
         self._tuner = tuner
-        tuner.start_transfer()
+        tuner.start_transfer(fetch.timeout_seconds)
         is_split = min_connection_count > 1 or tuner.should_split(fetch.expected_bytes - sink.size_bytes)
         try:
             await self._receive_first_part(sink.size_bytes + _FIRST_PART_BYTES if is_split else None)

@@ -35,6 +35,7 @@ class ConnectionTuner:
         self._parallel_rate: float | None = None
         """The rate of the last probe."""
         self._is_single_enough = False
+        self._min_probed_seconds = _MIN_PROBED_SECONDS
         self._part_rate: float | None = None
         self._sampled_bytes, self._sampled_seconds, self._sampled_parts = 0, 0.0, 0
 
@@ -42,9 +43,11 @@ class ConnectionTuner:
     def proven_count(self) -> int:
         return 1 if self._single_rate else self.connection_count
 
-    def start_transfer(self) -> None:
+    def start_transfer(self, stall_timeout_seconds: float) -> None:
         """Return to one connection if the last grant was one, and periodically, because loss can end."""
         self._transfer_count += 1
+        # A transfer that ends within a quarter of a round is hidden, so a probe would only load the server.
+        self._min_probed_seconds = max(stall_timeout_seconds, _MIN_PROBED_SECONDS)
         if self.connection_count > 1 and (
             self.granted_count == 1 or self._transfer_count > _TRANSFERS_PER_PROBE
         ):
@@ -63,7 +66,7 @@ class ConnectionTuner:
         """Return whether to move `remaining_bytes` in parts, and not in one request."""
         if self.connection_count > 1 or self.granted_count == 1:
             return self.connection_count > 1
-        is_short = self._part_rate and remaining_bytes < _MIN_PROBED_SECONDS * self._part_rate
+        is_short = self._part_rate and remaining_bytes < self._min_probed_seconds * self._part_rate
         return remaining_bytes >= _MIN_PROBED_BYTES and not is_short and not self._is_single_enough
 
     def record_part(self, size_bytes: int, duration_seconds: float, concurrency: int) -> None:

@@ -35,7 +35,7 @@ class UploadAttempt:
         update, ranges, node_id = self._send.update, self._send.ranges, self._send.aggregator.node_id
         report_event(UploadStarted(update, node_id, ranges[0][0] if ranges else None))
         if ranges:
-            self._tuner.start_transfer()
+            self._tuner.start_transfer(self._send.timeout_seconds)
         sending = transfer_parts(ranges, self._send_part, self._tuner) if ranges else self._send_request(None)
         reply = None
         try:

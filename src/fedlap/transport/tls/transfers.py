@@ -94,6 +94,7 @@ class Reception(_Transfer):
     ) -> None:
         super().__init__(connection, size_bytes, payload_size_bytes)
         self._consume = consume
+        self._is_small_range = size_bytes <= _MAX_LOW_WATER_BYTES and not self.is_inline
 
     async def run(self) -> None:
         try:
@@ -140,7 +141,7 @@ class Reception(_Transfer):
         return is_readable
 
     def _update_low_water_mark(self) -> None:
-        if self.remaining_bytes > _TAIL_BYTES:
+        if self.remaining_bytes > _TAIL_BYTES and not self._is_small_range:
             # Halving leaves little work for the moment when all uploads of a round end.
             self._set_low_water_mark(min(self.remaining_bytes // 2, _MAX_LOW_WATER_BYTES))
         else:
