@@ -16,7 +16,7 @@ from fedlap.client.state import operations as ops
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import RecordPosition, UploadReply
 from fedlap.protocol.privacy import Enrolment
-from tests.client.machine import Driver, create_chain
+from tests.client.machine import AGGREGATORS, Driver, create_chain
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
 ENROLMENT = Enrolment(
@@ -167,6 +167,26 @@ def test_budget_is_spent_to_its_limit_across_restarts_and_other_jobs() -> None:
     assert offer_every_round(driver) == rounds
     driver.chain = chain
     assert set(offer_every_round(driver)) <= set(rounds)
+
+
+def test_client_stays_after_its_last_affordable_update_and_sends_it_again_if_its_aggregator_fails() -> None:
+    last_round = offer_every_round(Driver(create_private_chain(), enrolment=DEFAULT_ENROLMENT))[-1]
+    driver = Driver(create_private_chain(), enrolment=DEFAULT_ENROLMENT)
+    for version in range(last_round):
+        driver.start().announce(version, {version + 1: None, version + 2: None}, position=(version + 1, 0))
+        if (
+            driver.list_running(ops.TrainRound)
+            and driver.get_running(ops.TrainRound).assignment.round == version + 1
+        ):
+            driver.train_round()
+    deadlines, send = {last_round: None, last_round + 1: None}, driver.get_running(ops.SendUpdate)
+    driver.end(ops.SendUpdate, UploadReply("received", send.aggregator.incarnation))
+    assert get_request(driver).refusal is None
+    survivors = tuple(set(AGGREGATORS) - {send.aggregator})
+    driver.announce(last_round - 1, deadlines, position=(100, 0), aggregators=survivors)
+    assert driver.get_running(ops.SendUpdate).aggregator in survivors
+    driver.announce(last_round, {last_round + 1: None}, position=(100, 1))
+    assert get_request(driver).refusal is not None
 
 
 def test_unaffordable_round_is_skipped_and_a_cheaper_one_is_trained() -> None:

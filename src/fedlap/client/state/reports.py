@@ -8,9 +8,10 @@ from fedlap.protocol.device_messages import CheckIn, JobRefusal
 def _find_refusal(job: JobState, is_participating: bool, now: float) -> JobRefusal | None:
     reason = job.privacy.violation if job.is_announced else None
     if reason is None and (exhaustion := job.privacy.find_exhaustion()):
-        # The last update is delivered first. Without another round, the client may see the job's end.
+        # A refusal ends the invitation, so it waits for the last update's commit: its aggregator may fail.
+        # Without another round, the client may see the job's end.
         is_assigned = not all(map(job.privacy.can_afford, job.assignments.by_round))
-        has_work = job.has_undelivered_updates or job.find_assignment(now)
+        has_work = job.has_uncommitted_updates or job.find_assignment(now)
         is_due = not is_participating or (is_assigned and not has_work)
         reason = exhaustion if is_due else None
     return JobRefusal("policy", reason) if reason else job.compute.load_error
