@@ -132,7 +132,7 @@ class ScriptedLeader:
             layout,
         )
         if self.job.spec.secure_aggregation:
-            self.job = await register_job(self.job, self.node.key_holders)
+            self.job = await register_job(self.job, self.node.key_holders, None)
         else:
             # Below what a spec permits, so that a test can read back one update.
             self.job = msgspec.structs.replace(self.job, min_updates=self.job.spec.min_updates or 1)
@@ -213,7 +213,7 @@ class ScriptedLeader:
 
     async def reduce_mean(self, seal: Seal, range_size: int = 2**20) -> np.ndarray:
         sums = await self.reduce_sums(seal, range_size)
-        return self.scheme.finalise_mean(sums, self.scheme.compute_divisors(seal.contributions))
+        return self.scheme.finalise_mean(sums, sum(item.weight for item in seal.contributions))
 
     async def commit_version(self, seal: Seal, mean: np.ndarray, urls: Sequence[str] | None = None) -> None:
         block = self.job.get_block(seal.label.round)
