@@ -41,6 +41,8 @@ demo and the simulation; the README and the performance page were written after 
 | Client | [Checking the trainer's tensors every round](client-model-check.md) |
 |  | [Measuring a client's upload rate](client-upload-rate.md) |
 |  | [The client as one state machine](client-state-machine.md) |
+|  | [What a client still says in cleartext, and what it stores](client-cleartext.md) |
+|  | [Clients that idle and still lose steps](idle-clients.md) |
 |  | [Filling a lossy link](parallel-ranges.md) |
 |  | [Are the documents enough to write a client?](javascript-client.md) |
 | Aggregator | [Moving update bytes through an aggregator](aggregator-ingest.md) |

@@ -14,6 +14,7 @@ from fedlap.client.state.servers import ServerDirectory
 from fedlap.codec.update import compute_update_size
 from fedlap.protocol.device_messages import AggregatorAddress, CheckInReply, LinkRates, PaceReport
 from tests.client.machine import BLOCK_COUNT, PARAMETER_COUNT, create_chain
+from tests.support.masking import MaskedJob
 
 
 def create_pacer(**settings: object) -> Pacer:
@@ -172,3 +173,13 @@ def test_model_check_sees_corruption_that_a_correction_overwrites() -> None:
         check.check_block(block)
         blocks[block][:] = 7
     assert check.check_all_blocks() == {0}
+
+
+def test_slow_processor_keeps_no_jitter_allowance_before_a_width_that_can_shrink() -> None:
+    job = MaskedJob()
+    pacer, widths = Pacer(job.descriptor, job.scheme), job.scheme.widths
+    pacer.upload_rate.add_sample(job.scheme.compute_update_size(70_000, widths[0]), 10.0, True)
+    stop_times = [pacer.compute_stop_time(0, 100.0, seconds) for seconds in (20.0, None)]
+    pacer.record_round_end(1, StepProgress(20, 0.0, 1.0, 20.0), 20.0)
+    assert pacer.compute_stop_time(0, 100.0, 20.0) == pytest.approx(stop_times[0] + 0.6)
+    assert pacer.compute_stop_time(0, 100.0, None) == stop_times[1]

@@ -121,11 +121,17 @@ class Pacer:
         """Return the latest end of training after which the upload is in time.
 
         A slow processor trains for one period per round, whatever it uploads. So it reserves the time for
-        the largest width that fits into `transfer_seconds`, and only otherwise for the smallest.
+        the largest width that fits into `transfer_seconds`, and only otherwise for the smallest. Jitter only
+        lowers a larger width, so that gets back the steps' allowance for it. See journal/idle-clients.md.
         """
         download_seconds = self._patch_size_bytes / (self.download_rate.bytes_per_second or math.inf)
         width = self._find_width(block, (transfer_seconds or 0.0) - download_seconds)
-        return deadline - self._finish_seconds - self._estimate_delivery_seconds(block, width)
+        jitter_seconds = _add_jitter(self.step_seconds, self._job.spec.local_steps) - self.step_seconds
+        reserved_seconds = max(
+            self._estimate_delivery_seconds(block, width) - jitter_seconds,
+            self._estimate_delivery_seconds(block, self._scheme.widths[-1]),
+        )
+        return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
         step_seconds = _add_jitter(self.step_seconds, self._job.spec.local_steps)
