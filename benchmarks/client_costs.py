@@ -27,6 +27,7 @@ from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import BlockBits, RoundResult
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.patch import encode_patch
+from fedlap.codec.stripes import get_block_values
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
@@ -59,7 +60,7 @@ class IdleTrainer:
         return True
 
     def finish_round(self) -> RoundResult:
-        return RoundResult(self._delta, 1)
+        return RoundResult(self._delta, 1, is_trained_only=True)
 
 
 class Recorder:
@@ -84,14 +85,18 @@ class Recorder:
 async def measure_rounds(directory: Path, parameter_count: int, block_count: int) -> Recorder:
     generator, recorder = np.random.default_rng(0), Recorder()
     old = round_to_bits(generator.standard_normal(parameter_count, np.float32) * 0.02, "bfloat16")
-    delta = generator.standard_normal(parameter_count, np.float32) * 1e-4
-    new = round_to_bits(convert_to_float32(old, "bfloat16") + delta, "bfloat16")
-    patch = encode_patch(old, new, "bfloat16")
     layout = ModelLayout("", "bfloat16", 0.02, (BlockLayout("", parameter_count, ()),) * block_count)
     job = create_descriptor("costs", JobSpec(rounds=ROUND_COUNT, clients_per_round=2000), layout)
     job = add_masking(
         job, PrivacyPolicy(), certify_envelope_key(Ed25519PrivateKey.generate(), "costs", "42" * 32)
     )
+    trained, new = get_block_values(job, 0), old.copy()
+    delta = generator.standard_normal(trained.count, np.float32) * 1e-4
+    trained.scatter(
+        round_to_bits(convert_to_float32(trained.gather(old), "bfloat16") + delta, "bfloat16"), new
+    )
+    patch = encode_patch(old, new, "bfloat16", stripe_count=job.stripe_count)
+    print(f"{job.stripe_count} trained stripes")
     scheme = create_scheme(job, "0" * 64)
     with DiskStore(directory) as store, TrainerLearner(IdleTrainer(delta), store) as learner:
         download = Download(

@@ -73,6 +73,7 @@ def test_automatic_bits_fall_to_two_only_when_four_would_cost_steps() -> None:
 def test_a_slow_processor_reserves_the_time_for_the_width_that_the_round_hides() -> None:
     pacer = measure_pacer(create_pacer())
     wide, narrow = (100.0 - pacer.compute_stop_time(0, 100.0, seconds) for seconds in (15.0, 10.0))
+    wide += 0.6  # A step starts only if it ends this jitter allowance before the stop time.
     assert (pacer.choose_width(0, wide, 15.0), pacer.choose_width(0, narrow, 10.0)) == (4, 2)
 
 
