@@ -2,7 +2,7 @@
 #   export FEDLAP_USER=$(id -u):$(id -g)
 #   docker compose run --build --rm cli cluster init \
 #     --coordinators coordinator-1,coordinator-2,coordinator-3 --aggregators aggregator-1,aggregator-2 \
-#     --key-holders key-holder-1,key-holder-2,key-holder-3
+#     --key-holders key-holder-1,key-holder-2,key-holder-3 --operator-holds-keys
 #   docker compose up --wait
 #   docker compose run --rm cli cluster status
 # The nodes advertise their service names, so clients must join the network `fedlap_default`.

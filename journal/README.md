@@ -27,6 +27,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Which values a job trains](trained-values.md) |
 |  | [Correlated noise with one parameter](correlated-noise.md) |
 |  | [A budget per client, and how the planner spends it](privacy-budget.md) |
+|  | [The key holders' records, and where their time goes](key-holder-records.md) |
+|  | [Who holds the keys, and who counts the clients](key-custody.md) |
 |  | [Losses inside the masked sum](private-losses.md) |
 |  | [Quality under noise](noisy-quality.md) |
 |  | [The range check of a masked update](range-check.md) |

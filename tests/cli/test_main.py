@@ -1,6 +1,8 @@
 """What a new user sees before there is a cluster."""
 
 import importlib.metadata
+import subprocess
+import sys
 
 import pytest
 from typer.testing import CliRunner
@@ -31,3 +33,12 @@ def test_missing_profile_error_names_the_option_of_the_command(
     )
     assert isinstance(error, FedlapError)
     assert "operator.toml does not exist" in str(error) and expected_option in str(error)
+
+
+def test_node_is_not_dumpable_before_it_reads_a_key():
+    program = (
+        "import ctypes; from fedlap.cli import node; from fedlap.operations import roles;"
+        "roles.run_node = show = lambda _: print(ctypes.CDLL(None).prctl(3));"  # PR_GET_DUMPABLE
+        "show(None); node.run_node(None)"
+    )
+    assert subprocess.check_output([sys.executable, "-c", program]).split() == [b"1", b"0"]
