@@ -102,6 +102,13 @@ async def wait_until(
 class LocalCluster(NodeProcesses):
     """Inherits start_node, kill_node (SIGKILL), stop_nodes (SIGTERM) and wait_until_ready."""
 
+    if os.geteuid():  # Only root can inspect the open files of `fedlap node`, which is not dumpable.
+        node_arguments = (
+            "-c",
+            "import pathlib, sys; from fedlap.operations import roles;"
+            "roles.run_node(pathlib.Path(sys.argv[1]))",
+        )
+
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self.operator = self._create_operator()

@@ -29,6 +29,8 @@ _LOG_TAIL_BYTES = 2000
 class NodeProcesses:
     """Each node runs in its own process group, which includes its etcd member."""
 
+    node_arguments: tuple[str, ...] = ("-m", "fedlap", "node")
+
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -41,7 +43,7 @@ class NodeProcesses:
         log_path.parent.mkdir(exist_ok=True)
         with log_path.open("ab") as log_file:
             self.processes[node_id] = subprocess.Popen(
-                [sys.executable, "-m", "fedlap", "node", str(get_node_directory(self.directory, node_id))],
+                [sys.executable, *self.node_arguments, str(get_node_directory(self.directory, node_id))],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
