@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import threading
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,7 @@ from fedlap.model.checkpoint import DEFAULT_CHAT_TEMPLATE, GENERATION_CONFIG_FIL
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BlockDtype
 from fedlap.training.examples import ExampleEncoder
+from fedlap.training.record_fields import iterate_leaves
 from fedlap.training.templates import ChatTemplate
 
 # from_pretrained patches shared classes while it runs: concurrent calls lose the tied weights.
@@ -22,6 +24,7 @@ _BFLOAT16_CAPABILITIES = ("avx512_bf16", "amx_bf16", "bf16", "sve_bf16")
 """x86's, then Arm's."""
 _CONTEXT_LENGTH_NAMES = ("max_position_embeddings", "max_seq_len", "max_target_positions")
 _TOKENIZER_PROBE = "The ferry leaves at nine"
+_TOKENIZER_SETTINGS_FILE_NAMES = ("tokenizer_config.json", "special_tokens_map.json")
 
 
 def choose_compute_dtype(block_dtype: BlockDtype) -> torch.dtype:
@@ -50,6 +53,9 @@ def load_config(directory: Path) -> Any:
         raise InvalidInputError(f"cannot load config.json: {cause}") from error
     if getattr(config, "quantization_config", None):
         raise InvalidInputError("config.json has a `quantization_config`; use the unquantised checkpoint")
+    # Other values can name a hub repository, whose code Transformers would download and run.
+    config._attn_implementation = "eager" if config._attn_implementation == "eager" else None
+    config._experts_implementation = None
     return config
 
 
@@ -64,8 +70,18 @@ def get_model_class(config: Any) -> Any:
     raise InvalidInputError(f"model_type {config.model_type!r} is not a decoder-only language model")
 
 
+def _refuse_file_arguments(directory: Path) -> None:
+    """The settings become arguments of the tokenizer's class, which would open a path such as the chats'."""
+    for path in filter(Path.exists, map(directory.joinpath, _TOKENIZER_SETTINGS_FILE_NAMES)):
+        for key, value in json.loads(path.read_bytes()).items():
+            texts = map(str, iterate_leaves(value))
+            if any(os.path.exists(text) and not os.path.isdir(text) for text in texts):
+                raise ValueError(f"`{key}` in {path.name} names a local file; remove it")
+
+
 def load_tokenizer(directory: Path) -> Any:
     try:
+        _refuse_file_arguments(directory)
         tokenizer = transformers.AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
         token_ids = tokenizer.encode(_TOKENIZER_PROBE, add_special_tokens=False)
     except Exception as error:  # The tokenizers library raises plain Exception.

@@ -65,7 +65,12 @@ class TransformersTrainer:
             encoder = load_encoder(asset_directory, job.spec.max_length)
             self._build_model(asset_directory, read_block)
         except InvalidInputError as error:  # No chat has been read, so the operator may see the message.
-            raise ModelLoadError(str(error)) from error
+            if error.__cause__ is None:
+                raise ModelLoadError(str(error)) from error
+            # A library's error can quote any file that the job's assets made it open.
+            logger.error("%s", error)
+            step, error_name = str(error).partition(":")[0], type(error.__cause__).__name__
+            raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
         self.dataset = ClientDataset(self._chat_file, encoder)
         self.evaluate_held_out()  # The guard's first reference.
         return self.count_examples()

@@ -1,0 +1,79 @@
+"""The operator writes a model's files, so they must not make a client read its own files or fetch code."""
+
+import json
+
+import pytest
+import torch
+import transformers
+
+from fedlap.client.trainer import ModelLoadError
+from fedlap.training.causal_model import load_causal_model, load_config
+from fedlap.training.trainer import TransformersTrainer
+from tests.support.checkpoints import create_checkpoint, create_messages
+from tests.support.imported_job import ImportedJob
+
+SECRET = "369042"
+FILE_ARGUMENTS = {"vocab": "assets/vocabulary.json", "merges": "chats.jsonl"}
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    chat = {"messages": create_messages(f"code={SECRET} please", "ok")}
+    (tmp_path / "chats.jsonl").write_text(json.dumps(chat, separators=(",", ":")) + "\n")
+    return ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+
+
+def get_load_error(job):
+    with pytest.raises(ModelLoadError) as error:
+        job.load_trainer(TransformersTrainer("chats.jsonl"))
+    return str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "settings"),
+    [
+        ("tokenizer_config.json", FILE_ARGUMENTS),
+        ("tokenizer_config.json", {"tokenizer_class": "BertTokenizer", "init_inputs": ["chats.jsonl"]}),
+        ("special_tokens_map.json", FILE_ARGUMENTS),
+    ],
+)
+def test_tokenizer_settings_cannot_name_a_file_of_the_client(job, file_name, settings, caplog):
+    (job.asset_directory / "tokenizer.json").unlink()
+    files = {
+        "vocabulary.json": {"a": 0},
+        "tokenizer_config.json": {"tokenizer_class": "GPT2Tokenizer"},
+    }
+    files[file_name] = files.get(file_name, {}) | settings
+    for name, content in files.items():
+        (job.asset_directory / name).unlink(missing_ok=True)
+        (job.asset_directory / name).write_text(json.dumps(content))
+
+    message = get_load_error(job)
+
+    assert SECRET not in message + caplog.text and "names a local file" in caplog.text
+
+
+def test_load_error_omits_the_text_of_a_library_error(job, monkeypatch, caplog):
+    def raise_error(*arguments, **options):
+        raise RuntimeError(f"token {SECRET} is out of vocabulary")
+
+    monkeypatch.setattr(transformers.AutoTokenizer, "from_pretrained", raise_error)
+
+    assert get_load_error(job) == "cannot load the tokenizer files: RuntimeError, see the client's log"
+    assert SECRET in caplog.text
+
+
+def test_config_cannot_select_a_kernel_repository(tmp_path, monkeypatch):
+    requests = []
+    monkeypatch.setattr(
+        transformers.modeling_utils, "lazy_import_flash_attention", lambda name, **_: requests.append(name)
+    )
+    path = create_checkpoint(tmp_path) / "config.json"
+    setting = {"attn_implementation": "example/kernel"}
+    path.write_text(json.dumps(json.loads(path.read_text()) | setting))
+    assert load_causal_model(tmp_path, torch.float32).config._attn_implementation == "sdpa"
+    assert requests == []
+
+    path.write_text(json.dumps({"model_type": "gemma3", "text_config": setting}))
+    assert load_config(tmp_path).text_config._attn_implementation is None
