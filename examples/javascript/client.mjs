@@ -189,7 +189,9 @@ export class Client extends EventEmitter {
     const upload = [...(job?.uploads ?? [])].find((item) => item.incarnation === null);
     if (upload) return this.#deliverUpdate(job, upload);
     if (job && !job.violation && reply.job?.latest_version === job.chain.latestVersion) {
-      const canTrain = ({ round }) => !job.trainedRounds.has(round) && (job.budget?.canAfford(round) ?? true);
+      // The header truncates a fractional round, for which the budget would count no overlap.
+      const canTrain = ({ round }) =>
+        Number.isInteger(round) && !job.trainedRounds.has(round) && (job.budget?.canAfford(round) ?? true);
       const assignment = reply.assignments?.find(canTrain);
       const isBehind = job.model.version < job.chain.latestVersion;
       if (assignment) return this.#trainRound(job, assignment);

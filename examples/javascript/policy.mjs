@@ -13,6 +13,26 @@ const parseEpsilon = (value) => (value === "inf" ? Infinity : value);
 /** Return the limit over all jobs of the client. */
 export const getTotalEpsilon = (privacy) => parseEpsilon(privacy.max_total_epsilon ?? privacy.max_epsilon ?? "inf");
 
+const isWithin = (value, min, max) => typeof value === "number" && min <= value && value <= max;
+const isIntegerWithin = (value, min, max) => Number.isInteger(value) && isWithin(value, min, max);
+
+/** The key holders refuse other values too, but in a wider ring the mask would hide nothing even without them. */
+function hasValidParameters(masking) {
+  const { epsilon, account = "", noise_correlation: correlation = 0, statistics_share: share = 0.5 } =
+    masking.guarantee ?? { epsilon: 1 };
+  return (
+    [12, 16, 20, 24, 32].includes(masking.ring_bits) &&
+    [masking.scale, masking.clip_level].every((value) => isWithin(value, Number.MIN_VALUE, 1e12)) &&
+    isIntegerWithin(masking.max_level, 1, 2 ** 24 - 1) &&
+    isIntegerWithin(masking.max_stripes, 1, 256) &&
+    isWithin(masking.noise_multiplier, 0, 1e4) &&
+    isWithin(epsilon, 0.01, 100) &&
+    typeof account === "string" &&
+    isWithin(correlation, 0, 0.99) &&
+    isWithin(share, 1e-3, 0.5)
+  );
+}
+
 /** Return why the `privacy` table forbids the job, or null. */
 export function findPolicyViolation(descriptor, privacy) {
   const { job_id: jobId, masking } = descriptor;
@@ -22,6 +42,7 @@ export function findPolicyViolation(descriptor, privacy) {
     return isAllowed ? null : "the policy does not allow plain updates";
   }
   if (descriptor.format_version !== 3) return "the job has the masking of fedlap 0.2.0";
+  if (!hasValidParameters(masking)) return "a masking parameter of the job is outside its range";
   const { public_key: publicKey, signature } = masking.envelope_key;
   const message = Buffer.from(`fedlap envelope key 1 ${jobId} ${publicKey}`);
   const isSigner = (key) => verify(null, message, importPublicKey("Ed25519", key), Buffer.from(signature, "hex"));

@@ -102,6 +102,21 @@ for (const { name, policy, changes, is_accepted: isAccepted } of privacyVectors.
   });
 }
 
+test("policy: a parameter outside its range is refused", () => {
+  const findViolation = (changes, guaranteeChanges) => {
+    const descriptor = structuredClone(privacyVectors.descriptor);
+    Object.assign(Object.assign(descriptor.masking, changes).guarantee, guaranteeChanges);
+    return findPolicyViolation(descriptor, { identity_keys: [masked.identity_key] });
+  };
+  assert.equal(findViolation(), null);
+  for (const changes of [{ ring_bits: 40 }, { ring_bits: "16" }, { max_level: 0.5 }, { scale: -1 }]) {
+    assert.match(findViolation(changes) ?? "", /outside its range/);
+  }
+  for (const changes of [{ statistics_share: 1e30 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
+    assert.match(findViolation({}, changes) ?? "", /outside its range/);
+  }
+});
+
 test("costs", () => {
   for (const { epsilon, cost } of privacyVectors.max_costs) assert.ok(Math.abs(computeMaxCost(epsilon) / cost - 1) < 1e-9);
   for (const { charged_rounds: chargedRounds, round, cost } of privacyVectors.round_costs) {
