@@ -527,6 +527,11 @@ components:
           type: array
           items: {$ref: '#/components/schemas/Asset'}
           default: []
+        origin:
+          anyOf:
+          - {type: string, maxLength: 100}
+          - {type: 'null'}
+          default: null
       required: [source, dtype, weight_rms, blocks]
     BlockLayout:
       type: object

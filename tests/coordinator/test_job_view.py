@@ -15,7 +15,7 @@ from fedlap.coordinator.dashboard.job_view import (
 from fedlap.coordinator.diagnosis import Problem
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
-from fedlap.protocol.privacy import PLAIN_PRIVACY
+from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY
 
 START_UNIX_SECONDS = 1000.0
 
@@ -122,6 +122,8 @@ def test_privacy_names_a_guarantee_only_if_the_job_has_one():
     jobs = [replace(create_job([], privacy_epsilon=1), privacy=statement) for statement in statements]
     headlines = [get_answers(job)["privacy"].headline for job in jobs]
     assert headlines == ["Not masked", "Masked, no formal guarantee", "Masked, ε = 4"]
+    answer = get_answers(replace(jobs[2], privacy=f"{statements[2]} {OPERATOR_KEYS_WARNING}"))["privacy"]
+    assert answer.headline == "Masked, but the operator holds the keys"
 
 
 def test_a_long_job_is_charted_as_means():

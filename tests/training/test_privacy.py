@@ -9,11 +9,14 @@ from pathlib import Path
 
 import numpy as np
 
+from fedlap.aggregation.planning import describe_privacy
 from fedlap.client.runner import serve_client
 from fedlap.operations.jobs import submit_job_file
+from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import create_checkpoint, create_tokenizer, write_chats
 from tests.support.cluster import run_cluster, wait_until
+from tests.support.imported_job import ImportedJob
 
 MARKERS = ("Zebulon's passphrase is quartz-9174", "Where is order")
 UPDATE_MAGIC = b"FLUP"
@@ -117,3 +120,16 @@ def test_the_search_finds_planted_text_and_token_ids():
     }
 
     assert find_leaks(contents) == list(contents)
+
+
+def test_no_epsilon_is_claimed_for_a_job_whose_model_is_an_export(tmp_path):
+    policy = PrivacyPolicy(min_sum_size=2)
+    checkpoint = create_checkpoint(tmp_path / "source")
+    assert "epsilon 8" in describe_privacy(ImportedJob(checkpoint, tmp_path / "source", policy).descriptor)
+    plain_job = ImportedJob(checkpoint, tmp_path)
+    plain_job.append_version(0.01)
+    export = plain_job.export_version(1, tmp_path / "export")
+
+    statement = describe_privacy(ImportedJob(export, export, policy).descriptor)
+
+    assert "No formal guarantee for the model: it continues job@1" in statement and "epsilon" not in statement

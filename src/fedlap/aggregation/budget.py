@@ -68,7 +68,7 @@ def plan_guarantee(
     guarantee = FormalGuarantee(
         epsilon=epsilon,
         account=inherited.account if inherited else job.job_id,
-        covers_origin=inherited.covers_origin if inherited else job.origin is None,
+        covers_origin=inherited.covers_origin if inherited else not (job.origin or job.layout.origin),
         noise_correlation=correlation,
         statistics_share=choose_statistics_share(job, noise_multiplier),
         fleet_size=fleet_size,

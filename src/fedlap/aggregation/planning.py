@@ -143,9 +143,9 @@ def describe_privacy(job: JobDescriptor) -> str:
     if (guarantee := masking.guarantee) is None:
         noise = f"Noise multiplier {masking.noise_multiplier:.3g}" if masking.noise_multiplier else "No noise"
         sentences.append(f"{noise}, and no formal guarantee: a version can reveal a client's text.")
-    elif job.origin and (job.is_retired or not guarantee.covers_origin):
+    elif (origin := job.origin or job.layout.origin) and (job.is_retired or not guarantee.covers_origin):
         sentences.append(
-            f"No formal guarantee for the model: it continues {job.origin}, whose training this job's noise "
+            f"No formal guarantee for the model: it continues {origin}, whose training this job's noise "
             f"does not cover. Noise multiplier {masking.noise_multiplier:.3g}, which bounds only what the "
             "later rounds add."
         )

@@ -19,6 +19,7 @@ from fedlap.model.checkpoint import (
     read_asset_files,
 )
 from fedlap.model.partition import partition_tensors
+from fedlap.model.provenance import read_origin
 from fedlap.model.tensor_file import Chunk, StoredTensor, serialise_tensors
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
@@ -122,7 +123,7 @@ def import_checkpoint(
         item.size_bytes for item in partition.frozen_tensors
     )
     assets = tuple(Asset(name, "0" * 64, size_bytes) for name, size_bytes in asset_sizes.items())
-    _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets))
+    _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets, read_origin(directory)))
 
     reader = _BlockReader(partition.dtype)
     block_digests = tuple(write_blob(reader.read_block(tensors)) for tensors in partition.blocks.values())

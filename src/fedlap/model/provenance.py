@@ -74,6 +74,14 @@ def read_signature(directory: Path) -> str | None:
     return _load_provenance(directory).signature
 
 
+def read_origin(directory: Path) -> str | None:
+    """Return the JOB@VERSION that the checkpoint in `directory` states, if it is an export."""
+    if not (directory / PROVENANCE_FILE_NAME).is_file():
+        return None
+    provenance = _load_provenance(directory)
+    return f"{provenance.job_id}@{provenance.version}"
+
+
 def read_provenance(directory: Path) -> ManifestChain:
     """Return the verified chain of an export. Its latest version is the exported one."""
     provenance = _load_provenance(directory)

@@ -45,3 +45,5 @@ class ModelLayout(Message, frozen=True):
     """Root mean square of the blocks' matrix weights. The default learning rate scales with it."""
     blocks: Annotated[tuple[BlockLayout, ...], msgspec.Meta(min_length=1, max_length=MAX_BLOCK_COUNT)]
     assets: tuple[Asset, ...] = ()
+    origin: Annotated[str, msgspec.Meta(max_length=100)] | None = None
+    """JOB@VERSION, if the checkpoint is an export. No new account covers the training of that job."""

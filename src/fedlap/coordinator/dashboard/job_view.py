@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.diagnosis import Problem
 from fedlap.protocol.operator_messages import JobPhase, JobStatus, RoundSummary
-from fedlap.protocol.privacy import PLAIN_PRIVACY
+from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY
 
 MAX_CHART_POINTS = 250
 _WINDOW_ROUNDS = 20
@@ -254,6 +254,8 @@ def _assess_transfers(timed_rounds: Sequence[tuple[float, float | None]], is_ove
 def _describe_privacy(job: JobStatus) -> Answer:
     if job.privacy == PLAIN_PRIVACY:
         return Answer("Not masked", job.privacy, "warning")
+    if OPERATOR_KEYS_WARNING in job.privacy:
+        return Answer("Masked, but the operator holds the keys", job.privacy, "warning")
     # The policy and the job's origin decide the guarantee too, so only the statement has it.
     if (match := re.search(r"epsilon (\S+), delta", job.privacy)) is None:
         return Answer("Masked, no formal guarantee", job.privacy)
