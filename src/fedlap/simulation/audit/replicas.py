@@ -30,7 +30,7 @@ def watch_replicas(history_directory: Path, data_directories: Mapping[str, Path]
                 writer.flush_records(observation)
 
     def poll_until_stopped(is_stopped: threading.Event) -> None:
-        while not is_stopped.wait(_POLL_INTERVAL_SECONDS):
+        while observers and not is_stopped.wait(_POLL_INTERVAL_SECONDS):
             poll_disks()
 
     with HistoryWriter(history_directory, "replicas") as writer:

@@ -47,6 +47,12 @@ class FaultInjector:
         self._sum_ranges = _list_audited_sums(plan)
         self._copied_fault_indices: set[int] = set()
 
+    @property
+    def needs_status(self) -> bool:
+        """Whether a fault can hit this host."""
+        has_phone_fault = self._fleet.profiles and any(fault.target == "clients" for fault in self._faults)
+        return bool(has_phone_fault or self._list_local_candidates(self._faults))
+
     async def start_servers(self) -> None:
         for server in self._list_local_candidates([f for f in self._faults if f.action == "fill_disk"]):
             disks.mount_private_disk(server.data_directory)
@@ -55,6 +61,8 @@ class FaultInjector:
 
     async def observe_status(self, status: JobStatus) -> None:
         """Copy the disks that later faults restore, and fire the groups that no local step triggers."""
+        if not self.needs_status:
+            return
         for index, fault in enumerate(self._faults):
             is_due = status.latest_version >= fault.round - _OLD_DISK_AGE_ROUNDS
             if fault.action == "restore_old_disk" and is_due and index not in self._copied_fault_indices:

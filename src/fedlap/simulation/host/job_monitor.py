@@ -14,7 +14,7 @@ from fedlap.simulation.results import LeaderObserved
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario.plan import JOB_ID, RunPlan, ServerRole
 
-_POLL_SECONDS = 0.5
+_POLL_SECONDS, _SLOW_POLL_SECONDS = 0.5, 5.0
 _START_TIMEOUT_SECONDS = 120.0
 REMOTE_START_TIMEOUT_SECONDS = 1800.0
 
@@ -76,8 +76,11 @@ class JobMonitor:
         submission = JobSubmission(JOB_ID, self._plan.scenario.create_job_spec(), self._plan.model)
         await self._operator.submit_job(submission, run.initial_blob_directory.joinpath)
 
-    async def follow_job(self) -> AsyncGenerator[JobStatus]:
-        """Yield the job's status until it has finished. Raise FedlapError if it pauses or stalls."""
+    async def follow_job(self, is_urgent: bool) -> AsyncGenerator[JobStatus]:
+        """Yield the job's status until it has finished. Raise FedlapError if it pauses or stalls.
+
+        Unless `is_urgent`, a running job is polled rarely, because many hosts would load the leader.
+        """
         version, reason = -1, "the job was not submitted"
         deadline = time.monotonic() + self._start_timeout_seconds
         while time.monotonic() < deadline:
@@ -95,7 +98,7 @@ class JobMonitor:
                 if status.latest_version > version:
                     version = status.latest_version
                     deadline = time.monotonic() + self._compute_stall_timeout()
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(_POLL_SECONDS if is_urgent or version < 0 else _SLOW_POLL_SECONDS)
         raise FedlapError(f"the job stalled at version {version}: {reason}")
 
     def _compute_stall_timeout(self) -> float:

@@ -163,7 +163,8 @@ class HostRunner:
     async def _follow_job(self, monitor: JobMonitor, injector: FaultInjector) -> None:
         summaries: dict[int, RoundSummary] = {}
         have_phones_started = not self._plan.host_addresses
-        async for status in monitor.follow_job():
+        is_urgent = self._options.host_index == 0 or injector.needs_status
+        async for status in monitor.follow_job(is_urgent):
             if not have_phones_started:
                 # Idle check-ins would slow the submission of a large model, and then sleep through its start.
                 have_phones_started = True

@@ -15,11 +15,17 @@ import socket
 import struct
 import sys
 
+import uvloop
+
 from fedlap.runtime.node import raise_open_file_limit
 
 _BUFFER_BYTES = 64 * 2**10
-# Each direction waits this long after a small read, so that one system call moves many packets.
-_BATCH_SECONDS = 0.02
+# Each direction waits after a read that emptied its socket, so that one system call moves many packets.
+_MIN_BATCH_SECONDS = 0.02
+_BATCH_SHARE = 0.02
+"""The wait, as a share of the transfer's duration so far: the most by which it prolongs the transfer."""
+# A shorter read or a longer gap begins another transfer.
+_MIN_SEGMENT_BYTES, _MAX_PACKET_GAP_SECONDS = 1024, 0.1
 _CLONE_NEWNET = 0x40000000
 
 
@@ -35,9 +41,22 @@ def _create_socket() -> socket.socket:
 
 async def _copy_stream(source: socket.socket, destination: socket.socket) -> None:
     loop = asyncio.get_running_loop()
-    while data := await loop.sock_recv(source, _BUFFER_BYTES):
+    start_time, size_bytes = loop.time(), 0
+    while True:
+        try:
+            data = source.recv(_BUFFER_BYTES)
+        except BlockingIOError:
+            idle_time = loop.time()
+            data = await loop.sock_recv(source, _BUFFER_BYTES)
+            if len(data) < _MIN_SEGMENT_BYTES or loop.time() - idle_time > _MAX_PACKET_GAP_SECONDS:
+                start_time, size_bytes = loop.time(), 0
+        if not data:
+            break
         await loop.sock_sendall(destination, data)
-        await asyncio.sleep(_BATCH_SECONDS if len(data) < _BUFFER_BYTES else 0)
+        size_bytes += len(data)
+        # The bytes that arrive during the wait must fit the buffer.
+        seconds = (loop.time() - start_time) * min(_BATCH_SHARE, _BUFFER_BYTES / size_bytes)
+        await asyncio.sleep(max(seconds, _MIN_BATCH_SECONDS) if len(data) < _BUFFER_BYTES else 0)
     destination.shutdown(socket.SHUT_WR)
 
 
@@ -82,7 +101,7 @@ def main() -> None:
     with open(namespace_path) as namespace:
         if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), _CLONE_NEWNET):
             raise OSError(ctypes.get_errno(), f"cannot enter the network namespace {namespace_path}")
-    asyncio.run(_run_relay(listeners))
+    uvloop.run(_run_relay(listeners))
 
 
 if __name__ == "__main__":
