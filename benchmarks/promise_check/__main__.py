@@ -1,8 +1,8 @@
 """Usage: python -m benchmarks.promise_check COMMAND. docs/guarantees.md describes the commands."""
 
+import asyncio
 import json
 import threading
-import time
 from pathlib import Path
 
 import typer
@@ -20,27 +20,29 @@ def run_locally(
     coordinators: int = 3,
     seed: int = 1,
     rounds: int = 20,
-    parameters: int = 1000,
+    clients_per_round: int = 100,
     overlap: bool = True,
     secure_aggregation: bool = True,
     fault_seconds: float = 120.0,
     base_port: int = 7400,
 ) -> None:
     """Run and check jobs on loopback in the new DIRECTORY, with random faults for --fault-seconds."""
-    from benchmarks.promise_check.local import LocalRun
+    from benchmarks.promise_check import job, local
+    from fedlap.simulation.run_directory import RunDirectory
 
-    LocalRun(directory.absolute(), coordinators, seed, base_port).run_job(
-        rounds, parameters, fault_seconds, overlap=overlap, secure_aggregation=secure_aggregation
-    )
-    check_run(directory / "records")
+    run = RunDirectory(directory.absolute())
+    settings = {"overlap": overlap, "secure_aggregation": secure_aggregation}
+    scenario = job.create_scenario(rounds, clients_per_round, coordinators, seed, **settings)
+    asyncio.run(local.LocalRun(run, scenario, base_port).run_jobs(fault_seconds))
+    check_run(run.results_directory)
 
 
 @app.command("profiles")
-def write_profiles(cluster_directory: Path) -> None:
+def write_profiles(cluster_directory: Path, clients_per_round: int = 100) -> None:
     """Add the clients' access profiles to a directory from `fedlap cluster init`."""
     from benchmarks.promise_check import job
 
-    job.write_profiles(cluster_directory)
+    job.write_profiles(cluster_directory, clients_per_round)
 
 
 @app.command("server")
@@ -69,6 +71,15 @@ def run_device(profile: Path, directory: Path, record_directory: Path) -> None:
         device.run_device(profile, directory, record_directory)
 
 
+@app.command("synthetic-clients")
+def run_synthetic_clients(cluster_directory: Path, record_directory: Path) -> None:
+    """Run the uneven clients that fill the cohort, until killed."""
+    from benchmarks.promise_check import device
+
+    with record_errors(record_directory):
+        device.run_synthetic_clients(cluster_directory, record_directory)
+
+
 @app.command("raw-clients")
 def run_raw_clients(cluster_directory: Path, record_directory: Path) -> None:
     """Run the raw HTTP clients until killed. The first also reports extreme measurements."""
@@ -80,11 +91,11 @@ def run_raw_clients(cluster_directory: Path, record_directory: Path) -> None:
 
 
 @app.command("submit")
-def submit_job(cluster_directory: Path, rounds: int = 20, parameters: int = 1000) -> None:
+def submit_job(cluster_directory: Path, rounds: int = 20, clients_per_round: int = 100) -> None:
     """Submit the first job."""
     from benchmarks.promise_check import job
 
-    job.submit_job(cluster_directory, rounds, parameters)
+    asyncio.run(job.submit_job(cluster_directory, job.create_scenario(rounds, clients_per_round)))
 
 
 @app.command("operators")
@@ -92,8 +103,11 @@ def run_operators(cluster_directory: Path, record_directory: Path, seconds: floa
     """Submit, pause, resume, cancel and read jobs at every coordinator, for --seconds."""
     from benchmarks.promise_check.operators import Operator
 
-    with Operator(cluster_directory, record_directory).send_random_commands():
-        time.sleep(seconds)
+    async def send_commands() -> None:
+        async with Operator(cluster_directory, record_directory).send_random_commands():
+            await asyncio.sleep(seconds)
+
+    asyncio.run(send_commands())
 
 
 @app.command("backup")

@@ -14,6 +14,7 @@ from benchmarks.promise_check.events import (
 )
 from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
 from fedlap.simulation import history as records
+from fedlap.simulation.audit import budget
 from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.history_files import History
 from fedlap.simulation.results import FaultStarted, HostFinished
@@ -26,11 +27,15 @@ def check_records(
     events = read_events(history.directory) if events is None else events
     starts = {(item.node_id, item.time) for item in history.get_records(records.ReplicaRestarted)}
     findings = [f"error: {error}" for end in history.get_records(HostFinished) for error in end.errors]
-    histories, rounds = split_history(history), []
+    histories, rounds, accounts = split_history(history), [], defaultdict(Counter)
     for job_id, job_history in histories.items():
         blob_directory = history.directory / INITIAL_BLOB_DIRECTORY_NAME
         audit = audit_history(job_history, blob_directory, len(dict(starts)), clock_tolerance_seconds)
         findings += [f"{finding.promise}: {finding.detail} (job {job_id})" for finding in audit.findings]
+        if audit.ledger and (guarantee := audit.ledger.job.guarantee):
+            accounts[guarantee.account].update(budget.compute_client_costs(audit.ledger, job_history))
+            overruns = budget.check_costs(accounts[guarantee.account], guarantee.epsilon)
+            findings += [f"P6: {finding.detail} (account {guarantee.account})" for finding in overruns]
         rounds += audit.ledger.list_rounds() if audit.ledger else []
     findings += [f"P1: {detail}" for detail in _check_backups(events)]
     findings += [f"P3: {detail}" for detail in _check_job_order(history, list(histories))]
@@ -39,7 +44,7 @@ def check_records(
     return findings if rounds else [*findings, "error: the records hold no committed round"], {
         "jobs": len(histories),
         "versions": len(rounds),
-        "versions_without_contributors": sum(not listed.contributions for _, listed in rounds),
+        "continued_jobs": len(histories) - len(accounts) if accounts else 0,
         "updates": len(history.get_records(records.UpdateCreated)),
         "counted_updates": sum(len(listed.contributions) for _, listed in rounds),
         "answers": Counter(answer.status for answer in history.get_records(records.UploadAnswered)),

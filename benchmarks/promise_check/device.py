@@ -1,6 +1,9 @@
-"""An emulated phone with the shipped disk store, whose trainer reports the checksums of its own tensors."""
+"""The shipped clients: devices whose trainer reports the checksums of its own tensors, and synthetic ones."""
 
 import hashlib
+import math
+import random
+import tempfile
 import time
 from pathlib import Path
 
@@ -10,9 +13,11 @@ from msgspec.structs import replace
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.runtime.node import run_until_signalled
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.fleet.phone import Phone
 from fedlap.simulation.fleet.spec import Behaviour, PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.training_device import TrainingDevice
+from fedlap.simulation.fleet.worker import create_phones
 from fedlap.simulation.history import RoundTrained, compute_model_digest
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
@@ -20,6 +25,9 @@ from fedlap.transport.config import load_access_profile
 
 # A late upload is 1 to 2 s late, which is many rounds.
 _BEHAVIOUR = Behaviour(train_seconds=1.0, delayed_fraction=0.16, reconnect_fraction=0.05)
+_UNEVEN_BEHAVIOUR = Behaviour(
+    train_seconds=0.2, median_example_count=3, reconnect_fraction=0.05, dropout_fraction=0.03
+)
 _STEP_SECONDS = 0.02
 
 
@@ -62,17 +70,44 @@ def run_device(profile_path: Path, directory: Path, record_directory: Path) -> N
         writer.flush_records(record)
 
     phone = PhoneSpec(client_id=profile_path.stem, token=profile.token, privacy=profile.privacy)
-    worker = WorkerSpec(
+    worker = _create_worker_spec(profile, (phone,), _BEHAVIOUR, directory, record_directory)
+    device = TrainingDevice(worker, phone, lambda: trainer)
+    run_until_signalled(Phone(worker, phone, device, write_record).run_phone())
+
+
+def run_synthetic_clients(cluster_directory: Path, record_directory: Path) -> None:
+    generator, phones = random.Random(0), []
+    for path in sorted(cluster_directory.glob("synthetic-*.toml")):
+        profile = load_access_profile(path)
+        phones.append(
+            PhoneSpec(
+                client_id=path.stem,
+                token=profile.token,
+                privacy=profile.privacy,
+                train_seconds=_UNEVEN_BEHAVIOUR.train_seconds * generator.lognormvariate(0, 0.4),
+                example_count=math.ceil(
+                    _UNEVEN_BEHAVIOUR.median_example_count * generator.lognormvariate(0, 1)
+                ),
+            )
+        )
+    with tempfile.TemporaryDirectory() as directory, HistoryWriter(record_directory, "synthetic") as writer:
+        worker = _create_worker_spec(
+            profile, tuple(phones), _UNEVEN_BEHAVIOUR, Path(directory), record_directory
+        )
+        lifecycles = (phone.run_phone() for phone in create_phones(worker, writer).values())
+        run_until_signalled(run_until_first_exit(*lifecycles))
+
+
+def _create_worker_spec(profile, phones, behaviour, directory: Path, record_directory: Path) -> WorkerSpec:
+    (blob_directory := directory / "no-initial-blobs").mkdir(parents=True, exist_ok=True)
+    compile_kernels()
+    return WorkerSpec(
         seed=time.time_ns(),
         coordinator_urls=profile.coordinator_urls,
         ca_certificate=profile.ca_certificate,
-        phones=(phone,),
-        behaviour=_BEHAVIOUR,
+        phones=phones,
+        behaviour=behaviour,
         history_directory=str(record_directory),
-        initial_blob_directory=str(directory / "no-initial-blobs"),
+        initial_blob_directory=str(blob_directory),
         scratch_directory=str(directory),
     )
-    Path(worker.initial_blob_directory).mkdir(parents=True, exist_ok=True)
-    compile_kernels()
-    device = TrainingDevice(worker, phone, lambda: trainer)
-    run_until_signalled(Phone(worker, phone, device, write_record).run_phone())

@@ -1,8 +1,8 @@
 """The operator's side of a run: profiles, the first submission, and the evidence after the last job."""
 
-import asyncio
 import itertools
 import json
+import math
 import random
 import tempfile
 import time
@@ -12,18 +12,19 @@ from pathlib import Path
 from benchmarks.promise_check.events import ENDED_PHASES, StateCollected, write_event
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload
 from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
-from benchmarks.promise_check.operators import Operator
+from benchmarks.promise_check.operators import SUBMISSION_FILE_NAME, Operator
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol.accountability import AUDIT_LOG_PATH
 from fedlap.protocol.device_messages import Ticket
-from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.operator_messages import JOBS_PATH, JobSubmission
+from fedlap.protocol.privacy import DEFAULT_EPSILON
 from fedlap.runtime.config import update_node_settings
 from fedlap.simulation import history as records
 from fedlap.simulation.audit.ledger import load_ledger
 from fedlap.simulation.history_files import History, HistoryWriter
-from fedlap.simulation.scenario import FleetTable, ModelTable, Scenario
+from fedlap.simulation.scenario import ClusterTable, FleetTable, ModelTable, Scenario
 from fedlap.simulation.scenario.initial_model import create_initial_model
 from fedlap.transport.config import load_access_profile, write_access_profile
 
@@ -35,33 +36,49 @@ STALL_LIMIT_SECONDS = 120.0
 _FINAL_STATUSES = ("job_ended", "counted", "stale", "round_closed")
 
 
-def write_profiles(cluster_directory: Path) -> None:
+def _count_population(clients_per_round: int) -> int:
+    return max(math.ceil(1.25 * clients_per_round), len(DEVICE_IDS + RAW_CLIENT_IDS) + 1)
+
+
+def write_profiles(cluster_directory: Path, clients_per_round: int) -> None:
     """Also keep every job from expiring, because the check reads them all at the end."""
     for peer in load_topology(cluster_directory).coordinators:
         update_node_settings(get_node_directory(cluster_directory, peer.node_id), retained_job_count=1000)
-    for client_id in DEVICE_IDS + RAW_CLIENT_IDS:
+    client_ids = [*DEVICE_IDS, *RAW_CLIENT_IDS]
+    client_ids += [
+        f"synthetic-{index}" for index in range(len(client_ids), _count_population(clients_per_round))
+    ]
+    for client_id in client_ids:
         profile = create_access_profile(cluster_directory, "device", client_id)
         write_access_profile(cluster_directory / f"{client_id}.toml", profile)
 
 
-def submit_job(cluster_directory: Path, round_count: int, parameter_count: int, **settings: object) -> None:
-    scenario = Scenario(
+def create_scenario(
+    round_count: int, clients_per_round: int, coordinator_count: int = 3, seed: int = 1, **settings: object
+) -> Scenario:
+    """A job has half of the policy's epsilon, which leaves the rest for one that continues it."""
+    if settings.get("secure_aggregation", True):
+        settings["privacy_epsilon"] = DEFAULT_EPSILON / 2
+    return Scenario(
+        seed=seed,
         rounds=round_count,
-        model=ModelTable(block_count=3, block_parameters=parameter_count),
-        fleet=FleetTable(population=len(DEVICE_IDS + RAW_CLIENT_IDS), clients_per_round=6),
-        job={"min_updates": 3, "local_steps": 4, "server_learning_rate": 0.7, **settings},
+        model=ModelTable(block_count=3, block_parameters=20_001),
+        cluster=ClusterTable(coordinators=coordinator_count),
+        fleet=FleetTable(
+            population=_count_population(clients_per_round), clients_per_round=clients_per_round
+        ),
+        job={"local_steps": 4, "upload_bits": 8, "server_learning_rate": 0.7, **settings},
     )
 
-    async def send_submission(blob_directory: Path) -> None:
-        submission = JobSubmission(
-            JOB_ID, scenario.create_job_spec(), create_initial_model(scenario, blob_directory)
-        )
+
+async def submit_job(cluster_directory: Path, scenario: Scenario) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        model = create_initial_model(scenario, Path(directory))
+        submission = JobSubmission(JOB_ID, scenario.create_job_spec(), model)
+        (cluster_directory / SUBMISSION_FILE_NAME).write_bytes(encode_message(submission))
         profile = load_access_profile(cluster_directory / "operator.toml")
         async with OperatorClient(profile, retry_seconds=STALL_LIMIT_SECONDS) as operator:
-            await operator.submit_job(submission, blob_directory.joinpath)
-
-    with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(send_submission(Path(directory)))
+            await operator.submit_job(submission, Path(directory).joinpath)
 
 
 class JobCollector:
@@ -168,7 +185,8 @@ class JobCollector:
             raise CheckError(f"after the job, {url} answered {status!r} to an update of round {update.round}")
 
         updates = sorted(
-            (item for item in ledger.updates.values() if not item.defect), key=lambda update: -update.round
+            (item for item in ledger.updates.values() if not item.defect and item.seed is None),
+            key=lambda update: -update.round,
         )
         for update, url in itertools.product(updates[:1], urls):
             replay_update(update, url, may_be_behind=True)

@@ -1,30 +1,37 @@
 """A whole run on loopback, with seeded random faults and backups, and then a restore."""
 
+import asyncio
 import contextlib
 import json
+import math
 import random
 import shutil
 import signal
-import threading
 import time
-from collections.abc import Callable
-from pathlib import Path
 
 from benchmarks.promise_check import backups, job
 from benchmarks.promise_check.http_requests import CheckError, Requester, record_errors
-from benchmarks.promise_check.member import Member
 from benchmarks.promise_check.operators import Operator
-from benchmarks.promise_check.server import record_damage
+from benchmarks.promise_check.server import record_damage, record_restart
 from fedlap.operations.changes import create_cluster
 from fedlap.operations.key_holders import PolicyOptions
 from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, get_node_directory, list_topologies
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH
 from fedlap.replication.state_files import read_record
+from fedlap.simulation.audit.replicas import watch_replicas
+from fedlap.simulation.audit.spools import watch_spools
+from fedlap.simulation.faults import disks
+from fedlap.simulation.faults.effects import FaultEffects, get_old_disk_path
 from fedlap.simulation.history import ManifestAccepted
 from fedlap.simulation.history_files import HistoryFollower, HistoryWriter
+from fedlap.simulation.host.processes import ChildProcess
+from fedlap.simulation.host.servers import Server
 from fedlap.simulation.results import FaultStarted
+from fedlap.simulation.run_directory import RunDirectory
+from fedlap.simulation.scenario import Fault, Scenario
+from fedlap.simulation.scenario.plan import ServerPlan
 
-_ACTIONS = ("kill", "kill", "pause", "pause", "wipe", "roll_back", "hang_fsync", "depose")
+_ACTIONS = ("kill", "kill", "pause", "pause", "wipe_disk", "restore_old_disk", "hang_fsync", "depose")
 _GROUPS = (
     *("coordinator leader",) * 4,
     *("key-holder leader", "coordinator", "key-holder", "aggregator", "device") * 2,
@@ -36,197 +43,246 @@ _DEPOSED_SECONDS = 3.0
 _RESTORED_SECONDS = 5.0
 
 
+class ClientProcess(ChildProcess):
+    """Runs a command of this package."""
+
+    def __init__(self, name: str, run: RunDirectory, *arguments: object) -> None:
+        super().__init__(name, run.log_directory)
+        self.arguments = [*map(str, arguments), str(run.results_directory)]
+        self.data_directory = run.scratch_directory / name
+        self.data_directory.mkdir(parents=True)
+        self.fault_count = 0
+
+
+Member = Server | ClientProcess
+
+
+def _get_role_name(member: Member) -> str:
+    return member.name.rpartition("-")[0]
+
+
 class LocalRun:
-    def __init__(self, directory: Path, coordinator_count: int, seed: int, base_port: int) -> None:
-        self._random = random.Random(seed)
-        self._cluster_directory = cluster = directory / "cluster"
-        self._record_directory = directory / "records"
-        self._backup_directory = directory / "backups"
-        self._writer = HistoryWriter(self._record_directory, "faults")
-        policy_options = PolicyOptions(allow_plain_updates=True)
-        create_cluster(cluster, str(coordinator_count), "3", base_port, policy_options=policy_options)
-        job.write_profiles(cluster)
+    def __init__(self, run: RunDirectory, scenario: Scenario, base_port: int) -> None:
+        self._run, self._scenario, self._random = run, scenario, random.Random(scenario.seed)
+        self._directories = cluster, records = run.cluster_directory, run.results_directory
+        self._writer, self._follower = HistoryWriter(records, "faults"), HistoryFollower(records)
+        self._version_digests: set[str] = set()
+        self._damaged_names: set[str] = set()
+        policy = scenario.create_policy()
+        options = PolicyOptions(
+            policy.min_sum_size, 0, policy.allow_plain_updates, policy.job_epsilon, math.inf
+        )
+        create_cluster(cluster, str(scenario.cluster.coordinators), "3", base_port, policy_options=options)
+        job.write_profiles(cluster, scenario.fleet.clients_per_round)
+        run.log_directory.mkdir()
         self._requesters = {
             role: Requester(cluster / name / "operator.toml")
             for role, name in zip(_REPLICA_ROLES, ("", KEY_HOLDER_DIRECTORY_NAME), strict=True)
         }
-        self._members = []
+        self._members: list[Member] = []
         for peer in (peer for topology in list_topologies(cluster) for peer in topology.peers):
-            path = get_node_directory(cluster, peer.node_id)
-            self._members.append(Member(peer.node_id, directory, path / "data", ["server", path], peer.url))
+            role = peer.node_id.rpartition("-")[0].replace("-", "_")
+            plan = ServerPlan(
+                node_id=peer.node_id, role=role, host_index=0, address=peer.host, port=peer.port, url=peer.url
+            )
+            self._members.append(Server(plan, run, run.scratch_directory, None))
         for name in job.DEVICE_IDS:
-            arguments = ["device", cluster / f"{name}.toml", directory / name]
-            self._members.append(Member(name, directory, directory / name, arguments))
-        self._raw_clients = Member("raw-clients", directory, directory, ["raw-clients", cluster])
+            arguments = ("device", cluster / f"{name}.toml", run.scratch_directory / name)
+            self._members.append(ClientProcess(name, run, *arguments))
+        self._raw_clients = ClientProcess("raw-clients", run, "raw-clients", cluster)
+        self._synthetic_clients = ClientProcess("synthetic-clients", run, "synthetic-clients", cluster)
 
-    def run_job(
-        self, round_count: int, parameter_count: int, fault_seconds: float, **settings: object
-    ) -> None:
-        members = [*self._members, self._raw_clients]
-        directories = (self._cluster_directory, self._record_directory)
-        try:
-            for member in members:
-                member.start_process()
-            job.submit_job(self._cluster_directory, round_count, parameter_count, **settings)
-            with contextlib.suppress(CheckError), record_errors(self._record_directory):
-                with Operator(*directories).send_random_commands():
-                    self._inject_faults(fault_seconds)
-                job.JobCollector(*directories).collect_evidence()
-                self._restore_backup()
-                with (operator := Operator(*directories)).send_random_commands():
-                    operator.has_submitted.wait(job.STALL_LIMIT_SECONDS)
-                    time.sleep(min(fault_seconds, _RESTORED_SECONDS))
-                job.JobCollector(*directories).collect_evidence(should_replay=False)
-        finally:
-            for member in members:
-                member.kill_process()
+    async def run_jobs(self, fault_seconds: float) -> None:
+        processes, records = (
+            [*self._members, self._raw_clients, self._synthetic_clients],
+            self._directories[1],
+        )
+        replicas = {member.name: member.data_directory for member in self._list_members("coordinator")}
+        with (
+            watch_replicas(records, replicas),
+            watch_spools(records, lambda: {item.name: item.pid for item in self._list_members("aggregator")}),
+        ):
+            async with asyncio.TaskGroup() as self._tasks:
+                try:
+                    for process in processes:
+                        await self._start_process(process)
+                    with contextlib.suppress(CheckError), record_errors(records):
+                        await self._run_phases(fault_seconds)
+                finally:
+                    for process in processes:
+                        await self._kill_process(process)
+
+    async def _run_phases(self, fault_seconds: float) -> None:
+        await job.submit_job(self._run.cluster_directory, self._scenario)
+        async with Operator(*self._directories).send_random_commands():
+            await self._inject_faults(fault_seconds)
+        await asyncio.to_thread(job.JobCollector(*self._directories).collect_evidence)
+        await self._restore_backup()
+        async with (operator := Operator(*self._directories)).send_random_commands():
+            await asyncio.to_thread(operator.has_submitted.wait, job.STALL_LIMIT_SECONDS)
+            await asyncio.sleep(min(fault_seconds, _RESTORED_SECONDS))
+        await asyncio.to_thread(job.JobCollector(*self._directories).collect_evidence, should_replay=False)
 
     def _list_members(self, prefix: str) -> list[Member]:
         return [member for member in self._members if member.name.startswith(prefix)]
 
-    def _create_backup(self, coordinator: Member) -> None:
+    async def _start_process(self, member: Member) -> None:
+        if isinstance(member, ClientProcess):
+            await member.start_module(__package__, member.arguments)
+        else:
+            await asyncio.to_thread(record_restart, member.name, member.data_directory, self._directories[1])
+            await member.start_server((), (), None, self._tasks)
+
+    async def _kill_process(self, member: Member) -> None:
+        if member.has_exited:
+            with contextlib.suppress(CheckError), record_errors(self._directories[1]):
+                raise CheckError(member.describe_exit())
+        await member.kill_processes()
+
+    async def _create_backup(self, coordinator: Member) -> None:
         """The coordinator may be paused, deposed or dead, and its disk may be replaced meanwhile."""
-        path = self._backup_directory / f"{time.time():.3f}"
-        if not backups.create_backup(coordinator.data_directory.parent, path, self._record_directory):
+        path = self._run.root / "backups" / f"{time.time():.3f}"
+        node_directory = get_node_directory(self._run.cluster_directory, coordinator.name)
+        if not await asyncio.to_thread(backups.create_backup, node_directory, path, self._directories[1]):
             shutil.rmtree(path, ignore_errors=True)
 
-    def _restore_backup(self) -> None:
+    async def _restore_backup(self) -> None:
         """Lose all disks and restore a backup. The last coordinator gets a disk from before the backup."""
-        coordinators = self._list_members("coordinator")
-        backup_paths = sorted(self._backup_directory.iterdir(), key=lambda path: read_record(path).position)
+        coordinators, records = self._list_members("coordinator"), self._directories[1]
+        paths = sorted((self._run.root / "backups").iterdir(), key=lambda path: read_record(path).position)
         for member in (self._raw_clients, *coordinators):
-            member.kill_process()
+            await self._kill_process(member)
         for member in coordinators:
-            record_damage(member.name, member.data_directory, self._record_directory)
-            member.damage_disk(is_rolled_back=False)
-        backup_path = self._random.choice(backup_paths[len(backup_paths) // 2 :])
+            record_damage(member.name, member.data_directory, records)
+            disks.wipe_directory(member.data_directory)
         if len(coordinators) > 1:
-            shutil.copytree(self._backup_directory.with_name("old-disk"), coordinators[-1].data_directory)
-        backups.restore_backup(backup_path, coordinators[0].data_directory.parent, self._record_directory)
+            disks.copy_directory(self._run.root / "old-disk", coordinators[-1].data_directory)
+        node_directory = get_node_directory(self._run.cluster_directory, coordinators[0].name)
+        backups.restore_backup(self._random.choice(paths[len(paths) // 2 :]), node_directory, records)
         for member in (self._raw_clients, *coordinators):
-            member.start_process()
+            await self._start_process(member)
 
-    def _save_old_disk(self) -> None:
-        """Copy the disk of a coordinator whose job is running."""
-        member = self._list_members("coordinator")[-1]
-        member.kill_process()
-        ignored = shutil.ignore_patterns("etcd")
-        shutil.copytree(member.data_directory, self._backup_directory.with_name("old-disk"), ignore=ignored)
-        member.start_process()
-
-    def _inject_faults(self, duration_seconds: float) -> None:
-        """Faults overlap. Two of three wait for new versions first, so that they also hit a running job."""
-        follower, digests = HistoryFollower(self._record_directory), set()
-
+    async def _wait_for_versions(self, version_count: int) -> None:
         def count_versions() -> int:
-            digests.update(
-                item.digest for item in follower.iterate_new_records() if isinstance(item, ManifestAccepted)
+            records = self._follower.iterate_new_records()
+            self._version_digests.update(
+                item.digest for item in records if isinstance(item, ManifestAccepted)
             )
-            return len(digests)
+            return len(self._version_digests)
 
-        def wait_for_versions(version_count: int) -> None:
-            expected_count = count_versions() + version_count
-            wait_end_time = time.monotonic() + _MAX_PROGRESS_WAIT_SECONDS
-            while count_versions() < expected_count and time.monotonic() < wait_end_time:
-                time.sleep(0.05)
+        expected_count, end_time = (
+            count_versions() + version_count,
+            time.monotonic() + _MAX_PROGRESS_WAIT_SECONDS,
+        )
+        while count_versions() < expected_count and time.monotonic() < end_time:
+            await asyncio.sleep(0.05)
 
-        def start_thread(function, *arguments) -> None:
-            threads.append(threading.Thread(target=function, args=arguments))
-            threads[-1].start()
-
-        threads: list[threading.Thread] = []
-        self._save_old_disk()
-        wait_for_versions(3)
-        self._create_backup(self._list_members("coordinator")[0])
+    async def _inject_faults(self, duration_seconds: float) -> None:
+        """Faults overlap. Two of three wait for new versions first, so that they also hit a running job."""
+        coordinators = self._list_members("coordinator")
+        await self._kill_process(coordinators[-1])
+        disks.copy_directory(coordinators[-1].data_directory, self._run.root / "old-disk")
+        await self._start_process(coordinators[-1])
+        await self._wait_for_versions(3)
+        await self._create_backup(coordinators[0])
         end_time = time.monotonic() + duration_seconds
-        while time.monotonic() < end_time:
-            wait_for_versions(self._random.choice((0, 2, 4)))
-            time.sleep(self._random.uniform(0, 1))
-            action, group = self._random.choice(_ACTIONS), self._random.choice(_GROUPS)
-            if action == "depose":
-                self._depose_leader(
-                    self._random.choice(_REPLICA_ROLES[:1] + _REPLICA_ROLES), wait_for_versions
-                )
-                continue
-            if self._random.random() < 0.3:
-                start_thread(self._create_backup, self._random.choice(self._list_members("coordinator")))
-            for member in self._choose_members(group):
-                arguments = (member, self._limit_action(member, action), self._random.uniform(0.2, 4))
-                member.is_faulted = True
-                start_thread(self._inject_fault, *arguments)
-        for thread in threads:
-            thread.join()
+        async with asyncio.TaskGroup() as tasks:
+            while time.monotonic() < end_time:
+                await self._wait_for_versions(self._random.choice((0, 2, 4)))
+                await asyncio.sleep(self._random.uniform(0, 1))
+                action, group = self._random.choice(_ACTIONS), self._random.choice(_GROUPS)
+                if action == "depose":
+                    await self._depose_leader(self._random.choice(_REPLICA_ROLES[:1] + _REPLICA_ROLES))
+                    continue
+                if self._random.random() < 0.3:
+                    tasks.create_task(self._create_backup(self._random.choice(coordinators)))
+                for member in await self._choose_members(group):
+                    arguments = (
+                        member,
+                        await self._limit_action(member, action),
+                        self._random.uniform(0.2, 4),
+                    )
+                    member.fault_count += 1
+                    tasks.create_task(self._inject_fault(*arguments))
 
-    def _depose_leader(self, role: str, wait_for_versions: Callable[[int], None]) -> None:
+    async def _depose_leader(self, role: str) -> None:
         """Pause a leader and one aggregator until they are behind. Then only they run, as in a partition."""
-        if not (leaders := self._choose_members(f"{role} leader")):
+        if not (leaders := await self._choose_members(f"{role} leader")):
             return
-        minority = [leaders[0], *self._choose_members("aggregator")]
+        minority = [leaders[0], *await self._choose_members("aggregator")]
         self._writer.flush_records(FaultStarted(time.time(), 0, "depose", (leaders[0].name,)))
         for member in minority:
             member.send_signal(signal.SIGSTOP)
-        wait_for_versions(4)
+        await self._wait_for_versions(4)
         servers = self._list_members(role) + self._list_members("aggregator")
-        majority = [member for member in servers if member not in minority and not member.is_faulted]
+        majority = [member for member in servers if member not in minority and not member.fault_count]
         for member in majority:
             member.send_signal(signal.SIGSTOP)
         for member in minority:
             member.send_signal(signal.SIGCONT)
-        time.sleep(_DEPOSED_SECONDS)
+        await asyncio.sleep(_DEPOSED_SECONDS)
         if role == "coordinator":
-            self._create_backup(leaders[0])
+            await self._create_backup(leaders[0])
         for member in majority:
             member.send_signal(signal.SIGCONT)
 
-    def _choose_members(self, group: str) -> list[Member]:
+    async def _choose_members(self, group: str) -> list[Member]:
         if group.endswith(" leader"):
-            members = [
-                member
-                for member in self._list_members(group.split()[0])
-                if self._get_role(member) == "leader"
-            ]
+            replicas = self._list_members(group.split()[0])
+            members = [member for member in replicas if await self._fetch_replica_role(member) == "leader"]
         elif group == "all" or group.endswith("s"):
             members = self._list_members("" if group == "all" else group[:-1])
         else:
             members = [self._random.choice(self._list_members(group))]
-        return [member for member in self._random.sample(members, len(members)) if not member.is_faulted]
+        return [member for member in self._random.sample(members, len(members)) if not member.fault_count]
 
-    def _get_role(self, replica: Member) -> str | None:
+    async def _fetch_replica_role(self, member: Member) -> str | None:
         """Return the role that a replica without a fault reports, if it answers."""
-        if replica.is_faulted:
+        if member.fault_count or (requester := self._requesters.get(_get_role_name(member))) is None:
             return None
-        status, body = self._requesters[replica.role].send_request("GET", replica.url + NODE_STATUS_PATH)
+        status, body = await asyncio.to_thread(
+            requester.send_request, "GET", member.plan.url + NODE_STATUS_PATH
+        )
         return json.loads(body)["replica"]["role"] if status == 200 else None
 
-    def _limit_action(self, member: Member, action: str) -> str:
+    async def _limit_action(self, member: Member, action: str) -> str:
         """Keep the damaged replicas of a role a minority, as the fault model requires. Mark a new one."""
-        if action == "hang_fsync" and (member.role not in _REPLICA_ROLES or not self._get_role(member)):
+        if action == "hang_fsync" and not await self._fetch_replica_role(member):
             return "pause"
-        if member.role not in _REPLICA_ROLES or action not in ("wipe", "roll_back"):
+        if _get_role_name(member) not in _REPLICA_ROLES or not action.endswith("_disk"):
             return action
-        replicas = self._list_members(member.role)
+        replicas = self._list_members(_get_role_name(member))
         for other in replicas:
-            other.is_damaged = other.is_damaged and self._get_role(other) in (None, "recovering")
-        if sum(other.is_damaged or other is member for other in replicas) > len(replicas) // 2:
+            if other.name in self._damaged_names and await self._fetch_replica_role(other) not in (
+                None,
+                "recovering",
+            ):
+                self._damaged_names.remove(other.name)
+        if (
+            sum(other.name in self._damaged_names or other is member for other in replicas)
+            > len(replicas) // 2
+        ):
             return "kill"
-        member.is_damaged = True
+        self._damaged_names.add(member.name)
         return action
 
-    def _inject_fault(self, member: Member, action: str, duration_seconds: float) -> None:
+    async def _inject_fault(self, member: Member, action: str, duration_seconds: float) -> None:
         self._writer.flush_records(FaultStarted(time.time(), 0, action, (member.name,)))
-        if action == "pause":
-            member.send_signal(signal.SIGSTOP)
-            time.sleep(duration_seconds)
-            member.send_signal(signal.SIGCONT)
-        elif action == "hang_fsync":
-            member.hang_fsync(3 * duration_seconds)
-        else:
-            member.kill_process()
-            time.sleep(duration_seconds / 2 + 0.5)
+        if is_killed := action not in ("pause", "hang_fsync"):
+            await self._kill_process(member)
             if action == "kill":
-                member.save_snapshot()
+                await asyncio.to_thread(
+                    disks.copy_directory, member.data_directory, get_old_disk_path(member, 0)
+                )
             else:
-                record_damage(member.name, member.data_directory, self._record_directory)
-                member.damage_disk(is_rolled_back=action == "roll_back")
-            member.start_process()
-        member.is_faulted = False
+                await asyncio.to_thread(
+                    record_damage, member.name, member.data_directory, self._directories[1]
+                )
+        async with FaultEffects(0, Fault(1, action=action), (), self._random, self._writer).affect_server(
+            member
+        ):
+            seconds = {"pause": duration_seconds, "hang_fsync": 3 * duration_seconds}
+            await asyncio.sleep(seconds.get(action, duration_seconds / 2 + 0.5))
+        if is_killed:
+            await self._start_process(member)
+        member.fault_count -= 1

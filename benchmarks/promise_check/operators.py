@@ -1,5 +1,6 @@
 """Operators that send job commands to every coordinator, whether it leads or not, and never retry."""
 
+import asyncio
 import contextlib
 import json
 import random
@@ -7,14 +8,16 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator
 from pathlib import Path
 
-from benchmarks.promise_check.events import ENDED_PHASES, CommandEnded, write_event
+from benchmarks.promise_check.events import ENDED_PHASES, CommandEnded, read_events, write_event
 from benchmarks.promise_check.http_requests import Requester, record_errors
 from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.operator_messages import JOBS_PATH
 
+SUBMISSION_FILE_NAME = "submission.json"
+_CONTINUATION_SUFFIX = "-next"
 _ACTION_WEIGHTS = {"get": 60, "resume": 25, "pause": 6, "cancel": 1}
 _THREADS_PER_COORDINATOR = 3
 _MAX_OPEN_JOBS = 2
@@ -29,9 +32,13 @@ class Operator:
         self._issuer = ProfileIssuer(cluster_directory)
         self._record_directory = record_directory
         self._jobs: list[dict] = []
+        self._submission_path = cluster_directory / SUBMISSION_FILE_NAME
+        self._used_ids = {
+            item.job_id for item in read_events(record_directory) if isinstance(item, CommandEnded)
+        }
 
-    @contextlib.contextmanager
-    def send_random_commands(self) -> Iterator[None]:
+    @contextlib.asynccontextmanager
+    async def send_random_commands(self) -> AsyncIterator[None]:
         is_stopped = threading.Event()
         threads = [
             threading.Thread(target=self._send_until_stopped, args=(url, is_stopped))
@@ -44,7 +51,7 @@ class Operator:
         finally:
             is_stopped.set()
             for thread in threads:
-                thread.join()
+                await asyncio.to_thread(thread.join)
 
     def send_command(
         self, url: str, action: str, job_id: str, body: dict | None = None, connection=None
@@ -92,14 +99,22 @@ class Operator:
                 if status == 200:
                     self._jobs = json.loads(data)["jobs"]
 
+    def _create_submission(self, origin: dict) -> dict:
+        """Continue `origin` if it has ended and its clients have budget left. Otherwise start anew."""
+        body, job_id = json.loads(self._submission_path.read_bytes()), origin["job_id"] + _CONTINUATION_SUFFIX
+        is_spent = job_id in self._used_ids or origin["job_id"].endswith(_CONTINUATION_SUFFIX)
+        if is_spent or origin["phase"] not in ENDED_PHASES:
+            return body | {"job_id": f"job-{secrets.token_hex(4)}"}
+        self._used_ids.add(job_id)
+        reference = {"job_id": origin["job_id"], "version": random.randint(0, origin["latest_version"])}
+        return {"job_id": job_id, "spec": body["spec"] | {"privacy_epsilon": None}, "origin": reference}
+
     def _send_random_command(self, url: str, connection) -> None:
         if not (jobs := self._jobs):
             return
         open_jobs = [job for job in jobs if job["phase"] not in ENDED_PHASES]
         if len(open_jobs) < _MAX_OPEN_JOBS and random.random() < 0.3:
-            origin = random.choice(jobs)
-            reference = {"job_id": origin["job_id"], "version": random.randint(0, origin["latest_version"])}
-            body = {"job_id": f"job-{secrets.token_hex(4)}", "spec": origin["spec"], "origin": reference}
+            body = self._create_submission(random.choice(jobs))
             if self.send_command(url, "submit", body["job_id"], body, connection) == 200:
                 self.has_submitted.set()
             return

@@ -18,6 +18,7 @@ from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata, UpdateT
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobDescriptor
+from fedlap.simulation.audit.sampling import get_upload_order
 from fedlap.simulation.fleet import misbehaviour
 from fedlap.simulation.fleet.evidence import PayloadArchive, describe_update
 from fedlap.simulation.history import JobOpened, ManifestAccepted
@@ -138,23 +139,19 @@ class RawClient:
     def _create_update(self, task: _Task, is_defective: bool = False) -> Upload:
         assignment, job, scheme = task
         number = assignment["round"]
-        terms = UpdateTerms(
-            round=number,
-            base_digest=assignment["base_digest"],
-            first_stripe=assignment.get("first_stripe", 0),
-        )
+        terms = UpdateTerms(round=number, base_digest=assignment["base_digest"])
         metadata = UpdateMetadata(
             terms=terms,
             width=self._random.choice(scheme.widths),
-            step_count=job.spec.local_steps - self._random.randrange(2),
+            step_count=(step_count := job.spec.local_steps - self._random.randrange(2)),
+            allowed_step_count=step_count,
             weight=self._random.randint(1, job.max_update_weight),
             credential=self._credential,
             train_loss=1e308 if self._has_extreme_reports else 1.0,
         )
-        delta = np.random.default_rng().normal(0, SYNTHETIC_UPDATE_RMS, job.count_parameters(number))
-        data = self._archive.encode_update(
-            scheme, metadata, secrets.token_bytes(32), delta.astype(np.float32)
-        )
+        order = get_upload_order(job.count_parameters(number), job.masking and job.stripe_count)
+        delta = np.random.default_rng().normal(0, SYNTHETIC_UPDATE_RMS, order.value_count).astype(np.float32)
+        data = self._archive.encode_update(order, scheme, metadata, secrets.token_bytes(32), delta)
         payload = MemoryPayload(data, compute_digest(data))
         record = describe_update(
             self._requester.client_id, metadata, payload, self._archive.pop_encoding(payload)

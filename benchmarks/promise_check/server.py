@@ -1,7 +1,5 @@
 """Runs one node as a simulation does, and records what its disk holds after each crash."""
 
-import os
-import signal
 import subprocess
 import sys
 import time
@@ -19,22 +17,22 @@ from fedlap.simulation.host import launcher
 
 
 def run_server(node_directory: Path, record_directory: Path) -> None:
-    """SIGUSR1 makes the node's fsync hang, until SIGUSR2."""
     config = load_node_config(node_directory)
     replicas = {config.node_id: config.data_directory} if config.role == "coordinator" else {}
-    if replicas:
-        _record_latest_versions(ReplicaRestarted, config.node_id, config.data_directory, record_directory)
+    record_restart(config.node_id, config.data_directory, record_directory)
     options = launcher.LauncherOptions(config.role, str(node_directory), str(record_directory), frozenset())
     command = [sys.executable, "-m", launcher.__name__, msgspec.json.encode(options).decode()]
     with watch_replicas(record_directory, replicas):
-        node = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0)
-        for number, fault_index in ((signal.SIGUSR1, 0), (signal.SIGUSR2, None)):
-            line = msgspec.json.encode(launcher.HangFsync(fault_index)) + b"\n"
-            signal.signal(number, lambda *_, line=line: os.write(node.stdin.fileno(), line))
+        node = subprocess.Popen(command, stdin=subprocess.PIPE)
         with watch_spools(
             record_directory, lambda: {config.node_id: node.pid} if config.role == "aggregator" else {}
         ):
             raise RuntimeError(f"{config.node_id} exited with status {node.wait()}")
+
+
+def record_restart(node_id: str, data_directory: Path, record_directory: Path) -> None:
+    if node_id.startswith("coordinator"):
+        _record_latest_versions(ReplicaRestarted, node_id, data_directory, record_directory)
 
 
 def record_damage(name: str, data_directory: Path, record_directory: Path) -> None:

@@ -18,8 +18,8 @@ import psutil
 SLICES = {  # population, clients_per_round, train_seconds, transfer_ratio, rounds, block_count
     "main_job": (2000, 200, 12, 1, 7, 30),
     "real_scale": (1000, 100, 40, 4, 3, 3),
-    "full_size": (300, 30, 64, 2.5, 2, 2),
-    "tenfold_real_scale": (1000, 100, 32, 5, 3, 3),
+    "full_size": (60, 30, 100, 1.6, 2, 2),
+    "tenfold_real_scale": (200, 100, 50, 3.2, 3, 3),
 }
 KEYS = ["fleet.population", "fleet.clients_per_round", "fleet.train_seconds", "fleet.transfer_ratio"]
 KEYS += ["rounds", "model.block_count"]

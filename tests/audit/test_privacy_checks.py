@@ -151,7 +151,7 @@ async def test_rounds_past_the_budget(tmp_path, monkeypatch):
     monkeypatch.setattr(budget, "_compute_stay_cost", lambda *call: 0.99 * compute_stay_cost(*call))
     monkeypatch.setattr(privacy, "compute_round_cost", lambda *_: 0.0)
     monkeypatch.setattr(JobBudgets, "charge_round", lambda *_: True)
-    assert "the 6 rounds of phone-" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]
+    assert "exceeds its budget" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]
 
 
 async def test_update_above_the_clipping_norm(tmp_path, monkeypatch):

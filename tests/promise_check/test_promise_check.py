@@ -26,9 +26,10 @@ def record_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("promises") / "run"
     command = [sys.executable, "-m", "benchmarks.promise_check", "local", directory, "--fault-seconds=3"]
     subprocess.run(
-        [*command, f"--rounds={ROUND_COUNT}", f"--base-port={reserve_base_port()}"], cwd=REPOSITORY_DIRECTORY
+        [*command, f"--rounds={ROUND_COUNT}", "--clients-per-round=6", f"--base-port={reserve_base_port()}"],
+        cwd=REPOSITORY_DIRECTORY,
     )
-    return directory / "records"
+    return directory / "results"
 
 
 def change_record(history, record_type, selector, **changes):
@@ -117,7 +118,7 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
         (count_client_twice, "2 times"),
         (sum_unlisted_update, "is not the sum of its contributors"),
         (count_update_of_another_round, "that belongs to round"),
-        (count_other_stripes, "in other stripes"),
+        (count_other_stripes, "another weight, step_count or stripe_count"),
         (answer_before_the_majority, "before a majority held its version"),
         (lose_writes_in_a_power_loss, "started without it"),
         (lose_blobs, "is lost"),

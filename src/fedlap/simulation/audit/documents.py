@@ -27,6 +27,7 @@ class ModelShape(msgspec.Struct, frozen=True):
 
 class GuaranteeDocument(msgspec.Struct, frozen=True):
     epsilon: float
+    account: str
     noise_correlation: float
     statistics_share: float
 
