@@ -23,8 +23,9 @@ _WRITEBACK_BYTES = 8 * 2**20
 class BlobWriter:
     """Streams one blob into a store. Leaving the context without `finish` discards the bytes."""
 
-    def __init__(self, directory: Path, is_durable: bool) -> None:
+    def __init__(self, directory: Path, is_durable: bool, unsynced_digests: set[str]) -> None:
         self.size_bytes = 0
+        self._unsynced_digests = unsynced_digests
         self._writeback_offset = 0
         self._is_durable = is_durable
         self._hash = hashlib.sha256()
@@ -42,6 +43,11 @@ class BlobWriter:
         with contextlib.suppress(OSError):
             self._file.close()
 
+    @property
+    def digest(self) -> str:
+        """Of the bytes that are written so far."""
+        return self._hash.hexdigest()
+
     def write(self, data: bytes | bytearray | memoryview) -> None:
         self.size_bytes += self._file.write(data)
         self._hash.update(data)
@@ -54,15 +60,17 @@ class BlobWriter:
 
     def finish(self, expected_digest: str | None = None) -> str:
         """Publish the blob and return its digest. An existing copy, possibly corrupt, is replaced."""
-        digest = self._hash.hexdigest()
+        digest = self.digest
         if expected_digest is not None and digest != expected_digest:
             raise IntegrityError(f"{self.size_bytes} bytes have digest {digest}, expected {expected_digest}")
         self._file.flush()
         if self._is_durable:
             os.fsync(self._file.fileno())
+            self._unsynced_digests.add(digest)
         os.replace(self._path, self._path.with_name(digest))
         if self._is_durable:
             sync_directory(self._path.parent)
+            self._unsynced_digests.discard(digest)
         return digest
 
 
@@ -72,6 +80,8 @@ class BlobStore:
     def __init__(self, directory: Path, *, is_durable: bool = True) -> None:
         self.directory = directory
         self._is_durable = is_durable
+        self.unsynced_digests: set[str] = set()
+        """Blobs of this process that may be visible although their directory entry is not durable."""
         create_directory_durably(directory)
         self._delete_abandoned_files()
 
@@ -105,7 +115,7 @@ class BlobStore:
             return False
 
     def open_writer(self) -> BlobWriter:
-        return BlobWriter(self.directory, self._is_durable)
+        return BlobWriter(self.directory, self._is_durable, self.unsynced_digests)
 
     def write_blob(self, data: bytes | bytearray | memoryview) -> str:
         return self.write_chunks([data])

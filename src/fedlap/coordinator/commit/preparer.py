@@ -12,7 +12,7 @@ from fedlap.coordinator.commit.version_builder import BuiltRange, RevisionWriter
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.failpoints import reach_step
-from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.manifest import Change, Contribution, ContributorList, Manifest, ManifestChain
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
 from fedlap.runtime.tasks import run_all
@@ -64,31 +64,21 @@ class VersionPreparer:
         _, mean = await run_all(run_all(*map(self._blobs.ensure_blob, source.digests)), seal)
         with source, RevisionWriter(self._blobs.store, self._chain) as writer:
             await self._write_ranges(source, mean, writer)
-            master_digest, patch_digest, contributors_digest = await asyncio.gather(
-                self._blobs.finish_blob(writer.master),
-                self._blobs.finish_blob(writer.patch),
-                self._blobs.write_blob(encode_contributors(self._chain, mean.contributions)),
+            contributors = encode_contributors(self._chain, mean.contributions)
+            change = Change(
+                block=self._block,
+                patch=writer.patch.digest,
+                patch_size_bytes=writer.patch.size_bytes,
+                master=writer.master.digest,
+                contributors=compute_digest(contributors),
+                snapshot=writer.snapshot.digest if writer.snapshot else None,
             )
-            snapshot_digest = await self._blobs.finish_blob(writer.snapshot) if writer.snapshot else None
-        change = Change(
-            block=self._block,
-            patch=patch_digest,
-            patch_size_bytes=writer.patch.size_bytes,
-            master=master_digest,
-            contributors=contributors_digest,
-            snapshot=snapshot_digest,
-        )
-        block_digests = list(self._chain.manifests[-1].blocks)
-        block_digests[self._block] = writer.block_digest
-        manifest = Manifest(
-            job_id=self._job.job_id,
-            version=self._round_number,
-            parent=self._chain.head_digest,
-            blocks=tuple(block_digests),
-            change=change,
-        )
-        manifest_bytes = encode_message(manifest)
-        manifest_digest = await self._blobs.write_blob(manifest_bytes)
+            manifest_bytes = self._encode_manifest(change, writer.block_digest)
+            # All at once, so that the commit waits for the fsyncs of only one blob.
+            manifest_digest, *_ = await asyncio.gather(
+                *map(self._blobs.write_blob, (manifest_bytes, contributors)),
+                *map(self._blobs.finish_blob, filter(None, (writer.master, writer.patch, writer.snapshot))),
+            )
         await reach_step("commit.blobs_written")
         return PreparedVersion(
             manifest_bytes,
@@ -97,6 +87,19 @@ class VersionPreparer:
             mean.contributions,
             mean.train_loss,
             {} if mean.held_out_loss is None else {self._base_version: mean.held_out_loss},
+        )
+
+    def _encode_manifest(self, change: Change, block_digest: str) -> bytes:
+        block_digests = list(self._chain.manifests[-1].blocks)
+        block_digests[self._block] = block_digest
+        return encode_message(
+            Manifest(
+                job_id=self._job.job_id,
+                version=self._round_number,
+                parent=self._chain.head_digest,
+                blocks=tuple(block_digests),
+                change=change,
+            )
         )
 
     async def _write_ranges(self, source: SourceReader, mean: RoundMean, writer: RevisionWriter) -> None:

@@ -123,7 +123,7 @@ class LinkMonitor:
                     continue
                 if not pool.live.keys() - pool.draining_ids:
                     pool.readmit_aggregator(node_id)
-                elif time.monotonic() >= self._readmissions[node_id][0]:
+                elif aggregator.answered_at > self._readmissions[node_id][0]:
                     if await self._are_links_working(node_id, aggregator):
                         pool.readmit_aggregator(node_id)
                     else:

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import functools
 import logging
 import os
 import threading
@@ -43,7 +44,8 @@ class FileDisk:
 
     async def read_state(self) -> tuple[int, Record]:
         # A process that died between a rename and the directory's fsync left a file that is not durable yet.
-        await self._run_blocking(lambda: sync_directory(self._directory))
+        for directory in (self._directory, self._blobs.directory):
+            await self._run_blocking(functools.partial(sync_directory, directory))
         promised_epoch = await self._read_file(state_files.read_promise)
         record = await self._read_file(state_files.read_record)
         if record is None and not self._has_peers:
@@ -92,7 +94,7 @@ class FileDisk:
             else:
                 missing_blobs = {digest for digest in digests if not self._blobs.has_blob(digest)}
             # A blob is visible between its rename and the directory's fsync, which a crash can separate.
-            if len(missing_blobs) < len(digests):
+            if any(digest in digests for digest in self._blobs.unsynced_digests.copy()):
                 sync_directory(self._blobs.directory)
             return missing_blobs
 

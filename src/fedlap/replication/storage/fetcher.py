@@ -9,7 +9,8 @@ from fedlap.replication.environment import Disk, Membership, Network
 from fedlap.replication.messages import VerifyBlob
 from fedlap.replication.quorum import try_request
 
-MAX_DOWNLOADS_PER_SOURCE = 3
+MAX_DOWNLOADS_PER_SOURCE = 6
+"""As many as a commit adds, so that it needs one round trip."""
 MAX_QUEUED_DOWNLOADS = 1024
 """Per call. A replica that recovers from an empty disk may lack hundreds of thousands of blobs."""
 
