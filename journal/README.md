@@ -34,6 +34,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The range check of a masked update](range-check.md) |
 |  | [Measuring what a planted secret leaks](planted-secret.md) |
 |  | [Model review of the privacy protocol](privacy-review.md) |
+|  | [Model review of the private scheme](privacy-review-2.md) |
 | Codec | [Patch coder](patch-coder.md) |
 |  | [Revisions on a grid](revision-grid.md) |
 |  | [Coding steps on a grid](grid-coder.md) |
