@@ -38,7 +38,9 @@ from fedlap.protocol.manifest import Contribution
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.transport.config import load_access_profile
 
-_REQUESTS_PER_SECOND = 40
+_AGGREGATOR_COUNT = 8
+_ENVELOPES_PER_REQUEST = 128
+_HINT_INTERVAL_SECONDS = 0.25
 _UPLOADS_PER_ABANDONED = 50
 _TIMEOUT_SECONDS = 60.0
 
@@ -81,23 +83,28 @@ class ZeroUpdates:
         self.check_digest = compute_check_digest(check_sums, masking.ring_bits)
 
 
-async def send_checks(aggregator: KeyHolderClient, updates: ZeroUpdates, round_seconds: float) -> list[float]:
-    """Spread the uploads over the round. Each lasts a tenth of it. Return the latencies of the verdicts."""
-    request_count = round(round_seconds * _REQUESTS_PER_SECOND)
+async def send_checks(aggregator: KeyHolderClient, updates: ZeroUpdates, round_seconds: float) -> float:
+    """Uploads start in the round's first 80% and end with it. Return the last verdict's delay."""
+    start_time, hint_count = time.monotonic(), round(0.8 * round_seconds / _HINT_INTERVAL_SECONDS)
 
-    async def send_share(index: int) -> float:
-        queries = tuple(updates.queries[index::request_count])
-        hints = tuple(api.UploadHint(query.prefix, query.seed) for query in queries)
-        await asyncio.sleep(0.9 * round_seconds * index / request_count)
-        await aggregator.check_updates(api.CheckRequest(updates.reference, (), hints), _TIMEOUT_SECONDS)
-        await asyncio.sleep(0.1 * round_seconds)
-        queries = tuple(query for query in queries if query.update_digest not in updates.abandoned_digests)
-        start_time = time.monotonic()
-        reply = await aggregator.check_updates(api.CheckRequest(updates.reference, queries), _TIMEOUT_SECONDS)
-        assert all(result.verdict == "accepted" for result in reply.results)
-        return time.monotonic() - start_time
+    async def send_share(queries: list[api.RangeQuery]) -> None:
+        for index in range(hint_count):
+            await asyncio.sleep(start_time + index * _HINT_INTERVAL_SECONDS - time.monotonic())
+            hints = tuple(api.UploadHint(query.prefix, query.seed) for query in queries[index::hint_count])
+            await aggregator.check_updates(api.CheckRequest(updates.reference, (), hints), _TIMEOUT_SECONDS)
+        await asyncio.sleep(start_time + round_seconds - time.monotonic())
+        queries = [query for query in queries if query.update_digest not in updates.abandoned_digests]
+        for start in range(0, len(queries), _ENVELOPES_PER_REQUEST):
+            request = api.CheckRequest(
+                updates.reference, tuple(queries[start : start + _ENVELOPES_PER_REQUEST])
+            )
+            reply = await aggregator.check_updates(request, _TIMEOUT_SECONDS)
+            assert all(result.verdict == "accepted" for result in reply.results)
 
-    return await asyncio.gather(*map(send_share, range(request_count)))
+    await asyncio.gather(
+        *(send_share(updates.queries[index::_AGGREGATOR_COUNT]) for index in range(_AGGREGATOR_COUNT))
+    )
+    return time.monotonic() - start_time - round_seconds
 
 
 async def release_round(coordinator: KeyHolderClient, updates: ZeroUpdates) -> dict[str, float]:
@@ -138,12 +145,11 @@ async def run_rounds(directory: Path, nodes: NodeProcesses, options: argparse.Na
             subjects = (f"client-{number}-{index}" for index in range(job.max_cohort_size))
             updates = ZeroUpdates(job, number, [issuer.issue_token("device", name) for name in subjects])
             usage = read_usage(nodes)
-            latencies = await send_checks(aggregator, updates, options.round_seconds)
+            verdict_seconds = await send_checks(aggregator, updates, options.round_seconds)
             figures = await release_round(coordinator, updates)
             cpu_seconds, written_bytes = (read_usage(nodes) - usage).T
             figures |= {
-                "verdict_median_seconds": np.median(latencies),
-                "verdict_max_seconds": max(latencies),
+                "verdict_seconds": verdict_seconds,
                 "leader_cpu_ms_per_update": 1e3 * cpu_seconds.max() / job.max_cohort_size,
                 "total_cpu_ms_per_update": 1e3 * cpu_seconds.sum() / job.max_cohort_size,
                 "written_mb_per_node": written_bytes.mean() / 1e6,
