@@ -15,7 +15,7 @@ import psutil
 import uvloop
 from aiohttp import web
 
-from fedlap.operations.provisioning import get_node_directory, load_token_issuer
+from fedlap.operations.provisioning import get_node_directory, load_authority
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.node import open_node, raise_open_file_limit, run_until_signalled
@@ -73,7 +73,7 @@ async def measure_variant(directory: Path, variant: str) -> str:
     )
     child.start()
     is_listening.wait()
-    process, issuer = psutil.Process(child.pid), load_token_issuer(directory)
+    process, issuer = psutil.Process(child.pid), load_authority(directory).create_token_issuer()
     ssl_context = create_client_context(ca_path.read_text())
     if variant == "default_client":
         ssl_context = ssl.create_default_context(cafile=ca_path)

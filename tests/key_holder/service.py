@@ -68,7 +68,7 @@ class KeyHolders:
         revocations = Revocations(self.record)
         verifier.set_revocations(revocations.entries)
         self.leader = KeyHolderLeader(
-            self.record, self.record, self.cache, verifier, revocations, IDENTITY_KEY, lambda: policy
+            self.record, self.record, self.cache, verifier, revocations, IDENTITY_KEY, policy, int
         )
         await self.leader.store.start_term()
         self.task = asyncio.create_task(self.leader.run())

@@ -18,7 +18,13 @@ from fedlap.operations.processes import NodeProcesses
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
-from fedlap.protocol.errors import ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
+from fedlap.protocol.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PrivacyPolicy
 from fedlap.replication.messages import REPLICA_PATH
@@ -201,6 +207,16 @@ def test_operator_off_loopback_gets_no_key_of_the_key_holders_unasked(tmp_path, 
     assert not list(tmp_path.rglob("key-holder*"))
 
 
+@pytest.mark.parametrize("command", [("set-public-url", "https://example.com"), ("add-aggregator", "a")])
+def test_demo_policy_does_not_leave_loopback(tmp_path, command):
+    run_command("cluster", "init", "--cluster", tmp_path)
+    with pytest.raises(ConflictError, match="loopback only"):
+        run_command("cluster", *command, "--cluster", tmp_path)
+    run_command("key-holder", "set-policy", "--max-epsilon", 8, "--directory", tmp_path / "key-holders")
+    run_command("cluster", *command, "--cluster", tmp_path)
+    assert not load_topology(tmp_path).is_loopback
+
+
 def test_another_organisation_keeps_its_keys_and_enrols_the_devices(tmp_path, sent_counts):
     cluster, holders, profile_path = tmp_path / "cluster", tmp_path / "holders", tmp_path / "phone.toml"
     run_command("cluster", "init", "--cluster", cluster, "--key-holders", "0")
@@ -221,6 +237,8 @@ def test_another_organisation_keeps_its_keys_and_enrols_the_devices(tmp_path, se
     options = ("--devices", tmp_path / "devices.txt", "--output", tmp_path / "enrolments")
     for _ in range(2):
         assert "did not answer" in run_command("key-holder", "enrol", *options, "--directory", holders)
+    shutil.rmtree(get_node_directory(holders, "key-holder-3"))
+    run_command("key-holder", "replace", "key-holder-3", "--directory", holders)
     config = load_node_config(get_node_directory(holders, "key-holder-3"))
     assert (sent_counts, config.enrolled_count, config.operator_holds_keys) == ([1, 1], 1, False)
     enrolment_path = tmp_path / "enrolments" / "phone-1.toml"

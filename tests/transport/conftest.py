@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from fedlap.operations.provisioning import get_node_directory, load_token_issuer
+from fedlap.operations.provisioning import get_node_directory, load_authority
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.transport.http_client import HttpClient, create_client_context
@@ -32,7 +32,7 @@ class ServerFixture:
         context = create_client_context(node.config.ca_path.read_text())
         reader, writer = await asyncio.open_connection("127.0.0.1", node.config.port, ssl=context)
         self.stack.callback(writer.transport.abort)
-        token = load_token_issuer(self.directory).issue_token("device", "subject-1")
+        token = load_authority(self.directory).create_token_issuer().issue_token("device", "subject-1")
         lines = [
             f"{request_line} HTTP/1.1",
             "Host: localhost",

@@ -6,7 +6,7 @@ import logging
 import pytest
 from aiohttp import web
 
-from fedlap.operations.provisioning import load_token_issuer
+from fedlap.operations.provisioning import load_authority
 from fedlap.protocol import errors
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.runtime.logs import JsonFormatter
@@ -71,7 +71,7 @@ async def test_alternative_spelling_of_a_path_does_not_skip_the_role_check(serve
 async def test_wrong_expired_and_revoked_tokens_are_refused_but_health_is_public(servers):
     is_ready = False
     node = await servers.start_node(ROUTES, is_ready=lambda: is_ready)
-    issuer = load_token_issuer(servers.directory)
+    issuer = load_authority(servers.directory).create_token_issuer()
     node.verifier.set_revocations(["subject:stolen"])
     for reason, token in {
         "invalid": "garbage",

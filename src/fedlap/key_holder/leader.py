@@ -64,17 +64,18 @@ class KeyHolderLeader:
         verifier: TokenVerifier,
         revocations: Revocations,
         identity_key: Ed25519PrivateKey,
-        load_policy: Callable[[], api.PolicyReply],
+        policy: api.PolicyReply,
+        load_enrolled_count: Callable[[], int],
     ) -> None:
-        """Await `store.start_term` before any request. Only the policy's enrolled_count may change."""
-        self._load_policy = load_policy
-        self._policy = load_policy()
-        self.store = KeyHolderStore(leadership, blobs, cache, revocations, self._policy.policy.total_epsilon)
+        """Await `store.start_term` before any request."""
+        self.store = KeyHolderStore(leadership, blobs, cache, revocations, policy.policy.total_epsilon)
         self._leadership = leadership
         self._cache = cache
         self._verifier = verifier
         self._revocations = revocations
         self._identity_key = identity_key
+        self._policy = policy
+        self._load_enrolled_count = load_enrolled_count
         self._lock = asyncio.Lock()
         self._check_lock = asyncio.Lock()
         self._pending_checks: list[_PendingCheck] = []
@@ -119,7 +120,7 @@ class KeyHolderLeader:
 
     async def get_policy(self, request: None) -> api.PolicyReply:
         """The count reaches the leader in its directory or through record_enrolled_count."""
-        count = max(self._load_policy().enrolled_count, self.store.state.enrolled_count)
+        count = max(self._load_enrolled_count(), self.store.state.enrolled_count)
         return replace(self._policy, enrolled_count=max(count - self._revocations.count_subjects(), 0))
 
     async def record_enrolled_count(self, request: api.EnrolledCount) -> None:

@@ -10,7 +10,6 @@ from typing import Any
 
 import numpy as np
 from aiohttp import web
-from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from fedlap.codec.warm_up import compile_kernels
@@ -119,15 +118,12 @@ class KeyHolder:
             self._node.verifier,
             self._revocations,
             identity_key,
-            self._load_policy,
+            self._policy,
+            lambda: load_node_config(self._node.config.directory).enrolled_count or 0,
         )
         await leader.store.start_term()
         self._terms.set_leader(leader)
         await run_until_first_exit(leader.run(), leadership.wait_until_lost())
-
-    def _load_policy(self) -> api.PolicyReply:
-        count = load_node_config(self._node.config.directory).enrolled_count
-        return replace(self._policy, enrolled_count=count or 0)
 
     async def _follow_records(self) -> None:
         while True:

@@ -12,14 +12,28 @@ _REGISTRY_FILE_NAME = "enrolled.sqlite"
 _LOCK_TIMEOUT_SECONDS = 60.0
 
 
-def record_enrolments(directory: Path, client_ids: Iterable[str] = ()) -> int:
-    """Add `client_ids` in the key holders' `directory`. Write the total to each node.toml, and return it."""
-    (registry_path := directory / _REGISTRY_FILE_NAME).touch(SECRET_FILE_MODE)
-    with contextlib.closing(sqlite3.connect(registry_path, _LOCK_TIMEOUT_SECONDS)) as connection, connection:
+def _open_registry(directory: Path) -> contextlib.closing[sqlite3.Connection]:
+    connection = sqlite3.connect(directory / _REGISTRY_FILE_NAME, _LOCK_TIMEOUT_SECONDS)
+    connection.execute("CREATE TABLE IF NOT EXISTS clients_v1 (id TEXT PRIMARY KEY) WITHOUT ROWID")
+    return contextlib.closing(connection)
+
+
+def count_enrolments(directory: Path) -> int:
+    if not (directory / _REGISTRY_FILE_NAME).exists():
+        return 0
+    with _open_registry(directory) as connection:
+        return _count_clients(connection)
+
+
+def _count_clients(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("SELECT count(*) FROM clients_v1").fetchone()[0])
+
+
+def record_enrolments(directory: Path, client_ids: Iterable[str]) -> None:
+    """Add `client_ids` in the key holders' `directory`, and write the total to each node.toml."""
+    (directory / _REGISTRY_FILE_NAME).touch(SECRET_FILE_MODE)
+    with _open_registry(directory) as connection, connection:
         connection.execute("BEGIN IMMEDIATE")  # Concurrent enrolments write their totals in order.
-        connection.execute("CREATE TABLE IF NOT EXISTS clients_v1 (id TEXT PRIMARY KEY) WITHOUT ROWID")
         connection.executemany("INSERT OR IGNORE INTO clients_v1 VALUES (?)", zip(client_ids))
-        count: int = connection.execute("SELECT count(*) FROM clients_v1").fetchone()[0]
         for path in directory.glob(f"nodes/*/{NODE_FILE_NAME}"):
-            update_node_settings(path.parent, enrolled_count=count)
-    return count
+            update_node_settings(path.parent, enrolled_count=_count_clients(connection))

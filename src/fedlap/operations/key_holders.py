@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host, parse_peers
-from fedlap.operations.enrolment_registry import record_enrolments
+from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
 from fedlap.operations.provisioning import (
@@ -160,7 +160,7 @@ def send_enrolled_count(directory: Path) -> bool:
             await client.send_enrolled_count(count)
 
     try:
-        if (count := record_enrolments(directory)) and not load_topology(directory).is_loopback:
+        if (count := count_enrolments(directory)) and not load_topology(directory).is_loopback:
             asyncio.run(send_count(count))
     except (FedlapError, TimeoutError):
         return False
@@ -177,7 +177,7 @@ async def find_policy(profile_path: Path) -> tuple[PolicyReply, str] | None:
             return await client.get_policy(), "the cluster's key holders"
     if not has_topology(directory := profile_path.parent / KEY_HOLDER_DIRECTORY_NAME):
         return None
-    return PolicyReply(load_policy(directory), (), record_enrolments(directory), True), str(directory)
+    return PolicyReply(load_policy(directory), (), count_enrolments(directory), True), str(directory)
 
 
 def describe_policy(policy: PrivacyPolicy) -> str:

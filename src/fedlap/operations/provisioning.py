@@ -8,11 +8,11 @@ from urllib.parse import urlsplit
 import msgspec
 
 from fedlap.operations.addresses import choose_listen_host, is_loopback_host
-from fedlap.operations.enrolment_registry import record_enrolments
+from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.node_certificates import build_trust_bundle, write_node_certificates
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.config import (
     NODE_FILE_NAME,
     NodeConfig,
@@ -26,7 +26,7 @@ from fedlap.runtime.config import (
 from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file
 from fedlap.security.roles import NodeRole, Role
-from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, TokenIssuer
+from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
 from fedlap.storage.durable import write_file_durably
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 from fedlap.transport.config import AccessProfile, write_access_profile
@@ -131,6 +131,13 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
 
     An existing node.toml keeps its settings except for those of `topology`. Node data is not touched.
     """
+    if has_topology(directory) and not topology.is_loopback:
+        old_topologies = list_topologies(directory)
+        if old_topologies[0].is_loopback and old_topologies[-1].key_holder_policy == DEMO_POLICY:
+            raise ConflictError(
+                "the demo policy has no noise, and is for loopback only: create a new cluster, or first run "
+                "`fedlap key-holder set-policy --min-sum-size 100 --max-epsilon 8`"
+            )
     write_toml_file(directory / _AUTHORITY_FILE_NAME, authority)
     write_toml_file(directory / _TOPOLOGY_FILE_NAME, topology)
     all_authorities = authority.ca_certificate + authority.retired_certificates
@@ -176,10 +183,6 @@ def load_topology(directory: Path) -> Topology:
 
 def load_authority(directory: Path) -> Authority:
     return load_authority_file(directory / _AUTHORITY_FILE_NAME)
-
-
-def load_token_issuer(directory: Path) -> TokenIssuer:
-    return load_authority(directory).create_token_issuer()
 
 
 class ProfileIssuer:
@@ -263,6 +266,7 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
             coordinators=topology.coordinators,
             key_holder_policy=topology.key_holder_policy,
             operator_holds_keys=operator_holds_keys,
+            enrolled_count=count_enrolments(directory) or None,
         )
         write_toml_file(node_directory / NODE_FILE_NAME, settings)
     return load_node_config(node_directory)
