@@ -22,7 +22,7 @@ from aiohttp import web
 from fedlap.operations.addresses import is_loopback_host
 from fedlap.operations.provisioning import load_authority
 from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.security.certificates import issue_certificate
 from fedlap.simulation.history_files import FILE_SUFFIX, HistoryFollower
 from fedlap.simulation.results import HOST_FILE_PREFIX, HostFinished, HostReady
@@ -30,6 +30,7 @@ from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario.plan import RunPlan
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.middleware import create_error_response
 
 logger = logging.getLogger(__name__)
 
@@ -118,11 +119,11 @@ class RecordCollector:
     async def _append_records(self, request: web.Request) -> web.Response:
         authorization = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(authorization, self._authorization):
-            raise web.HTTPUnauthorized
+            return create_error_response(UnauthenticatedError("the token is not that of this run"))
         host_indices = {str(index): index for index in range(1, len(self._plan.host_addresses))}
         name, host_index = request.match_info["name"], host_indices.get(request.match_info["host_index"])
         if host_index is None or not _NAME_PATTERN.fullmatch(name):
-            raise web.HTTPBadRequest
+            return create_error_response(InvalidInputError("the path names no record file of a host"))
         data = await request.read()
         self._contact_times[host_index] = time.monotonic()
         with (self._run.results_directory / name).open("ab") as file:
