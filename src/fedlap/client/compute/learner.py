@@ -27,7 +27,7 @@ ResultT = TypeVar("ResultT")
 _CHUNK_PARAMETERS = 2**20
 
 
-def _compute_provisional_scale(job: JobDescriptor, delta: NDArray[np.float32]) -> float:
+def compute_provisional_scale(job: JobDescriptor, delta: NDArray[np.float32]) -> float:
     """In a masked job the provisional block moves by at most the clipped update, and at most by `delta`."""
     if job.masking is None:
         return job.provisional_rate
@@ -150,7 +150,7 @@ class TrainerLearner:
 
     def _write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         self._check_block(block)
-        trained, scale = get_block_values(self._job, block), _compute_provisional_scale(self._job, delta)
+        trained, scale = get_block_values(self._job, block), compute_provisional_scale(self._job, delta)
         provisional, part = np.empty(trained.parameter_count, np.uint16), slice(0, 0)
         for bits in self._trainer.read_block(block):
             part = slice(part.stop, part.stop + bits.size)

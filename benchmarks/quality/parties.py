@@ -1,0 +1,92 @@
+"""One job's clients, aggregator and key holders without I/O, on the shipped planner and arithmetic."""
+
+import math
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from fedlap.aggregation import create_scheme
+from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
+from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.noise import generate_noise
+from fedlap.aggregation.planning import add_masking
+from fedlap.aggregation.range_check import RangeSampler, sample_mask
+from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.key_holder.mask_sums import Mask, add_masks
+from fedlap.protocol.privacy import DEMO_POLICY
+
+_DIGEST = "0" * 64
+_PRIVATE_KEY = "42" * 32
+
+
+def plan_masking(job, parameter_count=None):
+    """Return `job` with the masking, and the noise on each value, of blocks of `parameter_count` values."""
+    if not job.spec.secure_aggregation:
+        return job
+    key = certify_envelope_key(Ed25519PrivateKey.generate(), job.job_id, _PRIVATE_KEY)
+    real_count = max(block.parameter_count for block in job.layout.blocks)
+    parameter_count = parameter_count or real_count
+    blocks = tuple(replace(block, parameter_count=parameter_count) for block in job.layout.blocks)
+    planned = add_masking(replace(job, layout=replace(job.layout, blocks=blocks)), DEMO_POLICY, key)
+    # The noise on each value is proportional to the L2 norm of an update.
+    noise_multiplier = planned.masking.noise_multiplier * math.sqrt(parameter_count / real_count)
+    masking = replace(planned.masking, noise_multiplier=noise_multiplier)
+    return replace(planned, layout=job.layout, masking=masking)
+
+
+def open_mask_seed(payload):
+    header, envelope = bytes(payload[:HEADER_SIZE_BYTES]), bytes(payload[HEADER_SIZE_BYTES:PREFIX_SIZE_BYTES])
+    return bytes.fromhex(open_envelope(envelope, _PRIVATE_KEY, _DIGEST, header).mask_seed)
+
+
+def run_range_check(payload, generator):
+    """Return the aggregator's query, and the key holders' sample of the mask."""
+    sampler = RangeSampler(generator.bytes(32))
+    sampler.feed(payload)
+    query = sampler.create_query(_DIGEST)
+    return query, sample_mask(MaskedHeader.parse(payload), query.seed, open_mask_seed(payload))
+
+
+class Parties:
+    def __init__(self, job):
+        self.job, self.scheme = job, create_scheme(job, _DIGEST)
+
+    def encode_update(self, round_number, delta, generator, train_loss=None):
+        metadata = UpdateMetadata(
+            terms=UpdateTerms(round=round_number, base_digest=_DIGEST),
+            width=self.scheme.widths[0],
+            step_count=self.job.spec.local_steps,
+            weight=self.job.max_update_weight,
+            train_loss=train_loss,
+        )
+        encoder = self.scheme.create_encoder(metadata, generator.bytes(32))
+        return encoder.encode_update(np.asarray(delta, np.float32))
+
+    def validate_update(self, round_number, payload):
+        """Return the contribution, or raise InvalidUpdateError. This omits the range check."""
+        terms = UpdateTerms(round=round_number, base_digest=_DIGEST)
+        validator = self.scheme.create_validator(terms, len(payload))
+        validator.feed(payload)
+        return validator.create_contribution("client", _DIGEST)
+
+    def release_mean(self, round_number, payloads, client_count):
+        """Return the mean of the trained values of `client_count` clients, which share `payloads` evenly."""
+        job, scheme = self.job, self.scheme
+        sum_count = scheme.count_sums(job.count_parameters(round_number))
+        sums, mask_sums = np.zeros((2, sum_count), scheme.sum_dtype)
+        contributions = []
+        for index, payload in enumerate(payloads):
+            copy_count = len(range(index, client_count, len(payloads)))
+            contributions += [self.validate_update(round_number, payload)] * copy_count
+            words, mask_words = np.zeros((2, sum_count), scheme.sum_dtype)
+            scheme.fold_updates(words, 0, [payload])
+            sums += copy_count * words
+            if job.masking is not None:
+                add_masks(mask_words, 0, [Mask(open_mask_seed(payload), sum_count, _DIGEST)])
+                mask_sums += copy_count * mask_words
+        if job.masking is None:
+            return scheme.finalise_mean(sums, sum(contribution.weight for contribution in contributions))
+        noise = generate_noise(job, job.spec.seed.to_bytes(32), round_number, 0, sum_count)
+        mask_sums -= noise.astype(scheme.sum_dtype)
+        return scheme.unmask_round(round_number, contributions, sums, mask_sums).mean
