@@ -38,7 +38,9 @@ class Settings(msgspec.Struct, frozen=True):
     reference: bool = False
     """Train sequentially at a server rate of 1, with plain 16-bit updates and full-precision revisions."""
     trained_clients: int = 16
-    """At most this many clients train. Each update stands for an equal part of clients_per_round."""
+    """At most this many clients train. Each update stands for an equal part of the sum."""
+    selection_factor: float = 1.15
+    """Updates in a round's sum, over clients_per_round. See journal/privacy-budget.md."""
     planned_parameters: int = 100_000_000
     """Use the trained share, the server rate and the noise on each value of blocks of this size."""
     masking: dict = {}
@@ -56,6 +58,7 @@ def iterate_figures(settings, server, dialogues, workers):
     job, spec = server.job, server.job.spec
     generator, patch_bits, unwritten_blocks = np.random.default_rng(spec.seed), [], []
     trained_count = min(settings.trained_clients, spec.clients_per_round)
+    update_count = int(settings.selection_factor * spec.clients_per_round)
 
     def write_blocks():
         while unwritten_blocks:
@@ -76,7 +79,7 @@ def iterate_figures(settings, server, dialogues, workers):
         chats = [dialogues.draw_chats(generator, chat_count) for _ in range(trained_count)]
         payloads, old_bits = workers.train_clients(number, chats), server.blocks[block]
         write_blocks()
-        server.apply_mean(block, Parties(job).release_mean(number, payloads, spec.clients_per_round))
+        server.apply_mean(block, Parties(job).release_mean(number, payloads, update_count))
         unwritten_blocks.append(block)
         patch_bits.append(server.measure_patch(block, old_bits))
         if number % EVALUATION_INTERVAL_ROUNDS == 0 or number == spec.rounds:

@@ -11,7 +11,7 @@ import random
 import sys
 import time
 import tomllib
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 import torch
@@ -60,11 +60,14 @@ class Run:
     """Newton-Schulz iterations, as in Muon, which equalise the summed gradient's singular values."""
     value_limit: float = 4.0
     vector_rate: float = 0.1
-    client_factors: list = field(default_factory=lambda: [1.0] * 9)
-    server_factors: list = field(default_factory=lambda: [1.0] * 9)
-    layer_factors: list = field(default_factory=lambda: [1.0] * 30)
-    rate_path: str = ""
-    """A JSON table of further server factors, by layer and kind."""
+    server_power: float = 0.0
+    client_power: float = 0.0
+    """The server's rate, and the client's update, fall with this power of the relative sensitivity."""
+    max_factor: float = 1.0
+    granularity: str = "tensor"
+    """tensor, or value: a row's sensitivity times a column's."""
+    damage: float = 0.0
+    """Replaces block_rate by the rate at which the last version's noise is predicted to cost these nats."""
 
 
 def normalise_rms(hidden, weight):
@@ -183,6 +186,22 @@ class Model:
         return raw + list(gradients[7:]), transformed + list(gradients[7:]), len(labels)
 
 
+def measure_sensitivities(model, examples):
+    """Return the Fisher information per token of each value, as the product of its row's and column's means."""
+    weights = [weight.requires_grad_() for layer in model.layers for weight in layer]
+    squares, token_count = [torch.zeros(weight.shape) for weight in weights], 0
+    torch.manual_seed(0)
+    for example in examples:
+        token_ids, is_target, _, _ = create_batch([example], len(example[0]))
+        logits = model.compute_logits(model.run_layers(model.embedding[token_ids], model.layers), is_target).float()
+        loss = functional.cross_entropy(logits, logits.softmax(1).multinomial(1)[:, 0], reduction="sum")
+        for total, gradient in zip(squares, torch.autograd.grad(loss, weights), strict=True):
+            total += gradient.float().square()
+        token_count += len(logits)
+    values = [(item.mean(0) * item.mean(1, keepdim=True) / item.mean() if item.dim() > 1 else item) / token_count for item in squares]
+    return [values[start : start + 9] for start in range(0, len(values), 9)]
+
+
 def list_trained_indices(sizes, stripe_count):
     runs = torch.arange(sum(sizes)) // 64
     return [part.nonzero()[:, 0] for part in ((159 * runs + runs // 256) % 256 < stripe_count).split(sizes)]
@@ -224,8 +243,8 @@ def train_clients(run, model, layer, indices, client_examples):
         delta = -total.sign() * total.abs() ** run.power
     elif run.rule == "studentised":
         delta = -total / (squares + 1e-20) ** ((1 - run.power) / 2)
-    for part, factor in zip(delta.split(counts, 1), run.client_factors, strict=True):
-        part *= factor / (part.square().mean(1, keepdim=True).sqrt() + 1e-20) if run.equalise_tensors else factor
+    for part in delta.split(counts, 1) if run.equalise_tensors else ():
+        part /= part.square().mean(1, keepdim=True).sqrt() + 1e-20
     return delta, raw_total, raw_squares.sum(0), token_count
 
 
@@ -237,11 +256,21 @@ def run_job(text, directory, data):
     counts, share = [len(item) for item in indices], run.stripes / 256
     masters = [torch.cat([weight.flatten()[index].float() for weight, index in zip(layer, indices, strict=True)]) for layer in model.layers]
     clip_rms = 1.3 * LEARNING_RATE * math.sqrt(run.steps) * (0.8 if run.noise else 1.25)
-    rates = torch.tensor(run.layer_factors)[:, None] * torch.tensor(run.server_factors) * run.block_rate / share
-    rates[:, 7:] *= run.vector_rate
-    if run.rate_path:
-        with open(run.rate_path) as file:
-            rates *= torch.tensor(json.load(file))
+    layers = measure_sensitivities(Model(directory), replies[:16])
+
+    def gather_sensitivities(is_by_tensor):
+        parts = [(item.mean().expand(len(index)) if is_by_tensor else item.flatten()[index]) for layer in layers for item, index in zip(layer, indices, strict=True)]
+        return torch.cat(parts).view(LAYER_COUNT, -1)
+
+    relative = gather_sensitivities(run.granularity == "tensor")
+    relative /= relative.median()
+    rates, client_factors = (relative.pow(-power).clamp(max=run.max_factor) for power in (run.server_power, run.client_power))
+    rates[:, sum(counts[:7]) :] *= run.vector_rate
+    variance = 1 + (run.passes - 1) * (1 - run.correlation) / (1 + run.correlation)
+    unit_damage = (rates.square() * gather_sensitivities(False)).sum().item() / share * variance * (run.noise * clip_rms) ** 2 / 2
+    block_rate = math.sqrt(run.damage / unit_damage) if run.damage else run.block_rate
+    rates *= block_rate / share
+    print(f"# block_rate {block_rate:.3f}, damage {unit_damage * block_rate**2:.3f}", file=sys.stderr, flush=True)
     signals, damages = torch.zeros(2, run.passes, LAYER_COUNT, 9)
     start_seconds, losses, pending = time.time(), {}, []
 
@@ -265,6 +294,7 @@ def run_job(text, directory, data):
             for first in range(0, run.clients, 8)
         ]
         updates, gradients = (torch.cat([group[index] for group in groups]) for index in (0, 1))
+        updates *= client_factors[layer]
         factors = clip_rms / updates.square().mean(1, keepdim=True).sqrt()
         updates *= factors if run.noise or run.rule != "adam" else factors.clamp(max=1)
         mean = updates.clamp_(-run.value_limit * clip_rms, run.value_limit * clip_rms).mean(0)
@@ -280,7 +310,7 @@ def run_job(text, directory, data):
                 noise -= run.correlation * weight * draw_noise(layer, pass_index - 1)
             mean += noise * (run.noise * math.sqrt(share) * clip_rms)
         write_pending()
-        masters[layer] += mean * rates[layer].repeat_interleave(torch.tensor(counts))
+        masters[layer] += mean * rates[layer]
         pending.append(layer)
         if not run.overlap:
             write_pending()
@@ -291,7 +321,7 @@ def run_job(text, directory, data):
         elif number in (0, 5):
             print(f"# round {number + 1} {time.time() - start_seconds:.0f} s", file=sys.stderr, flush=True)
     drift = round(model.compute_drift(Model(directory), replies), 3)
-    result = {"run": text, "losses": losses, "drift": drift, "seconds": round(time.time() - start_seconds)}
+    result = {"run": text, "losses": losses, "drift": drift, "block_rate": round(block_rate, 3), "seconds": round(time.time() - start_seconds)}
     print(json.dumps(result | {"signals": signals.tolist(), "damages": damages.tolist()}), flush=True)
 
 
