@@ -532,6 +532,11 @@ components:
           - {type: string, maxLength: 100}
           - {type: 'null'}
           default: null
+        noise_sensitivity:
+          anyOf:
+          - {type: number, exclusiveMinimum: 0}
+          - {type: 'null'}
+          default: null
       required: [source, dtype, weight_rms, blocks]
     BlockLayout:
       type: object
@@ -550,6 +555,7 @@ components:
         shape:
           type: array
           items: {type: integer, minimum: 0, maximum: 9007199254740992}
+        rate_factor: {type: number, exclusiveMinimum: 0, maximum: 1, default: 1.0}
       required: [name, shape]
     Asset:
       description: 'A file that no round changes: configuration, tokenizer or frozen tensors.'
@@ -605,7 +611,7 @@ components:
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
       required: [epsilon]
     Manifest:
-      description: One version of the model. Its digest is that of its bytes as served; nobody encodes it again.
+      description: One version of the model. Its digest is that of its bytes as served.
       type: object
       properties:
         format_version:

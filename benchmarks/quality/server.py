@@ -13,6 +13,7 @@ from fedlap.codec.stripes import get_block_values
 from fedlap.model.importer import import_checkpoint
 from fedlap.protocol.job import create_descriptor
 from fedlap.storage.blobs import BlobStore
+from fedlap.training.inspection import inspect_model
 
 DEFAULT_MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 _HELD_OUT_CHATS_PER_SERVICE = 5
@@ -43,7 +44,7 @@ class Server:
     def __init__(self, model_name, spec, directory, planned_parameters=None):
         """`directory` gets the model's assets."""
         store = BlobStore(directory / "blobs", is_durable=False)
-        model = import_checkpoint(model_name, store.write_chunks)
+        model = import_checkpoint(model_name, store.write_chunks, inspect_model)
         for asset in model.layout.assets:
             (directory / asset.file_name).symlink_to(store.get_path(asset.digest))
         self.initial_blocks = [np.fromfile(store.get_path(item), np.uint16) for item in model.block_digests]

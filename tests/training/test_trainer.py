@@ -10,7 +10,7 @@ from torch.nn.utils import parameters_to_vector
 
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.training import stored_model
 from fedlap.training.causal_model import load_encoder
 from fedlap.training.chats import read_chats
@@ -71,8 +71,8 @@ def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
 
 
 @pytest.mark.parametrize("resident_bytes", [0, 1e9], ids=["streamed", "resident"])
-@pytest.mark.parametrize("policy", [None, PrivacyPolicy()], ids=["dense", "private"])
-def test_a_round_equals_adam_on_the_trained_values_with_masked_labels(
+@pytest.mark.parametrize("policy", [None, DEMO_POLICY, PrivacyPolicy()], ids=["dense", "sparse", "private"])
+def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels(
     tmp_path, monkeypatch, policy, resident_bytes
 ):
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", resident_bytes)
@@ -107,13 +107,21 @@ def test_a_round_equals_adam_on_the_trained_values_with_masked_labels(
             parameters, masks.split([item.numel() for item in parameters]), strict=True
         ):
             parameter.grad *= mask.view_as(parameter)
-        optimiser.step()
+        if not job.descriptor.guarantee:
+            optimiser.step()
 
     result = train_round(trainer, 1)
 
     assert (result.example_count, result.train_loss) == (3, pytest.approx(sum(losses).item() / 3, rel=1e-5))
     assert result.is_trained_only and (len(indexes) < len(initial) / 16) == bool(policy)
     expected = (parameters_to_vector(parameters).detach() - initial).numpy()[indexes]
+    if masking := job.descriptor.guarantee and job.descriptor.masking:
+        factors = [tensor.rate_factor for tensor in job.descriptor.layout.blocks[1].tensors]
+        assert min(factors) < 0.5
+        gradients = [item.grad * factor for item, factor in zip(parameters, factors, strict=True)]
+        gradient = parameters_to_vector(gradients).numpy()[indexes]
+        expected = -np.sign(gradient) * np.sqrt(abs(gradient) / abs(gradient).mean())
+        expected *= masking.clip_level * masking.scale
     assert np.linalg.norm(result.delta - expected) < 0.001 * np.linalg.norm(expected)
 
 

@@ -27,11 +27,6 @@ from fedlap.protocol.privacy import (
 
 BLANK_KEY = EnvelopeKey("0" * 64, "0" * 128)
 """For a preview of a job that is not submitted."""
-# RMS of an Adam update per learning_rate x sqrt(local_steps).
-_ADAM_RMS_FACTOR = 1.3
-# The limit on the RMS over a typical update's. With noise every update is scaled to the limit.
-_NOISELESS_RMS_LIMIT = 1.25
-_NOISY_RMS_LIMIT = 0.8
 # The limit on one value over that on the RMS.
 _VALUE_LIMIT = 4
 # A slow client may send this share of the job's stripes.
@@ -99,12 +94,11 @@ def _plan_ring(
         stripe_count = min(round(STRIPE_COUNT * share), STRIPE_COUNT)
     else:
         stripe_count = min(STRIPE_COUNT * spec.upload_bits // ring_bits, STRIPE_COUNT)
-    typical_rms = spec.update_rms or _ADAM_RMS_FACTOR * job.learning_rate * math.sqrt(spec.local_steps)
     # At one level per clipping limit. Every level then grows by the factor that fills the ring.
     unit = MaskingParameters(
         envelope_key=envelope_key,
         ring_bits=ring_bits,
-        scale=typical_rms * (_NOISY_RMS_LIMIT if guarantee else _NOISELESS_RMS_LIMIT),
+        scale=tuning.choose_clipping_rms(job, has_noise=guarantee is not None),
         max_level=_VALUE_LIMIT,
         clip_level=1.0,
         min_stripes=math.ceil(_MIN_SENT_SHARE * stripe_count),
@@ -131,7 +125,7 @@ def estimate_learning(job: JobDescriptor) -> float:
         return 1.0
     noise_multiplier = job.get_masking().noise_multiplier
     return tuning.estimate_gain_share(
-        tuning.estimate_relative_noise(job, noise_multiplier, guarantee.noise_correlation)
+        job, tuning.estimate_relative_noise(job, noise_multiplier, guarantee.noise_correlation)
     )
 
 

@@ -8,8 +8,15 @@ from fedlap.protocol.job import JobDescriptor
 
 # The weight of the last version's noise, against the mean over the versions that clients train on.
 _FINAL_VERSION_WEIGHT = 0.75
-# The relative noise at which the best step is 1 / sqrt(2) of the step without noise.
-_TOLERATED_NOISE = 4.5
+# RMS of an Adam update per learning_rate x sqrt(local_steps).
+_ADAM_RMS_FACTOR = 1.3
+# The limit on the RMS over a typical update's. With noise every update is scaled to the limit.
+_NOISELESS_RMS_LIMIT = 1.25
+_NOISY_RMS_LIMIT = 0.8
+# At the best rate the noise adds this loss, as noise_sensitivity predicts it. The real one is about half.
+_TOLERATED_LOSS_NATS = 0.2
+# For a model whose sensitivity is unknown: the same noise in units of the clipping RMS, from SmolLM2.
+_TOLERATED_NOISE = 4.0
 # A value may move this many times the mean update, to make up for those that are not trained.
 _PREFERRED_SERVER_RATE = 4.0
 _MAX_SERVER_RATE = 24.0
@@ -24,6 +31,13 @@ _TARGET_STATISTICS_ERROR = 0.025
 _STATISTICS_SHARE_RANGE = (0.01, 0.3)
 
 
+def choose_clipping_rms(job: JobDescriptor, has_noise: bool) -> float:
+    typical_rms = job.spec.update_rms or _ADAM_RMS_FACTOR * job.learning_rate * math.sqrt(
+        job.spec.local_steps
+    )
+    return typical_rms * (_NOISY_RMS_LIMIT if has_noise else _NOISELESS_RMS_LIMIT)
+
+
 def estimate_noise_variance(job: JobDescriptor, correlation: float) -> float:
     """Return the variance of the noise that harms the job, in units of one draw's."""
     variances = list_version_variances(correlation, -(-job.spec.rounds // len(job.layout.blocks)))
@@ -31,16 +45,19 @@ def estimate_noise_variance(job: JobDescriptor, correlation: float) -> float:
 
 
 def estimate_relative_noise(job: JobDescriptor, noise_multiplier: float, correlation: float) -> float:
-    """Return the job's total noise on the mean over an update's RMS, if every value were trained."""
+    """Return the job's noise, if it trained every value at a rate of 1, over what the model tolerates."""
     parameter_count = max(block.parameter_count for block in job.layout.blocks)
     variance = parameter_count * estimate_noise_variance(job, correlation)
-    return noise_multiplier * math.sqrt(variance) / job.spec.clients_per_round
+    tolerated_noise = _TOLERATED_NOISE
+    if (sensitivity := job.layout.noise_sensitivity) is not None:
+        tolerated_noise = math.sqrt(_TOLERATED_LOSS_NATS / sensitivity) / choose_clipping_rms(job, True)
+    return noise_multiplier * math.sqrt(variance) / job.spec.clients_per_round / tolerated_noise
 
 
 def choose_block_rate(job: JobDescriptor, relative_noise: float) -> float:
     """Return the server rate times the trained share, which decides both the gain and the noise's harm."""
     cohort_rate = min(math.sqrt(job.spec.clients_per_round / _FULL_COHORT_SIZE), 1.0)
-    return cohort_rate / math.hypot(1, relative_noise / _TOLERATED_NOISE)
+    return cohort_rate / math.hypot(1, relative_noise)
 
 
 def choose_trained_share(job: JobDescriptor, relative_noise: float) -> float:
@@ -69,6 +86,6 @@ def choose_statistics_share(job: JobDescriptor, noise_multiplier: float) -> floa
     return min(max(share, _STATISTICS_SHARE_RANGE[0]), _STATISTICS_SHARE_RANGE[1])
 
 
-def estimate_gain_share(relative_noise: float) -> float:
+def estimate_gain_share(job: JobDescriptor, relative_noise: float) -> float:
     """Return the expected share of the loss improvement that the job would reach without noise."""
-    return 1 / math.sqrt(1 + relative_noise / (4 * _TOLERATED_NOISE))
+    return 1 / math.sqrt(1 + relative_noise / 4)

@@ -37,10 +37,9 @@ def advance_master(job: JobDescriptor, block: int, start: int, master: Floats, m
     step = np.float32(job.server_learning_rate) * mean
     if job.masking is not None:
         layout, trained = job.layout.blocks[block], get_block_values(job, block)
-        vector_rate = np.float32(job.server_learning_rate * job.masking.vector_rate_factor)
         for tensor, indices in zip(layout.tensors, list_tensor_ranges(layout), strict=True):
-            if len(tensor.shape) < 2:
+            if (rate := job.compute_tensor_rate(tensor)) != job.server_learning_rate:
                 part = slice(*(max(trained.count_before(index) - start, 0) for index in indices))
-                step[part] = vector_rate * mean[part]
+                step[part] = np.float32(rate) * mean[part]
     step += master
     return step

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -46,6 +46,8 @@ class Inspection:
 
     trainable_names: frozenset[str] | None
     assets: Mapping[str, bytes]
+    rate_factors: Mapping[str, float] = field(default_factory=dict)
+    noise_sensitivity: float | None = None
 
 
 InspectModel = Callable[[Mapping[str, bytes], Sequence[StoredTensor]], Inspection]
@@ -113,7 +115,10 @@ def import_checkpoint(
         BlockLayout(
             name=name,
             parameter_count=sum(tensor.element_count for tensor in tensors),
-            tensors=tuple(TensorLayout(tensor.name, tensor.shape) for tensor in tensors),
+            tensors=tuple(
+                TensorLayout(tensor.name, tensor.shape, inspection.rate_factors.get(tensor.name, 1.0))
+                for tensor in tensors
+            ),
         )
         for name, tensors in partition.blocks.items()
     )
@@ -125,6 +130,7 @@ def import_checkpoint(
     assets = tuple(Asset(name, "0" * 64, size_bytes) for name, size_bytes in asset_sizes.items())
     _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets, read_origin(directory)))
 
+    layout = replace(layout, noise_sensitivity=inspection.noise_sensitivity)
     reader = _BlockReader(partition.dtype)
     block_digests = tuple(write_blob(reader.read_block(tensors)) for tensors in partition.blocks.values())
     contents: dict[str, Iterable[Chunk]] = {name: [data] for name, data in inspection.assets.items()}

@@ -8,7 +8,7 @@ import msgspec
 
 from fedlap.protocol.encoding import Identifier
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.layout import ModelLayout
+from fedlap.protocol.layout import ModelLayout, TensorLayout
 from fedlap.protocol.privacy import (
     STRIPE_COUNT,
     EpsilonSetting,
@@ -161,6 +161,13 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     def provisional_rate(self) -> float:
         """The factor on a client's own update in its provisional block."""
         return min(self.server_learning_rate, 1.0) if self.masking else self.server_learning_rate
+
+    def compute_tensor_rate(self, tensor: TensorLayout) -> float:
+        """Return the factor on the mean update of `tensor`."""
+        rate = self.server_learning_rate
+        if self.masking and len(tensor.shape) < 2:
+            return rate * self.masking.vector_rate_factor
+        return rate * tensor.rate_factor if self.guarantee else rate
 
     def count_parameters(self, round_number: int) -> int:
         return self.layout.blocks[self.get_block(round_number)].parameter_count

@@ -17,6 +17,8 @@ class TensorLayout(Message, frozen=True):
 
     name: str
     shape: tuple[Count, ...]
+    rate_factor: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    """A factor on the server rate under a guarantee. It is lower for a matrix that noise harms more."""
 
 
 class BlockLayout(Message, frozen=True):
@@ -47,3 +49,5 @@ class ModelLayout(Message, frozen=True):
     assets: tuple[Asset, ...] = ()
     origin: Annotated[str, msgspec.Meta(max_length=100)] | None = None
     """JOB@VERSION, if the checkpoint is an export. No new account covers the training of that job."""
+    noise_sensitivity: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    """The loss that noise on every matrix, times its rate_factor, adds per unit of variance, if measured."""

@@ -15,18 +15,21 @@ from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.training.causal_model import (
     describe_error,
+    limit_max_length,
     list_eos_token_ids,
     load_encoder,
     read_generation_settings,
 )
 from fedlap.training.chat_formats import Chat
 from fedlap.training.examples import Example, ExampleEncoder
+from fedlap.training.sensitivity import measure_sensitivity
 from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
 from fedlap.training.streaming.weights import StreamedWeight
 from fedlap.training.tensor_names import TensorNames, resolve_tensor_names
 from fedlap.training.working_copy import WorkingCopy
 
 _TRIAL_LENGTH = 16
+_SENSITIVITY_LENGTH = 64
 # Both gradients are float32 sums in different orders.
 _GRADIENT_TOLERANCE = 0.01
 _MAX_COMPARED_VALUES = 2**24
@@ -46,7 +49,14 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         encoder = load_encoder(directory, _TRIAL_LENGTH)
         model = StoredModel(directory, torch.float32, mapped_tensors := map_tensors(tensors))
         try:
-            _run_trial(model, _create_trial_example(model, encoder), layers, mapped_tensors)
+            working_copy = _run_trial(model, _create_trial_example(model, encoder), layers, mapped_tensors)
+            matrix_sizes = {
+                tensor.name: tensor.element_count
+                for tensor in tensors
+                if len(tensor.shape) > 1 and tensor.name in working_copy.tensor_starts
+            }
+            encoder.max_length = limit_max_length(model.module.config, _SENSITIVITY_LENGTH)
+            sensitivity = measure_sensitivity(model, encoder, working_copy, matrix_sizes)
         except FedlapError:
             raise
         except Exception as error:  # A model can fail in any way.
@@ -58,7 +68,7 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         settings |= {"eos_token_id": eos_token_ids + new_ids}
         settings.pop("_from_model_config", None)
         assets = {**assets, GENERATION_CONFIG_FILE_NAME: f"{json.dumps(settings, indent=2)}\n".encode()}
-    return Inspection(frozenset(name for layer in layers.values() for name in layer), assets)
+    return Inspection(frozenset(name for layer in layers.values() for name in layer), assets, *sensitivity)
 
 
 def _group_layer_tensors(names: TensorNames, tensors: Sequence[StoredTensor]) -> dict[int, list[str]]:
@@ -103,8 +113,11 @@ def _create_trial_example(model: StoredModel, encoder: ExampleEncoder) -> Exampl
 
 def _run_trial(
     model: StoredModel, example: Example, layers: dict[int, list[str]], tensors: Mapping[str, TensorData]
-) -> None:
-    """Compare a step on all layers, padded and with every layer recomputed, with a plain backward pass."""
+) -> WorkingCopy:
+    """Compare a step on all layers, padded and with every layer recomputed, with a plain backward pass.
+
+    Return the working copy, which samples all layers.
+    """
     class_name = type(model.module).__name__
     element_counts = {name: math.prod(tensors[name].shape) for layer in layers.values() for name in layer}
     stripe_count = STRIPE_COUNT * _MAX_COMPARED_VALUES // sum(element_counts.values())
@@ -139,6 +152,7 @@ def _run_trial(
             raise InvalidInputError(
                 f"the trial gradient of tensor {name} differs from that of {class_name} alone"
             )
+    return working_copy
 
 
 def _run_reference_pass(

@@ -20,6 +20,7 @@ from fedlap.training.chats import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import Example
 from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
+from fedlap.training.update_rules import UpdateRule, create_update_rule
 from fedlap.training.working_copy import WorkingCopy
 
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
@@ -32,13 +33,13 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Round:
     working_copy: WorkingCopy
-    optimiser: torch.optim.Optimizer
+    update_rule: UpdateRule
     loss_sums: list[tuple[Example, float]] = field(default_factory=list)
     """In training order, each from before its own step."""
 
 
 class TransformersTrainer:
-    """Trains the job's stripes of one decoder layer at a time with Adam, on a chat file's assistant tokens.
+    """Trains the job's stripes of one decoder layer at a time, on a chat file's assistant tokens.
 
     Blocks that are file mappings are not copied: their large tensors are read, and verified, at every use.
     A method that reads a tensor which has changed since it was written raises IntegrityError.
@@ -113,8 +114,7 @@ class TransformersTrainer:
         element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
         working_copy = WorkingCopy(element_counts, self._job.stripe_count)
         self.model.add_stored_values(working_copy, 1)
-        working_copy.values.grad = working_copy.gradient
-        self._round = _Round(working_copy, torch.optim.Adam([working_copy.values], fused=True))
+        self._round = _Round(working_copy, create_update_rule(self._job, block, self.model, working_copy))
 
     def train_step(self) -> bool:
         current = self._round
@@ -123,23 +123,19 @@ class TransformersTrainer:
             return False
         current.working_copy.gradient.zero_()
         with self._hide_model_errors():
-            # The loss is a sum, so every token weighs the same; Adam is invariant to its scale.
+            # The loss is a sum, so every token weighs the same; both update rules ignore its scale.
             losses = self.model.accumulate_gradients(batch, current.working_copy)
             current.loss_sums += zip(batch, losses, strict=True)
-            step_factor = self.dataset.guard.compute_step_factor(batch, losses)
-            current.optimiser.param_groups[0]["lr"] = self._job.learning_rate * step_factor
-            current.optimiser.step()
+            current.update_rule.apply_gradient(self.dataset.guard.compute_step_factor(batch, losses))
         return True
 
     def finish_round(self) -> RoundResult:
         current, self._round = self._round, None
         assert current is not None
-        current.optimiser.state.clear()
-        self.model.add_stored_values(current.working_copy, -1)
+        delta = current.update_rule.compute_update().numpy()
         train_loss = None
         with self._hide_model_errors():
             train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
-        delta = current.working_copy.values.numpy()
         return RoundResult(delta, len(current.loss_sums), train_loss, is_trained_only=True)
 
     def evaluate_held_out(self) -> float | None:

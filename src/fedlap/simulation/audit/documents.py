@@ -13,6 +13,7 @@ class JobSettings(msgspec.Struct, frozen=True):
 
 class TensorShape(msgspec.Struct, frozen=True):
     shape: tuple[int, ...]
+    rate_factor: float = 1.0
 
 
 class BlockShape(msgspec.Struct, frozen=True):

@@ -117,7 +117,11 @@ class Recomputation(AbstractContextManager["Recomputation"]):
             dither = arithmetic.compute_dither(order.find_positions(indices), initial_digest, widths)
             master = np.where(widths > 0, master + dither, master)
         vector_factor = job.masking.vector_rate_factor if job.masking else 1.0
-        rates = [job.server_learning_rate * (vector_factor if len(item.shape) < 2 else 1) for item in tensors]
+        factors = (
+            vector_factor if len(item.shape) < 2 else item.rate_factor if job.guarantee else 1.0
+            for item in tensors
+        )
+        rates = [job.server_learning_rate * factor for factor in factors]
         self._masters[block] = master = master + np.asarray(rates, np.float32)[tensor_indices] * mean
         bits = arithmetic.round_master(
             arithmetic.snap_to_grid(master, expand_table(job.quanta)), job.layout.dtype

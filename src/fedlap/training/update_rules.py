@@ -1,0 +1,68 @@
+"""How the gradients of a round's steps become its update. See journal/update-rule.md."""
+
+import math
+from typing import Protocol
+
+import torch
+
+from fedlap.protocol.job import JobDescriptor
+from fedlap.training.stored_model import StoredModel
+from fedlap.training.working_copy import WorkingCopy
+
+
+class UpdateRule(Protocol):
+    def apply_gradient(self, step_factor: float) -> None:
+        """Use the working copy's gradient, with the memorisation guard's `step_factor`."""
+
+    def compute_update(self) -> torch.Tensor:
+        """Return the change of the trained values. This ends the round."""
+
+
+class _AdamPath:
+    """Moves the working copy with Adam. The update is the distance that it has moved."""
+
+    def __init__(self, job: JobDescriptor, model: StoredModel, working_copy: WorkingCopy) -> None:
+        self._learning_rate, self._model, self._working_copy = job.learning_rate, model, working_copy
+        working_copy.values.grad = working_copy.gradient
+        self._optimiser = torch.optim.Adam([working_copy.values], fused=True)
+
+    def apply_gradient(self, step_factor: float) -> None:
+        self._optimiser.param_groups[0]["lr"] = self._learning_rate * step_factor
+        self._optimiser.step()
+
+    def compute_update(self) -> torch.Tensor:
+        self._optimiser.state.clear()
+        self._model.add_stored_values(self._working_copy, -1)
+        return self._working_copy.values
+
+
+class _GradientRoot:
+    """Sums the gradients g at the stored values. The update is -sign(g) sqrt(|g| x its rate factor).
+
+    Noise makes the update's norm scarce. Adam's path spends it on all values alike, and on its first steps.
+    """
+
+    def __init__(self, job: JobDescriptor, block: int, working_copy: WorkingCopy) -> None:
+        self._masking, self._tensors = job.get_masking(), job.layout.blocks[block].tensors
+        self._working_copy = working_copy
+        self._total = torch.zeros_like(working_copy.gradient)
+
+    def apply_gradient(self, step_factor: float) -> None:
+        self._total.sub_(self._working_copy.gradient, alpha=step_factor)
+
+    def compute_update(self) -> torch.Tensor:
+        total = self._total
+        for tensor in self._tensors:
+            total[self._working_copy.locate_range(tensor.name, 0, math.prod(tensor.shape))] *= (
+                tensor.rate_factor
+            )
+        magnitudes = total.abs()
+        # The update gets the clipping RMS. Zeros stay zeros.
+        magnitudes /= magnitudes.mean().clamp(min=torch.finfo(total.dtype).tiny)
+        return magnitudes.sqrt_().copysign_(total).mul_(self._masking.clip_level * self._masking.scale)
+
+
+def create_update_rule(
+    job: JobDescriptor, block: int, model: StoredModel, working_copy: WorkingCopy
+) -> UpdateRule:
+    return _GradientRoot(job, block, working_copy) if job.guarantee else _AdamPath(job, model, working_copy)
