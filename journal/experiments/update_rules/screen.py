@@ -90,7 +90,9 @@ def run_layer(hidden, weights, cosines, sines, project=functional.linear):
     attended = (probabilities.flatten(2, 3) @ value).view(len(hidden), 9, length, HEAD_SIZE)
     hidden = hidden + project(attended.transpose(1, 2).flatten(2), weights[3])
     normed = normalise_rms(hidden, weights[8])
-    return hidden + project(functional.silu(project(normed, weights[4])) * project(normed, weights[5]), weights[6])
+    return hidden + project(
+        functional.silu(project(normed, weights[4])) * project(normed, weights[5]), weights[6]
+    )
 
 
 run_compiled_layer = torch.compile(run_layer, dynamic=False)
@@ -105,10 +107,17 @@ def compute_logit_gradient(logits, labels, probability_power):
 
 
 def create_batch(examples, length=LENGTH):
-    token_ids, is_target = torch.zeros(len(examples), length + 1, dtype=torch.long), torch.zeros(len(examples), length + 1, dtype=torch.bool)
+    token_ids, is_target = (
+        torch.zeros(len(examples), length + 1, dtype=torch.long),
+        torch.zeros(len(examples), length + 1, dtype=torch.bool),
+    )
     is_token = torch.zeros(len(examples), length, 1, dtype=DTYPE)
     for row, (ids, targets) in enumerate(examples):
-        token_ids[row, : len(ids)], is_target[row, targets], is_token[row, 1 : len(ids) - 1] = torch.tensor(ids), True, 1
+        token_ids[row, : len(ids)], is_target[row, targets], is_token[row, 1 : len(ids) - 1] = (
+            torch.tensor(ids),
+            True,
+            1,
+        )
     return token_ids[:, :-1], is_target[:, 1:], token_ids[is_target], is_token
 
 
@@ -118,16 +127,24 @@ def whiten_matrices(matrices, iteration_count):
     wide = (wide / (wide.norm(dim=(1, 2), keepdim=True) + 1e-20)).to(DTYPE)
     for _ in range(iteration_count):
         gram = wide @ wide.mT
-        wide = torch.baddbmm(wide, torch.baddbmm(gram, gram, gram, beta=-4.775, alpha=2.0315), wide, beta=3.4445)
+        wide = torch.baddbmm(
+            wide, torch.baddbmm(gram, gram, gram, beta=-4.775, alpha=2.0315), wide, beta=3.4445
+        )
     return wide.mT if is_tall else wide
 
 
 class Model:
     def __init__(self, directory):
-        tensors = {name: value.to(DTYPE) for name, value in load_file(f"{directory}/model.safetensors").items()}
+        tensors = {
+            name: value.to(DTYPE) for name, value in load_file(f"{directory}/model.safetensors").items()
+        }
         self.embedding, self.norm = tensors["model.embed_tokens.weight"], tensors["model.norm.weight"]
-        self.layers = [[tensors[f"model.layers.{layer}.{name}.weight"] for name in NAMES] for layer in range(LAYER_COUNT)]
-        angles = (torch.arange(512)[:, None] * 100_000 ** (-torch.arange(0, HEAD_SIZE, 2) / HEAD_SIZE)).repeat(1, 2)
+        self.layers = [
+            [tensors[f"model.layers.{layer}.{name}.weight"] for name in NAMES] for layer in range(LAYER_COUNT)
+        ]
+        angles = (
+            torch.arange(512)[:, None] * 100_000 ** (-torch.arange(0, HEAD_SIZE, 2) / HEAD_SIZE)
+        ).repeat(1, 2)
         self.rotation = angles.cos().to(DTYPE), angles.sin().to(DTYPE)
 
     def run_layers(self, hidden, layers):
@@ -144,16 +161,24 @@ class Model:
         for start in range(0, len(examples), 8):
             part = examples[start : start + 8]
             token_ids, is_target, labels, _ = create_batch(part, max(LENGTH, *(len(ids) for ids, _ in part)))
-            yield self.compute_logits(self.run_layers(self.embedding[token_ids], self.layers), is_target).float(), labels
+            yield (
+                self.compute_logits(
+                    self.run_layers(self.embedding[token_ids], self.layers), is_target
+                ).float(),
+                labels,
+            )
 
     def compute_loss(self, examples):
-        total = sum(functional.cross_entropy(*item, reduction="sum") for item in self.iterate_logits(examples))
+        total = sum(
+            functional.cross_entropy(*item, reduction="sum") for item in self.iterate_logits(examples)
+        )
         return total.item() / sum(len(targets) for _, targets in examples)
 
     def compute_drift(self, baseline, examples):
         pairs = zip(self.iterate_logits(examples), baseline.iterate_logits(examples), strict=True)
         total = sum(
-            functional.kl_div(new.log_softmax(1), old.log_softmax(1), reduction="sum", log_target=True) for (new, _), (old, _) in pairs
+            functional.kl_div(new.log_softmax(1), old.log_softmax(1), reduction="sum", log_target=True)
+            for (new, _), (old, _) in pairs
         )
         return total.item() / sum(len(targets) for _, targets in examples)
 
@@ -166,7 +191,9 @@ class Model:
             products.append((inputs.detach(), inputs @ weight.mT))
             return products[-1][1]
 
-        vectors = [weight.expand(len(examples), -1)[:, None].clone().requires_grad_() for weight in weights[7:]]
+        vectors = [
+            weight.expand(len(examples), -1)[:, None].clone().requires_grad_() for weight in weights[7:]
+        ]
         hidden = run_layer(hidden, weights[:7] + vectors, *(item[:LENGTH] for item in self.rotation), project)
         logits = self.compute_logits(self.run_layers(hidden, self.layers[layer + 1 :]), is_target)
         logit_gradient = compute_logit_gradient(logits.detach(), labels, torch.tensor(run.probability_power))
@@ -177,9 +204,16 @@ class Model:
             if not (run.centring or run.input_power or run.output_power or run.token_power):
                 transformed.append(raw[-1])
                 continue
-            inputs = (inputs - run.centring * (inputs * is_token).sum(1, keepdim=True) / is_token.sum(1, keepdim=True)) * is_token
-            inputs = inputs * (inputs.float().square().mean(1, keepdim=True) + 1e-12).pow(-run.input_power / 2).to(DTYPE)
-            outputs = outputs * (outputs.float().square().mean(1, keepdim=True) + 1e-20).pow(-run.output_power / 2).to(DTYPE)
+            inputs = (
+                inputs
+                - run.centring * (inputs * is_token).sum(1, keepdim=True) / is_token.sum(1, keepdim=True)
+            ) * is_token
+            inputs = inputs * (inputs.float().square().mean(1, keepdim=True) + 1e-12).pow(
+                -run.input_power / 2
+            ).to(DTYPE)
+            outputs = outputs * (outputs.float().square().mean(1, keepdim=True) + 1e-20).pow(
+                -run.output_power / 2
+            ).to(DTYPE)
             norms = inputs.float().norm(dim=2, keepdim=True) * outputs.float().norm(dim=2, keepdim=True)
             outputs = outputs * (norms / norms.mean(1, keepdim=True) + 0.3).pow(-run.token_power).to(DTYPE)
             transformed.append(outputs.mT @ inputs)
@@ -193,12 +227,17 @@ def measure_sensitivities(model, examples):
     torch.manual_seed(0)
     for example in examples:
         token_ids, is_target, _, _ = create_batch([example], len(example[0]))
-        logits = model.compute_logits(model.run_layers(model.embedding[token_ids], model.layers), is_target).float()
+        logits = model.compute_logits(
+            model.run_layers(model.embedding[token_ids], model.layers), is_target
+        ).float()
         loss = functional.cross_entropy(logits, logits.softmax(1).multinomial(1)[:, 0], reduction="sum")
         for total, gradient in zip(squares, torch.autograd.grad(loss, weights), strict=True):
             total += gradient.float().square()
         token_count += len(logits)
-    values = [(item.mean(0) * item.mean(1, keepdim=True) / item.mean() if item.dim() > 1 else item) / token_count for item in squares]
+    values = [
+        (item.mean(0) * item.mean(1, keepdim=True) / item.mean() if item.dim() > 1 else item) / token_count
+        for item in squares
+    ]
     return [values[start : start + 9] for start in range(0, len(values), 9)]
 
 
@@ -212,10 +251,18 @@ def train_clients(run, model, layer, indices, client_examples):
     base, counts = model.layers[layer], [len(item) for item in indices]
 
     def gather_values(tensors):
-        return torch.cat([tensor.flatten(1).index_select(1, index).float() for tensor, index in zip(tensors, indices, strict=True)], 1)
+        return torch.cat(
+            [
+                tensor.flatten(1).index_select(1, index).float()
+                for tensor, index in zip(tensors, indices, strict=True)
+            ],
+            1,
+        )
 
     initial = gather_values([weight[None] for weight in base])
-    delta, first, second, total, squares, raw_total, raw_squares = torch.zeros(7, len(client_examples), sum(counts))
+    delta, first, second, total, squares, raw_total, raw_squares = torch.zeros(
+        7, len(client_examples), sum(counts)
+    )
     is_moving = run.rule == "adam" or run.local_rate > 0
     weights = [weight.expand(len(delta), *weight.shape).clone() for weight in base] if is_moving else base
     dense, token_count = [0] * 9, 0
@@ -235,7 +282,9 @@ def train_clients(run, model, layer, indices, client_examples):
             second.mul_(0.999).addcmul_(gradient, gradient, value=0.001)
             rate = LEARNING_RATE * run.local_rate / (1 - run.beta1**step)
             delta.addcdiv_(first, (second / (1 - 0.999**step)).sqrt_().add_(1e-8), value=-rate)
-            for weight, index, values in zip(weights, indices, (initial + delta).to(DTYPE).split(counts, 1), strict=True):
+            for weight, index, values in zip(
+                weights, indices, (initial + delta).to(DTYPE).split(counts, 1), strict=True
+            ):
                 weight.flatten(1).index_copy_(1, index, values)
     if run.whitening:
         total = gather_values([whiten_matrices(item, run.whitening) for item in dense[:7]] + dense[7:])
@@ -254,23 +303,42 @@ def run_job(text, directory, data):
     order = random.Random(run.seed).sample(range(LAYER_COUNT), LAYER_COUNT)
     indices = list_trained_indices([weight.numel() for weight in model.layers[0]], run.stripes)
     counts, share = [len(item) for item in indices], run.stripes / 256
-    masters = [torch.cat([weight.flatten()[index].float() for weight, index in zip(layer, indices, strict=True)]) for layer in model.layers]
+    masters = [
+        torch.cat([weight.flatten()[index].float() for weight, index in zip(layer, indices, strict=True)])
+        for layer in model.layers
+    ]
     clip_rms = 1.3 * LEARNING_RATE * math.sqrt(run.steps) * (0.8 if run.noise else 1.25)
     layers = measure_sensitivities(Model(directory), replies[:16])
 
     def gather_sensitivities(is_by_tensor):
-        parts = [(item.mean().expand(len(index)) if is_by_tensor else item.flatten()[index]) for layer in layers for item, index in zip(layer, indices, strict=True)]
+        parts = [
+            (item.mean().expand(len(index)) if is_by_tensor else item.flatten()[index])
+            for layer in layers
+            for item, index in zip(layer, indices, strict=True)
+        ]
         return torch.cat(parts).view(LAYER_COUNT, -1)
 
     relative = gather_sensitivities(run.granularity == "tensor")
     relative /= relative.median()
-    rates, client_factors = (relative.pow(-power).clamp(max=run.max_factor) for power in (run.server_power, run.client_power))
+    rates, client_factors = (
+        relative.pow(-power).clamp(max=run.max_factor) for power in (run.server_power, run.client_power)
+    )
     rates[:, sum(counts[:7]) :] *= run.vector_rate
     variance = 1 + (run.passes - 1) * (1 - run.correlation) / (1 + run.correlation)
-    unit_damage = (rates.square() * gather_sensitivities(False)).sum().item() / share * variance * (run.noise * clip_rms) ** 2 / 2
+    unit_damage = (
+        (rates.square() * gather_sensitivities(False)).sum().item()
+        / share
+        * variance
+        * (run.noise * clip_rms) ** 2
+        / 2
+    )
     block_rate = math.sqrt(run.damage / unit_damage) if run.damage else run.block_rate
     rates *= block_rate / share
-    print(f"# block_rate {block_rate:.3f}, damage {unit_damage * block_rate**2:.3f}", file=sys.stderr, flush=True)
+    print(
+        f"# block_rate {block_rate:.3f}, damage {unit_damage * block_rate**2:.3f}",
+        file=sys.stderr,
+        flush=True,
+    )
     signals, damages = torch.zeros(2, run.passes, LAYER_COUNT, 9)
     start_seconds, losses, pending = time.time(), {}, []
 
@@ -279,18 +347,24 @@ def run_job(text, directory, data):
         return [generator.choice(chat) for chat in generator.choices(chats, k=run.steps)]
 
     def draw_noise(layer, pass_index):
-        return torch.from_numpy(np.random.default_rng([run.seed, layer, pass_index]).standard_normal(sum(counts), np.float32))
+        return torch.from_numpy(
+            np.random.default_rng([run.seed, layer, pass_index]).standard_normal(sum(counts), np.float32)
+        )
 
     def write_pending():
         while pending:
             layer = pending.pop()
-            for weight, index, values in zip(model.layers[layer], indices, masters[layer].split(counts), strict=True):
+            for weight, index, values in zip(
+                model.layers[layer], indices, masters[layer].split(counts), strict=True
+            ):
                 weight.view(-1)[index] = values.to(DTYPE)
 
     for number in range(run.passes * LAYER_COUNT):
         pass_index, layer = number // LAYER_COUNT, order[number % LAYER_COUNT]
         groups = [
-            train_clients(run, model, layer, indices, [draw_examples() for _ in range(min(8, run.clients - first))])
+            train_clients(
+                run, model, layer, indices, [draw_examples() for _ in range(min(8, run.clients - first))]
+            )
             for first in range(0, run.clients, 8)
         ]
         updates, gradients = (torch.cat([group[index] for group in groups]) for index in (0, 1))
@@ -300,9 +374,15 @@ def run_job(text, directory, data):
         mean = updates.clamp_(-run.value_limit * clip_rms, run.value_limit * clip_rms).mean(0)
         token_count = sum(group[3] for group in groups)
         # Each client's gradient against the other clients' updates: an estimate for a large cohort.
-        products = -(gradients * (mean * run.clients - updates)).sum(0) / (run.clients - 1) / token_count / share
+        products = (
+            -(gradients * (mean * run.clients - updates)).sum(0) / (run.clients - 1) / token_count / share
+        )
         signals[pass_index, layer] = torch.stack([part.sum() for part in products.split(counts)])
-        damages[pass_index, layer] = torch.stack([part.sum() for part in sum(group[2] for group in groups).split(counts)]) / token_count / share
+        damages[pass_index, layer] = (
+            torch.stack([part.sum() for part in sum(group[2] for group in groups).split(counts)])
+            / token_count
+            / share
+        )
         if run.noise:
             weight = 1 / math.sqrt(1 - run.correlation**2)
             noise = draw_noise(layer, pass_index) * (weight if pass_index < run.passes - 1 else 1)
@@ -321,7 +401,13 @@ def run_job(text, directory, data):
         elif number in (0, 5):
             print(f"# round {number + 1} {time.time() - start_seconds:.0f} s", file=sys.stderr, flush=True)
     drift = round(model.compute_drift(Model(directory), replies), 3)
-    result = {"run": text, "losses": losses, "drift": drift, "block_rate": round(block_rate, 3), "seconds": round(time.time() - start_seconds)}
+    result = {
+        "run": text,
+        "losses": losses,
+        "drift": drift,
+        "block_rate": round(block_rate, 3),
+        "seconds": round(time.time() - start_seconds),
+    }
     print(json.dumps(result | {"signals": signals.tolist(), "damages": damages.tolist()}), flush=True)
 
 

@@ -18,7 +18,10 @@ def encode_dialogues(encoder, dialogues):
     with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
         file.writelines(json.dumps({"messages": messages}) + "\n" for messages in dialogues)
         file.flush()
-        return [[convert_example(item) for item in encoder.encode_chats([chat])] for chat in read_chats(Path(file.name))]
+        return [
+            [convert_example(item) for item in encoder.encode_chats([chat])]
+            for chat in read_chats(Path(file.name))
+        ]
 
 
 def convert_example(example):
@@ -28,7 +31,12 @@ def convert_example(example):
 if __name__ == "__main__":
     dialogue_path, model_directory, output_path = map(Path, sys.argv[1:])
     encoder = load_encoder(model_directory, 128)
-    services = [encode_dialogues(encoder, items) for items in json.loads(gzip.decompress(dialogue_path.read_bytes())).values()]
+    services = [
+        encode_dialogues(encoder, items)
+        for items in json.loads(gzip.decompress(dialogue_path.read_bytes())).values()
+    ]
     held_out = [example for chats in services for _ in range(5) for example in chats.pop()]
     baseline = record_baseline(load_causal_model(model_directory, torch.bfloat16), encoder, GENERAL_PROMPTS)
-    torch.save((services, held_out, [convert_example(reply.example) for reply in baseline.replies]), output_path)
+    torch.save(
+        (services, held_out, [convert_example(reply.example) for reply in baseline.replies]), output_path
+    )
