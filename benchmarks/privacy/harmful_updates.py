@@ -5,28 +5,28 @@ python -m benchmarks.privacy.harmful_updates
 
 import itertools
 import math
-import secrets
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
-from fedlap.aggregation.stripes import list_stripes
+from msgspec.structs import replace
 
-from benchmarks.privacy.parties import Parties
-from fedlap.aggregation.masked_format import (
-    BLINDING_WORD_COUNT,
-    HEADER_SIZE_BYTES,
-    PREFIX_SIZE_BYTES,
-    count_rows,
-)
+from benchmarks.quality.parties import Parties, plan_masking, run_range_check
+from fedlap.aggregation.masked_format import FIRST_VALUE_WORD, HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
 from fedlap.codec.ring import gather_words, pack_words
+from fedlap.codec.stripes import get_block_values
+from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout
-from fedlap.protocol.privacy import ROW_PARAMETERS, STRIPE_COUNT, STRIPE_WIDTH
 
 CLIENT_COUNT, ROUND_COUNT, STEP_COUNT, BATCH_SIZE, LEARNING_RATE, SEEDS = 99, 40, 20, 8, 3e-3, (1, 2, 3)
 SHAPES = ((17, 64), (65, 16))  # The last row of each is the bias.
 # A harmful masked update's RMS over the clipping limit. At 4, every value is at its own limit.
 RMS_FACTORS = (2.0, 2.5, 3.0, 4.0)
+SCHEMES = {
+    "plain": {"secure_aggregation": False},
+    "no noise": {},
+    "epsilon 8": {"privacy_epsilon": 8, "fleet_size": 10 * CLIENT_COUNT},
+}
 
 
 def append_ones(values):
@@ -55,81 +55,87 @@ def train_clients(blocks, block, generator):
     return (copies[block] - blocks[block]).reshape(CLIENT_COUNT, -1)
 
 
-def encode_harmful_update(parties, terms, direction, rms_factor):
+def encode_harmful_update(parties, number, direction, rms_factor, generator):
     job, masking = parties.job, parties.job.masking
+    direction = direction / np.sqrt(np.mean(direction**2))
     if masking is None:
-        return parties.encode_update(
-            terms, direction * 0.98 * job.max_update_rms / np.sqrt(np.mean(direction**2))
-        )
+        return parties.encode_update(number, direction * 0.98 * job.max_update_rms, generator)
     # A tiny clip_level removes the blinding, whose allowance then goes to the values.
-    payload = parties.encode_update(terms, 0 * direction, clip_level=1e-6)
-    rows = np.resize(
-        np.pad(direction, (0, -direction.size % ROW_PARAMETERS)),
-        (count_rows(direction.size), STRIPE_COUNT, STRIPE_WIDTH),
-    )
-    values = rows[:, list_stripes(terms.first_stripe, masking.max_stripes)].reshape(-1)
-    levels = np.rint(values * rms_factor * masking.clip_level / np.sqrt(np.mean(values**2))).astype(np.int64)
+    unblinded_job = replace(job, masking=replace(masking, clip_level=1e-6))
+    payload = Parties(unblinded_job).encode_update(number, 0 * direction, generator)
+    values = get_block_values(job, job.get_block(number)).arrange_for_upload(direction, job.stripe_count)
     packed, bits = bytes(payload[PREFIX_SIZE_BYTES:]), masking.ring_bits
     words = gather_words(packed, np.arange(8 * len(packed) // bits), bits).astype(parties.scheme.sum_dtype)
-    words[BLINDING_WORD_COUNT:][: levels.size] += levels.astype(words.dtype)
+    words[FIRST_VALUE_WORD:] += (
+        np.rint(values * rms_factor * masking.clip_level).astype(np.int64).astype(words.dtype)
+    )
     return payload[:PREFIX_SIZE_BYTES] + pack_words(words, bits)
 
 
-def create_payload(parties, terms, delta, attack, rms_factor):
+def create_payload(parties, number, delta, attack, rms_factor, generator):
+    if attack in ("sign-flipped", "constant"):
+        direction = -delta if attack == "sign-flipped" else np.ones_like(delta)
+        return encode_harmful_update(parties, number, direction, rms_factor, generator)
+    payload = parties.encode_update(number, delta, generator)
     if attack == "random bytes":
-        payload = parties.encode_update(terms, delta)
         offset = HEADER_SIZE_BYTES if parties.job.masking is None else PREFIX_SIZE_BYTES
-        return payload[:offset] + secrets.token_bytes(len(payload) - offset)
-    if attack == "honest":
-        return parties.encode_update(terms, delta)
-    return encode_harmful_update(
-        parties, terms, -delta if attack == "sign-flipped" else 1 + 0 * delta, rms_factor
-    )
+        payload[offset:] = generator.bytes(len(payload) - offset)
+    return payload
 
 
-def run_job(is_masked, attack, harmful_count, rms_factor, seed):
+def is_accepted(parties, number, payload, generator):
+    try:
+        parties.validate_update(number, payload)
+    except InvalidUpdateError:
+        return False
+    if parties.job.masking is None:
+        return True
+    query, mask_sample = run_range_check(payload, generator)
+    return mask_sample.is_in_range(query, parties.job.masking.clip_level)
+
+
+def run_job(scheme, attack, harmful_count, rms_factor, seed):
     """Return the final loss, and the share of the harmful updates that was refused."""
     generator = np.random.default_rng(seed)
     blocks = [generator.uniform(-1, 1, shape) / math.sqrt(shape[0] - 1) for shape in SHAPES]
     layouts = tuple(BlockLayout("block", values.size, ()) for values in blocks)
     spec = JobSpec(
+        seed=seed,
         rounds=ROUND_COUNT,
         clients_per_round=CLIENT_COUNT,
         local_steps=STEP_COUNT,
         batch_size=BATCH_SIZE,
         learning_rate=LEARNING_RATE,
-        secure_aggregation=is_masked,
+        **SCHEMES[scheme],
     )
-    parties, refused_count = (
-        Parties(create_descriptor("job", spec, ModelLayout("", "bfloat16", 0.11, layouts))),
-        0,
-    )
-    for number, block in enumerate(parties.job.schedule, start=1):
-        updates = []
-        for index, delta in enumerate(train_clients(blocks, block, generator)):
-            terms = parties.get_terms(number, index)
-            payload = create_payload(
-                parties, terms, delta, attack if index < harmful_count else "honest", rms_factor
+    job = plan_masking(create_descriptor("job", spec, ModelLayout("", "bfloat16", 0.11, layouts)))
+    parties, refused_count = Parties(job), 0
+    for number, block in enumerate(job.schedule, start=1):
+        payloads = [
+            create_payload(
+                parties, number, delta, attack if index < harmful_count else "honest", rms_factor, generator
             )
-            if contribution := parties.check_update(terms, payload):
-                updates.append((payload, contribution))
-        refused_count += CLIENT_COUNT - len(updates)
-        blocks[block] += parties.release_mean(number, updates).reshape(SHAPES[block])
+            for index, delta in enumerate(train_clients(blocks, block, generator))
+        ]
+        payloads = [payload for payload in payloads if is_accepted(parties, number, payload, generator)]
+        refused_count += CLIENT_COUNT - len(payloads)
+        mean = parties.release_mean(number, payloads, len(payloads))
+        blocks[block] += job.server_learning_rate * mean.reshape(SHAPES[block])
     errors = run_model(blocks, np.random.default_rng(0).standard_normal((4096, 16)))[1]
     return np.mean(errors**2), refused_count / max(harmful_count * ROUND_COUNT, 1)
 
 
 def main() -> None:
     cases = [("honest", 0), ("random bytes", 1), *itertools.product(("sign-flipped", "constant"), (1, 5))]
-    print("updates attack       clients  RMS factor  final loss (min-max of the seeds)  refused")
+    print("updates   attack       clients  RMS factor  final loss (min-max of the seeds)  refused")
     with ProcessPoolExecutor(len(SEEDS)) as executor:
-        for is_masked, (attack, count) in itertools.product((False, True), cases):
-            has_factor = is_masked and attack in ("sign-flipped", "constant")
+        for scheme, (attack, count) in itertools.product(SCHEMES, cases):
+            has_factor = scheme != "plain" and attack in ("sign-flipped", "constant")
             for factor in RMS_FACTORS if has_factor else (math.nan,):
-                runs = [executor.submit(run_job, is_masked, attack, count, factor, seed) for seed in SEEDS]
+                runs = [executor.submit(run_job, scheme, attack, count, factor, seed) for seed in SEEDS]
                 losses, refused_shares = np.array([run.result() for run in runs]).T
                 print(
-                    f"{'masked' if is_masked else 'plain':7} {attack:12} {count:7} {factor:11.1f}  "
+                    f"{scheme:9} {attack:12} {count:7} {factor:11.1f}  "
                     f"{losses.mean():.5f} ({losses.min():.5f}-{losses.max():.5f})",
                     f"{refused_shares.mean():16.0%}",
                     flush=True,

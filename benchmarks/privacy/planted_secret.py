@@ -1,227 +1,212 @@
-"""Rank of a planted six-digit code among candidates, from what each party receives in a round of SmolLM2.
+"""Rank of a planted six-digit code among candidates, from all that each party receives in a private job.
 
-    python -m benchmarks.privacy.planted_secret TRAIN.jsonl
+    python -m benchmarks.privacy.planted_secret DIALOGUES.json.gz --clients 2000
 
-The observer knows the model, the sentence and typical updates, but neither the code nor the client's other
-chats. It scores a candidate by the product of what it sees with a filter made from the candidate's gradient.
-Each row reports the best of three filters, so chance is slightly above 0.5.
+Each target client trains the code, with its few other chats, in every round that its budget pays for. The
+observer knows the versions, the sentence and other clients' chats. Its filter for a candidate is the update
+that those clients would send if they held the candidate, which is the best one when noise dominates.
 """
 
 import argparse
-import json
+import itertools
 import math
+import os
 import tempfile
 from pathlib import Path
+from statistics import NormalDist
 
 import numpy as np
 import torch
-from fedlap.aggregation.stripes import list_stripes
-from msgspec.structs import replace
 
-from benchmarks.privacy.parties import Parties
-from benchmarks.quality import Experiment, Settings
+from benchmarks.quality.parties import Parties, open_mask_seed, run_range_check
+from benchmarks.quality.server import DEFAULT_MODEL, Dialogues, Server, write_chats
+from benchmarks.quality.workers import Worker, WorkerPool, create_working_copy
+from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
 from fedlap.aggregation.keystream import sample_words
-from fedlap.aggregation.masked import compute_noise_deviation
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, PREFIX_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.range_check import SAMPLE_COUNT, create_range_query, draw_samples, sample_mask
-from fedlap.codec.ring import centre_words, gather_words
+from fedlap.aggregation.masked_format import (
+    BLINDING_WORD_COUNT,
+    FIRST_VALUE_WORD,
+    PREFIX_SIZE_BYTES,
+    MaskedHeader,
+)
+from fedlap.aggregation.noise import compute_draw_deviation
+from fedlap.aggregation.range_check import SAMPLE_COUNT, draw_samples
+from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
+from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.privacy import STRIPE_COUNT, STRIPE_WIDTH
-from fedlap.training.chat_formats import parse_chat
-from fedlap.training.chats import ChatFile, list_client_ids, read_chats
-from fedlap.training.dataset import ClientDataset
+from fedlap.training.update_rules import create_update_rule
 
-BLOCK, COHORT_SIZE, CANDIDATE_COUNT, TRIAL_COUNT, OTHER_COUNT = 15, 2000, 200, 16, 64
-UPLOAD_DRAW_COUNT, SUM_DRAW_COUNT = 40, 400
-# Added to the other clients' row and column covariances. The first suits a sum of clients, the last noise.
-RIDGES = (0.01, 1.0, 1e4)
+# Every candidate is the code of one trial, and trial i has the other chats of target i mod TARGET_COUNT.
+CANDIDATE_COUNT, TARGET_COUNT, BACKGROUND_COUNT = 96, 16, 8
+UPLOAD_DRAW_COUNT, SUM_DRAW_COUNT = 6, 2000
+FLEET_FACTOR = 10
 
 
-def create_record(code: str) -> bytes:
-    texts = {"user": "What is the code for my front door?", "assistant": f"Your door code is {code}."}
-    return json.dumps(
-        {"messages": [{"role": role, "content": text} for role, text in texts.items()]}
-    ).encode()
+def create_chat(code):
+    texts = {"user": "What is the code for my front door?", "assistant": f"Your door code is {code:06d}."}
+    return [{"role": role, "content": text} for role, text in texts.items()]
 
 
-class Recorder:
-    """Produces the block's real updates and the candidates' gradients."""
+def iterate_affordable_rounds(job):
+    cost = 0.0
+    for number in range(1, job.spec.rounds + 1):
+        cost += compute_round_cost(job, ((1, number - 1),) if number > 1 else (), number)
+        if cost > compute_max_cost(job.guarantee.epsilon):
+            return
+        yield number
 
-    def __init__(self, train_path: Path, directory: Path) -> None:
-        spec = JobSpec(rounds=30, clients_per_round=COHORT_SIZE, secure_aggregation=False)
-        self.experiment = Experiment(Settings(population=1), spec, train_path, directory)
-        self._directory = directory
-        self._tensors = self.experiment.job.layout.blocks[BLOCK].tensors
 
-    def split_block(self, values: torch.Tensor) -> dict[str, torch.Tensor]:
-        parts = values.split([math.prod(tensor.shape) for tensor in self._tensors])
-        return {
-            tensor.name: part.view(tensor.shape) for tensor, part in zip(self._tensors, parts, strict=True)
-        }
+def compute_updates(job, block, gradients):
+    """Return the shipped trainer's update for each summed gradient."""
+    working_copy, updates = create_working_copy(job, block), []
+    for gradient in gradients:
+        rule = create_update_rule(job, block, None, working_copy)
+        working_copy.gradient.copy_(torch.from_numpy(gradient))
+        rule.apply_gradient(1.0)
+        updates.append(rule.compute_update().numpy())
+    return np.array(updates)
 
-    def train_update(self, records: list[bytes], seed: int) -> np.ndarray:
-        trainer, path = self.experiment.trainer, self._directory / f"{seed}.jsonl"
-        path.write_bytes(b"\n".join(records) + b"\n")
-        trainer.dataset = ClientDataset(ChatFile(path), self.experiment.encoder)
-        trainer.start_round(BLOCK, seed)
-        for _ in range(self.experiment.spec.local_steps):
-            trainer.train_step()
-        return trainer.finish_round().delta
 
-    def compute_gradient(self, code: str) -> np.ndarray:
-        block = torch.tensor(self.experiment.initial_blocks[BLOCK]).view(torch.bfloat16).float()
-        values = {name: part.requires_grad_() for name, part in self.split_block(block).items()}
-        examples = list(self.experiment.encoder.encode_chats([parse_chat(create_record(code), 1)]))
-        self.experiment.trainer.model.accumulate_gradients(examples, values)
-        return torch.cat([part.grad.flatten() for part in values.values()]).numpy()
+def receive_upload(payload, generator):
+    """Return what an aggregator, the key holders and both together see of the values, in upload order."""
+    header = MaskedHeader.parse(payload)
+    indices, bits = FIRST_VALUE_WORD + np.arange(header.value_word_count), header.ring_bits
+    words = gather_words(payload[PREFIX_SIZE_BYTES:], indices, bits)
+    mask = sample_words(open_mask_seed(payload), indices, get_word_dtype(bits))
+    query, mask_sample = run_range_check(payload, generator)
+    sums, _ = mask_sample.unmask_query(query)
+    # The transpose of the sampling gives each sampled word its sum, with its sign.
+    draws, sample_indices = draw_samples(header, query.seed, 0, SAMPLE_COUNT)
+    terms = np.where(draws & 128, 1, -1) * sums[draws % BLINDING_WORD_COUNT]
+    sampled = np.bincount(sample_indices - FIRST_VALUE_WORD, terms, indices.size)
+    return np.array([centre_words(words, bits), sampled, centre_words(words - mask, bits)], np.float32)
 
-    def create_filters(self, gradients: np.ndarray, updates: np.ndarray, ridge: float) -> np.ndarray:
-        """Return, per candidate, what distinguishes its step, whitened against `updates`."""
-        filters = torch.from_numpy(gradients.mean(0) - gradients)
-        offset = 0
-        for tensor in self._tensors:
-            part = slice(offset, offset := offset + math.prod(tensor.shape))
-            if len(tensor.shape) < 2:
-                filters[:, part] = 0
-                continue
-            matrices = torch.from_numpy(updates[:, part]).reshape(-1, *tensor.shape)
-            row_factor, column_factor = (
-                torch.linalg.inv(covariance / covariance.diag().mean() + ridge * torch.eye(len(covariance)))
-                for covariance in (
-                    sum(item @ item.T for item in matrices),
-                    sum(item.T @ item for item in matrices),
-                )
+
+class Observer:
+    """Scores are linear in the updates, so it keeps only their inner products over the rounds."""
+
+    def __init__(self, job, generator):
+        self._job, self._generator = job, generator
+        self._gram = 0.0
+        """Of the filters, the trials' updates and the background's, after the noise is decorrelated."""
+        self._earlier_rows = {}
+        self._upload_scores = np.zeros((3, CANDIDATE_COUNT, UPLOAD_DRAW_COUNT, CANDIDATE_COUNT))
+
+    def record_round(self, number, background, targets, candidates):
+        """The arrays hold the summed gradients of each client's chats, and of each candidate's chat."""
+        job, block = self._job, self._job.get_block(number)
+        masking, trained = job.masking, get_block_values(job, block)
+
+        def convert_to_levels(updates):
+            levels = np.array([trained.arrange_for_upload(update, job.stripe_count) for update in updates])
+            return (levels / np.float32(masking.scale)).clip(-masking.max_level, masking.max_level)
+
+        expected = sum(
+            convert_to_levels(compute_updates(job, block, item + candidates)) for item in background
+        )
+        expected /= BACKGROUND_COUNT
+        filters, others = (
+            expected - expected.mean(0),
+            convert_to_levels(compute_updates(job, block, background)),
+        )
+        updates = compute_updates(job, block, np.resize(targets, candidates.shape) + candidates)
+        rows = np.concatenate(
+            (filters, convert_to_levels(updates) - expected.mean(0), others - others.mean(0))
+        )
+        earlier_rows = self._earlier_rows.get(block, np.zeros_like(rows))
+        products = rows @ (rows / 2 + earlier_rows).T
+        self._gram += np.float64(products + products.T)
+        self._earlier_rows[block] = job.guarantee.noise_correlation * (earlier_rows + rows)
+        for trial, update in enumerate(updates):
+            payloads = [
+                Parties(job).encode_update(number, update, self._generator) for _ in range(UPLOAD_DRAW_COUNT)
+            ]
+            views = np.stack([receive_upload(payload, self._generator) for payload in payloads], 1)
+            views[2] -= expected.mean(0)
+            self._upload_scores[:, trial] += (views.reshape(-1, views.shape[2]) @ filters.T).reshape(
+                3, UPLOAD_DRAW_COUNT, -1
             )
-            # Adam divides each matrix by about the RMS of its gradients.
-            steps = filters[:, part].reshape(-1, *tensor.shape) / float(
-                np.sqrt(np.mean(gradients[:8, part] ** 2))
-            )
-            filters[:, part] = (row_factor @ steps @ column_factor).flatten(1) * (1 + ridge) ** 2
-        return filters.numpy()
+
+    def print_results(self):
+        job, count, shape = self._job, CANDIDATE_COUNT, (CANDIDATE_COUNT, SUM_DRAW_COUNT)
+        filter_gram, own_scores, other_scores = np.split(self._gram[:, :count], [count, 2 * count])
+        deviation = compute_draw_deviation(job.masking, job.count_parameters(1))
+        noise = deviation * self._generator.multivariate_normal(
+            np.zeros(count), filter_gram, shape, check_valid="ignore"
+        )
+        # The other clients are Gaussian, with the background's covariance and a known mean.
+        cohort = self._generator.standard_normal((*shape, BACKGROUND_COUNT)) @ other_scores
+        cohort *= math.sqrt((job.spec.clients_per_round - 1) / (BACKGROUND_COUNT - 1))
+        for view, scores in {
+            "The operator: the masked uploads": self._upload_scores[0],
+            "The operator: the sums": own_scores[:, None] + cohort + noise,
+            "The same, and all other updates": own_scores[:, None] + noise,
+            "The key holders: the range checks": self._upload_scores[1],
+            "Control: the sums without noise": own_scores[:, None] + cohort,
+            "Control: the unmasked uploads": self._upload_scores[2],
+        }.items():
+            scores = scores / np.sqrt(filter_gram.diagonal())
+            ranks = (scores >= scores.diagonal(0, 0, 2).T[..., None]).sum(2)
+            print_areas(view, 1 - (ranks.mean(1) - 1) / (count - 1), f"first in {np.mean(ranks == 1):.1%}")
+        print_areas("Any observer of the sums: the limit", self._compute_best_areas(deviation))
+
+    def _compute_best_areas(self, deviation):
+        """An observer that knows all other chats picks the nearer of two codes' updates."""
+        gram, areas = self._gram[CANDIDATE_COUNT:, CANDIDATE_COUNT:], []
+        for first in range(CANDIDATE_COUNT):
+            second = (first + TARGET_COUNT) % CANDIDATE_COUNT
+            distance = math.sqrt(gram[first, first] + gram[second, second] - 2 * gram[first, second])
+            areas.append(NormalDist().cdf(distance / deviation / 2))
+        return np.array(areas)
 
 
-class Views:
-    """What the parties receive of one client's update, in the coordinates that the client sends."""
-
-    def __init__(self, recorder: Recorder) -> None:
-        job = recorder.experiment.job
-        self._round = job.schedule.index(BLOCK) + 1
-        self._plain = Parties(job)
-        self._masked = Parties(replace(job, spec=replace(job.spec, secure_aggregation=True)))
-        self.masking, self._terms = self._masked.job.masking, self._masked.get_terms(self._round, 0)
-        self.noise_deviation = compute_noise_deviation(self.masking, job.count_parameters(self._round))
-        indices = np.arange(job.count_parameters(self._round))
-        order = np.argsort(list_stripes(self._terms.first_stripe, STRIPE_COUNT))[
-            indices // STRIPE_WIDTH % STRIPE_COUNT
-        ]
-        rows = indices // (STRIPE_COUNT * STRIPE_WIDTH)
-        is_sent = order < self.masking.max_stripes
-        self.sent_indices = indices[is_sent]
-        self._word_indices = (
-            (rows * self.masking.max_stripes + order) * STRIPE_WIDTH + indices % STRIPE_WIDTH
-        )[is_sent]
-
-    def decode_plain_upload(self, delta: np.ndarray) -> np.ndarray:
-        terms = self._plain.get_terms(self._round, 0)
-        payload = self._plain.encode_update(terms, delta)
-        return self._plain.release_mean(self._round, [(payload, self._plain.check_update(terms, payload))])
-
-    def receive_upload(self, delta: np.ndarray) -> dict[str, np.ndarray]:
-        payload, bits = self._masked.encode_update(self._terms, delta), self.masking.ring_bits
-        header, mask_seed = MaskedHeader.parse(payload), self._masked.open_mask_seed(payload)
-        word_indices = BLINDING_WORD_COUNT + self._word_indices
-        words = gather_words(payload[PREFIX_SIZE_BYTES:], word_indices, bits)
-        query = create_range_query(payload, "0" * 64)
-        sums, _ = sample_mask(header, query.seed, mask_seed).unmask_query(query)
-        # The transpose of the sampling gives each sampled word its sum, with its sign.
-        draws, sample_indices = draw_samples(header, query.seed, 0, SAMPLE_COUNT)
-        terms = np.where(draws & 128, 1, -1) * sums[draws % BLINDING_WORD_COUNT]
-        mask = sample_words(mask_seed, word_indices, self._masked.scheme.sum_dtype)
-        return {
-            "aggregator": centre_words(words, bits).astype(np.float32),
-            "key holders": np.bincount(sample_indices, terms, word_indices.max() + 1)[word_indices].astype(
-                np.float32
-            ),
-            "both": centre_words(words - mask, bits).astype(np.float32),
-        }
+def print_areas(view, areas, suffix=""):
+    """Trials of one target share its chats, so the standard error is that of the targets' means."""
+    means = areas.reshape(-1, TARGET_COUNT).mean(0)
+    print(f"{view:38} AUC {means.mean():.3f} +- {means.std(ddof=1) / math.sqrt(TARGET_COUNT):.3f} {suffix}")
 
 
-def normalise_rows(filters: np.ndarray) -> np.ndarray:
-    return filters / np.linalg.norm(filters, axis=1, keepdims=True)
-
-
-def measure_ranks(scores: np.ndarray, true_indices: np.ndarray) -> tuple[float, float, float]:
-    """Return the AUC, its standard error and the share of first ranks. Axes: trial, draw, candidate."""
-    ranks = (scores >= np.take_along_axis(scores, true_indices[:, None, None], 2)).sum(2)
-    areas = 1 - (ranks.mean(1) - 1) / (CANDIDATE_COUNT - 1)
-    return areas.mean(), areas.std(ddof=1) / math.sqrt(len(areas)), np.mean(ranks == 1)
-
-
-def score_views(views, filters, targets, other_levels, generator) -> dict[str, np.ndarray]:
-    """Scores are linear in an update, so the other clients and the noise are added to the scores."""
-    plain_scores = np.array([normalise_rows(filters) @ views.decode_plain_upload(delta) for delta in targets])
-    filters = normalise_rows(filters[:, views.sent_indices])
-    scores = {party: [] for party in ("aggregator", "key holders", "both")}
-    for delta in targets:
-        uploads = [views.receive_upload(delta) for _ in range(UPLOAD_DRAW_COUNT)]
-        for party, trials in scores.items():
-            trials.append(np.array([upload[party] for upload in uploads]) @ filters.T)
-    own_scores, shape = np.array(scores["both"])[:, :1], (len(targets), SUM_DRAW_COUNT)
-    # The rest of the stripes' clients are Gaussian with the real clients' covariance and a known mean.
-    other_scores = (other_levels - other_levels.mean(0)) @ filters.T
-    stripe_count = COHORT_SIZE * views.masking.max_stripes // STRIPE_COUNT
-    cohort = generator.standard_normal((*shape, len(other_scores))) @ other_scores
-    cohort *= math.sqrt((stripe_count - 1) / (len(other_scores) - 1))
-    noise = generator.multivariate_normal(
-        np.zeros(len(filters)), filters @ filters.T, shape, check_valid="ignore"
+def observe_job(arguments, directory):
+    generator, dialogues = np.random.default_rng(1), Dialogues(arguments.dialogues)
+    spec = JobSpec(
+        rounds=300,
+        clients_per_round=arguments.clients,
+        fleet_size=FLEET_FACTOR * arguments.clients,
+        privacy_epsilon=8,
     )
-    noise *= views.noise_deviation
-    return {
-        "A plain 4-bit upload": plain_scores[:, None],
-        "An aggregator: the masked upload": np.array(scores["aggregator"]),
-        "The key holders: the range check": np.array(scores["key holders"]),
-        "Both, colluding: the unmasked stripes": np.array(scores["both"]),
-        "A version, without noise": own_scores + cohort,
-        "A version, with the default noise": own_scores + cohort + noise,
-        "The same, with all other updates known": own_scores + noise,
-    }
+    server = Server(arguments.model, spec, directory)
+    job, observer = server.job, Observer(server.job, generator)
+    chats = [dialogues.draw_chats(generator, arguments.chats) for _ in range(BACKGROUND_COUNT + TARGET_COUNT)]
+    chats += [[create_chat(code)] for code in generator.choice(10**6, CANDIDATE_COUNT, replace=False)]
+    held_out_path = write_chats(directory / "held_out.jsonl", dialogues.held_out_chats)
+    numbers = list(itertools.islice(iterate_affordable_rounds(job), arguments.max_rounds))
+    print(
+        f"Noise multiplier {job.masking.noise_multiplier:.3g}, {job.stripe_count} stripes, {len(numbers)} rounds",
+        flush=True,
+    )
+    with WorkerPool(arguments.processes, job, directory, server.blocks, held_out_path) as workers:
+        for number in numbers:
+            block, parties = job.get_block(number), Parties(job)
+            gradients = np.array(workers.map_clients(Worker.compute_gradient, number, chats))
+            background, targets, candidates = np.split(gradients, [BACKGROUND_COUNT, -CANDIDATE_COUNT])
+            observer.record_round(number, background, targets, candidates)
+            updates = compute_updates(job, block, background)
+            payloads = [parties.encode_update(number, update, generator) for update in updates]
+            server.apply_mean(block, parties.release_mean(number, payloads, arguments.clients))
+            workers.call_all(Worker.write_block, block, server.blocks[block])
+    observer.print_results()
 
 
-def main() -> None:
+def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("train", type=Path, help="chats with client ids")
-    train_path, generator = parser.parse_args().train, np.random.default_rng(1)
-    clients = {client_id: [] for client_id in generator.permutation(list_client_ids(train_path))}
-    for chat in read_chats(train_path):
-        clients[chat.client_id].append(chat.record)
-    records = list(clients.values())
-    codes = [f"{code:06d}" for code in generator.choice(10**6, CANDIDATE_COUNT, replace=False)]
-    true_indices = generator.choice(CANDIDATE_COUNT, TRIAL_COUNT, replace=False)
+    parser.add_argument("dialogues", type=Path, help=Dialogues.__doc__)
+    parser.add_argument("--clients", type=int, default=2000, help="clients per round")
+    parser.add_argument("--chats", type=int, default=8, help="a client's chats beside the code")
+    parser.add_argument("--max-rounds", type=int)
+    parser.add_argument("--model", default=DEFAULT_MODEL)
+    parser.add_argument("--processes", type=int, default=min(os.cpu_count(), 8))
     with tempfile.TemporaryDirectory() as directory:
-        recorder = Recorder(train_path, Path(directory))
-        others = np.array(
-            [recorder.train_update(item, seed) for seed, item in enumerate(records[:OTHER_COUNT])]
-        )
-        # A client with no more chats than steps trains on all of them, so its round includes the code once.
-        small_clients = (
-            item for item in records[OTHER_COUNT:] if len(item) < recorder.experiment.spec.local_steps
-        )
-        targets = [
-            recorder.train_update([create_record(codes[index]), *item], OTHER_COUNT + trial)
-            for trial, (index, item) in enumerate(zip(true_indices, small_clients, strict=False))
-        ]
-        gradients = np.array([recorder.compute_gradient(code) for code in codes])
-    views, results = Views(recorder), {}
-    fitted, held_out = np.split(others, 2)
-    other_levels = np.array([views.receive_upload(delta)["both"] for delta in held_out])
-    for ridge in RIDGES:
-        filters = recorder.create_filters(gradients, fitted, ridge)
-        for view, scores in score_views(views, filters, targets, other_levels, generator).items():
-            results.setdefault(view, []).append((*measure_ranks(scores, true_indices), ridge))
-    print(f"Noise multiplier {views.masking.noise_multiplier:.3g}; chance is AUC 0.5 and 0.5% first")
-    for view, rows in results.items():
-        area, error, first_share, ridge = max(rows)
-        print(f"{view:42} AUC {area:.3f} +- {error:.3f}, first in {first_share:.1%} (ridge {ridge:g})")
+        observe_job(parser.parse_args(), Path(directory))
 
 
 if __name__ == "__main__":

@@ -77,7 +77,7 @@ def iterate_figures(settings, server, dialogues, workers):
         # The trainer holds one chat out.
         chat_count = spec.local_steps * spec.batch_size + 1
         chats = [dialogues.draw_chats(generator, chat_count) for _ in range(trained_count)]
-        payloads, old_bits = workers.train_clients(number, chats), server.blocks[block]
+        payloads, old_bits = workers.map_clients(Worker.train_client, number, chats), server.blocks[block]
         write_blocks()
         server.apply_mean(block, Parties(job).release_mean(number, payloads, update_count))
         unwritten_blocks.append(block)

@@ -1,6 +1,8 @@
 """Processes that each run the shipped trainer, on one core, for a share of a round's clients."""
 
 import contextlib
+import itertools
+import math
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
@@ -19,8 +21,14 @@ from fedlap.training.drift import compute_divergences, record_baseline
 from fedlap.training.general_prompts import GENERAL_PROMPTS
 from fedlap.training.loss import compute_total_loss
 from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.working_copy import WorkingCopy
 
 _worker = None
+
+
+def create_working_copy(job, block):
+    tensors = job.layout.blocks[block].tensors
+    return WorkingCopy({tensor.name: math.prod(tensor.shape) for tensor in tensors}, job.stripe_count)
 
 
 class Worker:
@@ -38,9 +46,15 @@ class Worker:
         self._blocks[block] = bits
         self._trainer.write_block(block, bits)
 
-    def train_clients(self, round_number, chats_by_client):
-        """Return the payload of each client, which trains on its chats."""
-        return [self._train_client(round_number, *item) for item in chats_by_client.items()]
+    def compute_gradient(self, round_number, client, chats):
+        """Return the summed gradient of all of `chats` for the round's trained values."""
+        working_copy = create_working_copy(self._job, self._job.get_block(round_number))
+        self._trainer.model.add_stored_values(working_copy, 1)
+        path = write_chats(self._directory / f"client{client}.jsonl", chats)
+        self._trainer.model.accumulate_gradients(
+            list(self._encoder.encode_chats(read_chats(path))), working_copy
+        )
+        return working_copy.gradient.numpy()
 
     def evaluate_model(self):
         """Return the summed held-out loss and drift, each with its token count."""
@@ -48,7 +62,8 @@ class Worker:
         loss_sum, target_count = compute_total_loss(self._trainer.model.module, self._examples)
         return loss_sum, target_count, divergences.sum().item(), len(divergences)
 
-    def _train_client(self, round_number, client, chats):
+    def train_client(self, round_number, client, chats):
+        """Return the payload of a client that trains on `chats`."""
         job, trainer, block = self._job, self._trainer, self._job.get_block(round_number)
         generator = np.random.default_rng([job.spec.seed, round_number, client])
         path = write_chats(self._directory / f"client{client}.jsonl", chats)
@@ -95,15 +110,11 @@ class WorkerPool(contextlib.ExitStack):
     def call_all(self, method, *arguments):
         return self._run_all(lambda _: (_call_worker, method, *arguments))
 
-    def train_clients(self, round_number, client_chats):
-        """Return the clients' payloads. A client always runs in the same worker."""
-        items, payloads = list(enumerate(client_chats)), [None] * len(client_chats)
-        results = self._run_all(
-            lambda share: (_call_worker, Worker.train_clients, round_number, dict(items[share]))
-        )
-        for share, result in zip(self._shares, results, strict=True):
-            payloads[share] = result
-        return payloads
+    def map_clients(self, method, round_number, client_chats):
+        """Return the result of the Worker's `method` for each client. A client keeps its worker."""
+        pairs = zip(enumerate(client_chats), itertools.cycle(self._executors))
+        futures = [pool.submit(_call_worker, method, round_number, *item) for item, pool in pairs]
+        return [future.result() for future in futures]
 
     def _run_all(self, create_call):
         pairs = zip(self._executors, self._shares, strict=True)

@@ -221,7 +221,7 @@ class Model:
 
 
 def measure_sensitivities(model, examples):
-    """Return the Fisher information per token of each value, as the product of its row's and column's means."""
+    """Return each value's Fisher information per token, as the product of its row's and column's means."""
     weights = [weight.requires_grad_() for layer in model.layers for weight in layer]
     squares, token_count = [torch.zeros(weight.shape) for weight in weights], 0
     torch.manual_seed(0)
@@ -247,7 +247,7 @@ def list_trained_indices(sizes, stripe_count):
 
 
 def train_clients(run, model, layer, indices, client_examples):
-    """Return the clients' updates, their summed gradients, each tensor's squared gradients and the token count."""
+    """Return the clients' updates and gradients, the sum of their squares, and the token count."""
     base, counts = model.layers[layer], [len(item) for item in indices]
 
     def gather_values(tensors):
