@@ -180,10 +180,7 @@ def observe_job(arguments, directory):
     chats += [[create_chat(code)] for code in generator.choice(10**6, CANDIDATE_COUNT, replace=False)]
     held_out_path = write_chats(directory / "held_out.jsonl", dialogues.held_out_chats)
     numbers = list(itertools.islice(iterate_affordable_rounds(job), arguments.max_rounds))
-    print(
-        f"Noise multiplier {job.masking.noise_multiplier:.3g}, {job.stripe_count} stripes, {len(numbers)} rounds",
-        flush=True,
-    )
+    print(f"Noise multiplier {job.masking.noise_multiplier:.3g}, {len(numbers)} rounds", flush=True)
     with WorkerPool(arguments.processes, job, directory, server.blocks, held_out_path) as workers:
         for number in numbers:
             block, parties = job.get_block(number), Parties(job)

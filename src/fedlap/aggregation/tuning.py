@@ -14,7 +14,7 @@ _ADAM_RMS_FACTOR = 1.3
 _NOISELESS_RMS_LIMIT = 1.25
 _NOISY_RMS_LIMIT = 0.8
 # At the best rate the noise adds this loss, as noise_sensitivity predicts it. The real one is about half.
-_TOLERATED_LOSS_NATS = 0.2
+_TOLERATED_LOSS_NATS = 0.23
 # For a model whose sensitivity is unknown: the same noise in units of the clipping RMS, from SmolLM2.
 _TOLERATED_NOISE = 4.0
 # A value may move this many times the mean update, to make up for those that are not trained.
