@@ -77,10 +77,12 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Three collapses under 20,000 clients](overload.md) |
 |  | [20,000 phones on one machine](fleet-scale.md) |
 |  | [Shaping thousands of links](link-shaping.md) |
+|  | [What an emulated client costs](fleet-cost.md) |
 |  | [Comparing with Flower](flower-baseline.md) |
 | Checks | [An audit that fits on disk](audit.md) |
 |  | [The promise check](promise-check.md) |
 |  | [The known faults of release 0.1.0, and the test of each](known-faults.md) |
 |  | [Auditing masked jobs](masked-audit.md) |
+|  | [Auditing noise and budgets without the noise's seed](noise-audit.md) |
 |  | [Partial failures, and records from many hosts](simulated-faults.md) |
 |  | [Review of dependencies and design](review.md) |

@@ -28,7 +28,7 @@ The audit requires the same digests instead.
 
 ## Memory of a phone
 
-A phone took 9 MB in the main job. `experiments/phone_memory.py` shows about 25 kB of heap for an uninvited one, after these changes.
+A phone took 9 MB in the main job. `experiments/phone_memory.py` of commit 364cd10 shows about 25 kB of heap for an uninvited one, after these changes.
 
 | Part | Before | Change |
 |---|---|---|

@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from fedlap.simulation.network.faults import ConnectionCut
+from fedlap.simulation.network.faults import ConnectionCut, SlowLink
 from fedlap.simulation.network.namespaces import (
     Router,
     SegmentCounts,
@@ -21,6 +21,7 @@ from fedlap.simulation.network.shaping import compute_max_segment_count, read_sh
 from fedlap.simulation.scenario.plan import get_worker_network
 
 SIZE_BYTES = 240_000
+SLOW_RATE = 600_000
 SERVER = ("198.18.0.1", 9000)
 # The two addresses share a bucket of the u32 hash.
 UPLINKS = {"240.0.0.1": 800_000, "240.0.1.1": 3_200_000}
@@ -32,7 +33,9 @@ DOWNLINKS = {"240.0.0.1": 3_200_000, "240.0.1.1": 800_000}
 def test_no_transfer_exceeds_its_link_and_a_partition_drops_packets(segment_count):
     command = [*get_isolation_command(), sys.executable, __file__, "router", str(segment_count)]
     output = subprocess.check_output(command)
-    shaped, byte_counts, *cuts = map(json.loads, output.splitlines())
+    shaped, byte_counts, *cuts, unaffected_count, slowed, affected_count = map(
+        json.loads, output.splitlines()
+    )
     for address, durations in shaped.items():
         for seconds, rate in zip(durations, (UPLINKS[address], DOWNLINKS[address]), strict=True):
             burst_bytes = max(0.02 * rate, 2 * 1514)
@@ -42,6 +45,8 @@ def test_no_transfer_exceeds_its_link_and_a_partition_drops_packets(segment_coun
     # The phones open the connections, so a cut of incoming ones drops nothing.
     assert [list(durations) for durations in cuts[::2]] == [["240.0.1.1"], ["240.0.1.1"], list(UPLINKS)]
     assert [packet_count > 0 for packet_count in cuts[1::2]] == [True, True, False]
+    assert unaffected_count == 0 < affected_count
+    assert min(min(durations) for durations in slowed.values()) > 0.95 * SIZE_BYTES / SLOW_RATE
 
 
 def serve_transfers(listener):
@@ -86,6 +91,10 @@ def run_router(segment_count):
             subprocess.run([*command, *arguments], check=True)
             print(cut.count_packets(), flush=True)
             cut.repair_network()
+        for peer, output in (("198.18.0.9", subprocess.DEVNULL), (SERVER[0], None)):
+            link = SlowLink(namespace, [peer], 8 * SLOW_RATE / 1e6)
+            subprocess.run(command, check=True, stdout=output)
+            print(link.count_packets(), flush=True)
 
 
 if __name__ == "__main__":

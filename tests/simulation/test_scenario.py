@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.simulation.faults.schedule import choose_peer_addresses, choose_targets, create_fault_groups
+from fedlap.simulation.network.shaping import compute_max_segment_count
 from fedlap.simulation.prepare import prepare_run
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import load_scenario
@@ -75,6 +76,24 @@ def test_phone_profiles_follow_the_fleet_table(tmp_path):
     assert all(phone.uplink_bytes_per_second == phone.downlink_bytes_per_second / 2 for phone in phones)
     example_counts = sorted((phone.example_count for phone in phones), reverse=True)
     assert example_counts[0] / example_counts[9] == pytest.approx(10, rel=0.01)
+
+
+def test_workers_get_equal_shares_of_the_phones_grouped_by_link_rate(tmp_path):
+    plan = create_plan(tmp_path, overrides=["fleet.population=1001", "fleet.link_sigma=0.5"])
+    plan = replace(plan, worker_host_indices=(2, 1, 2), block_train_seconds=(0.1,) * 3)
+    phones = plan.create_phone_profiles()
+    counts = [
+        [
+            compute_max_segment_count(item.downlink_bytes_per_second)
+            for item in phones
+            if item.worker_index == index
+        ]
+        for index in range(3)
+    ]
+    assert [len(worker_counts) for worker_counts in counts] == [333, 334, 334]
+    assert min(counts[0]) < max(counts[0]) <= min(counts[1]) < max(counts[1]) <= min(counts[2])
+    assert len({phone.source_address for phone in phones}) == 1001
+    assert len(plan.list_client_ids([2])) == 667
 
 
 def test_example_counts_are_log_normal_around_their_median(tmp_path):
