@@ -101,8 +101,8 @@ class JobRunner:
             self._announce_change()
         return invited_ids
 
-    def create_announcement(self, now: float) -> Announcement:
-        invitations = self.scheduler.invitations
+    def create_announcement(self) -> Announcement:
+        invitations, now = self.scheduler.invitations, get_time()
         return Announcement(
             position=self._position,
             number=0,

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
-from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.links.verdict import is_aggregator_lost
 from fedlap.coordinator.state.service_state import ServiceState
@@ -56,9 +55,9 @@ class AggregatorChannels:
         self._get_runner = get_runner
         self._sessions: dict[str, _Session] = {}
         self._request_numbers = itertools.count(1)
-        self._announcement: Announcement | None = None
-        self._announced_at = 0.0
-        self._source: object = None
+        self._is_announcing = False
+        self._announcement_number = 0
+        self._announced: tuple[object, tuple[AggregatorAddress, ...]] = None, ()
 
     @property
     def idle_client_count(self) -> int:
@@ -85,11 +84,11 @@ class AggregatorChannels:
             sessions = (self._sessions.get(item.node_id) for item in self._pool.list_health())
             return all(session and (session.has_reported or session.has_failed) for session in sessions)
 
-        if self._announcement is None:
+        if not self._is_announcing:
             end_time = time.monotonic() + self._pool.timeout_seconds / 4
             while self._get_runner() and not has_all_reports() and time.monotonic() < end_time:
                 await asyncio.sleep(_DECISION_INTERVAL_SECONDS / 2)
-            self._announcement = Announcement(position=self._store.position, number=0)
+            self._is_announcing = True
             self._pool.changed.notify()
 
     async def _record_aggregators(self) -> None:
@@ -129,17 +128,15 @@ class AggregatorChannels:
         pool, session, runner = self._pool, self._sessions[address.node_id], self._get_runner()
         view = self._create_view()
         job_id = view.job.job_id if view.job else None
-        announcement = self._update_announcement()
         # Between two jobs the view is ahead of the runner.
-        if announcement and (announcement.job_id != job_id or (runner and not session.has_reported)):
-            announcement = None
-        is_news = announcement is not None and announcement.number != session.announcement_number
+        is_current = job_id is None if runner is None else session.has_reported and runner.job_id == job_id
+        number = self._update_announcement_number() if self._is_announcing and is_current else 0
         request = ExchangeRequest(
             epoch=self._store.epoch,
             number=next(self._request_numbers),
             view=None if view == session.view else view,
             blobs=(runner.chain.get_manifest_bytes(-1),) if runner and view != session.view else (),
-            announcement=self._age_announcement(announcement) if announcement and is_news else None,
+            announcement=None if number in (0, session.announcement_number) else self._create_announcement(),
             is_takeover=not session.has_reported,
             invited_ids=session.invited_ids,
             idle_check_ins_per_second=self._compute_idle_rate(),
@@ -156,18 +153,15 @@ class AggregatorChannels:
         pool.record_status(address, job_id, reply.status)
         runner = self._get_runner()
         session.view, session.idle_count = view, reply.idle_count
-        session.announcement_number = announcement.number if announcement else session.announcement_number
+        session.announcement_number = number or session.announcement_number
         session.invited_ids = tuple(runner.record_reports(reply.reports)) if runner else ()
         had_reported, session.has_reported = session.has_reported, runner is not None
-        if had_reported != session.has_reported or self._has_later_announcement(announcement):
+        if had_reported != session.has_reported or 0 < number < self._update_announcement_number():
             return 0.0
         if runner is None or runner.job.phase != "running":
             return _IDLE_INTERVAL_SECONDS
         is_awaited = any(not report.is_invited for report in reply.reports)
         return _DECISION_INTERVAL_SECONDS if is_awaited else runner.poll_seconds
-
-    def _has_later_announcement(self, announcement: Announcement | None) -> bool:
-        return announcement is not None and self._update_announcement() is not announcement
 
     def _create_view(self) -> ClusterView:
         state, job_view = self._store.state, None
@@ -178,33 +172,29 @@ class AggregatorChannels:
             self._store.epoch, job_view, state.revocations.reference, state.ended_job_ids.reference
         )
 
-    def _update_announcement(self) -> Announcement | None:
-        """Create the next announcement if the job or the aggregators have changed."""
-        runner, config = self._get_runner(), self._node.config
-        addresses = self._pool.list_addresses(runner.weights if runner else {})
-        source = (runner, runner and runner.change_count, addresses)
-        if self._announcement is not None and source != self._source:
-            self._source, self._announced_at = source, get_time()
-            self._announcement = replace(
-                runner.create_announcement(self._announced_at) if runner else self._announcement,
-                number=self._announcement.number + 1,
-                aggregators=tuple(
-                    replace(item, url=config.get_public_url(item.node_id, item.url)) for item in addresses
-                ),
-                download_urls=config.download_urls,
-            )
-            self._pool.changed.notify()
-        return self._announcement
-
-    def _age_announcement(self, announcement: Announcement) -> Announcement:
-        age_seconds = get_time() - self._announced_at
-        rounds = tuple(
-            item
-            if item.deadline_seconds is None
-            else replace(item, deadline_seconds=item.deadline_seconds - age_seconds)
-            for item in announcement.rounds
+    def _update_announcement_number(self) -> int:
+        """The number increases when the job or the aggregators have changed."""
+        runner = self._get_runner()
+        announced = (
+            runner and (runner, runner.change_count),
+            self._pool.list_addresses(runner.weights if runner else {}),
         )
-        return replace(announcement, rounds=rounds)
+        if announced != self._announced or not self._announcement_number:
+            self._announced, self._announcement_number = announced, self._announcement_number + 1
+            self._pool.changed.notify()
+        return self._announcement_number
+
+    def _create_announcement(self) -> Announcement:
+        runner, config = self._get_runner(), self._node.config
+        return replace(
+            runner.create_announcement() if runner else Announcement(position=self._store.position, number=0),
+            number=self._announcement_number,
+            aggregators=tuple(
+                replace(item, url=config.get_public_url(item.node_id, item.url))
+                for item in self._announced[1]
+            ),
+            download_urls=config.download_urls,
+        )
 
     def _compute_idle_rate(self) -> float:
         (lowest, highest), runner = _IDLE_RATE_RANGE, self._get_runner()

@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import Any, TypeVar
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from fedlap.coordinator.aggregators.pool import LiveAggregator
 from fedlap.protocol import seal_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, UnavailableError
+from fedlap.runtime.tasks import run_all, run_until_first_exit
 from fedlap.transport.http_client import HttpClient
 
 ResultT = TypeVar("ResultT")
@@ -47,6 +48,7 @@ class SealAttempt:
         self._aggregators = dict(aggregators)
         self._label = label
         self._stall_timeout_seconds = stall_timeout_seconds
+        self._request_timeout_seconds = _REQUEST_TIMEOUTS * stall_timeout_seconds
         self._on_slow_request = on_slow_request
         self._source_aggregator_ids: list[str] = []
         self._pad_seeds: list[bytes] = []
@@ -100,8 +102,8 @@ class SealAttempt:
             for seed in self._pad_seeds:
                 np.subtract(sums, generate_pad(seed, start, sums), out=sums)
 
-        replies = await self._await_replies({node_id: fetch_sums()}, self._source_aggregator_ids)
-        await asyncio.to_thread(decode_sums, replies[node_id])
+        encoded = await self._await_reply(node_id, fetch_sums(), self._source_aggregator_ids)
+        await asyncio.to_thread(decode_sums, encoded)
 
     async def unfreeze_round(self) -> None:
         """Let uploads continue. An aggregator that misses this is unfrozen by the next attempt."""
@@ -118,51 +120,32 @@ class SealAttempt:
     async def _send_messages(
         self, path: str, messages: Mapping[str, object], reply_type: type[ResultT]
     ) -> dict[str, ResultT]:
-        timeout_seconds = _REQUEST_TIMEOUTS * self._stall_timeout_seconds
-        requests = {
-            node_id: self._http.request_json(
-                "POST",
-                self._aggregators[node_id].address.url + path,
-                message,
-                reply_type,
-                timeout_seconds=timeout_seconds,
+        async def send_message(node_id: str) -> ResultT:
+            url = self._aggregators[node_id].address.url + path
+            request = self._http.request_json(
+                "POST", url, messages[node_id], reply_type, timeout_seconds=self._request_timeout_seconds
             )
-            for node_id, message in messages.items()
-        }
-        return await self._await_replies(requests, list(messages))
+            return await self._await_reply(node_id, request, [node_id])
 
-    async def _await_replies(
-        self, requests: Mapping[str, Awaitable[ResultT]], needed_ids: Sequence[str]
-    ) -> dict[str, ResultT]:
-        """Run `requests`, and abandon them as soon as one fails or one of `needed_ids` is lost."""
+        return dict(zip(messages, await run_all(*map(send_message, messages)), strict=True))
 
-        async def await_reply(node_id: str) -> ResultT:
-            try:
-                async with asyncio.timeout(_REQUEST_TIMEOUTS * self._stall_timeout_seconds):
-                    return await requests[node_id]
-            except AggregatorError:
-                raise
-            except (FedlapError, TimeoutError) as error:
-                raise AggregatorError(node_id, str(error) or "the request timed out") from error
+    async def _await_reply(
+        self, node_id: str, request: Coroutine[None, None, ResultT], needed_ids: Sequence[str]
+    ) -> ResultT:
+        """Abandon `request` as soon as one of `needed_ids` is lost."""
 
-        async def raise_when_lost(node_id: str) -> None:
-            await self._aggregators[node_id].lost.wait()
-            raise AggregatorError(node_id, "it was lost during the seal")
+        async def raise_when_lost(needed_id: str) -> ResultT:
+            await self._aggregators[needed_id].lost.wait()
+            raise AggregatorError(needed_id, "it was lost during the seal")
 
-        replies = {node_id: asyncio.create_task(await_reply(node_id)) for node_id in requests}
-        watchers = [asyncio.create_task(raise_when_lost(node_id)) for node_id in needed_ids]
-        timer = asyncio.get_running_loop().call_later(
-            _SLOW_REQUEST_TIMEOUTS * self._stall_timeout_seconds, self._on_slow_request
-        )
-        pending: set[asyncio.Task[Any]] = {*replies.values(), *watchers}
+        slow_seconds = _SLOW_REQUEST_TIMEOUTS * self._stall_timeout_seconds
+        timer = asyncio.get_running_loop().call_later(slow_seconds, self._on_slow_request)
         try:
-            while not pending.isdisjoint(replies.values()):
-                finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                for task in finished:
-                    task.result()
+            async with asyncio.timeout(self._request_timeout_seconds):
+                return await run_until_first_exit(request, *map(raise_when_lost, needed_ids))
+        except AggregatorError:
+            raise
+        except (FedlapError, TimeoutError) as error:
+            raise AggregatorError(node_id, str(error) or "the request timed out") from error
         finally:
             timer.cancel()
-            for task in (*replies.values(), *watchers):
-                task.cancel()
-            await asyncio.gather(*replies.values(), *watchers, return_exceptions=True)
-        return {node_id: task.result() for node_id, task in replies.items()}

@@ -31,6 +31,8 @@ _REVISION_TOLERANCE = 0.05
 # Later extensions double. Otherwise a round would wait for ever for a client that no extension fits.
 _CONSTANT_EXTENSIONS = 3
 _MAX_DOUBLINGS = 16
+# The first failed seal is repeated at once. Each attempt may write its sums to every coordinator.
+_FIRST_BACKOFF_SECONDS = 0.05
 # A member has this many periods to deliver, or this share of the time that the round had waited before it.
 _REPLACEMENT_PERIODS = 10
 _REPLACEMENT_WAIT_SHARE = 0.25
@@ -123,6 +125,7 @@ class RoundMachine:
         self._reason = Reason("starting", "the leader is collecting the aggregators' state")
         self._outage: Reason | None = None
         self._failure: SealFailed | None = None
+        self._retry_at, self._retry_seconds = -math.inf, 0.0
         self._active_ids: Set[str] = frozenset()
         self._uncounted_ids: Set[str] = frozenset()
         self._join_times: dict[str, float] = {}
@@ -201,6 +204,12 @@ class RoundMachine:
                 self._outage = outage
             case SealFailed():
                 self._failure, self._uncounted_ids = event, event.uncounted_ids
+                self._retry_at = now + min(
+                    self._retry_seconds, compute_stall_timeout(self._period_seconds) / 4
+                )
+                self._retry_seconds = min(
+                    2 * self._retry_seconds or _FIRST_BACKOFF_SECONDS, self._period_seconds
+                )
                 open_phase: Literal["collecting", "extended"] = (
                     "extended" if self._extension_count else "collecting"
                 )
@@ -208,7 +217,7 @@ class RoundMachine:
 
     def decide_action(self, now: float) -> Action:
         """Make the transition that is due. Only the oldest open round is decided."""
-        if self.phase == "sealing":
+        if self.phase == "sealing" or now < self._retry_at:
             return "wait"
         if self.phase == "sealed":
             return self._start_seal(now)
