@@ -49,6 +49,9 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Filling a lossy link](parallel-ranges.md) |
 |  | [Are the documents enough to write a client?](javascript-client.md) |
 | Aggregator | [Moving update bytes through an aggregator](aggregator-ingest.md) |
+|  | [The aggregator grants connections](connection-grants.md) |
+|  | [The aggregator's CPU time per update](aggregator-cpu.md) |
+|  | [Which updates are lost, and which refusals are final](lost-updates.md) |
 |  | [When to fold, and how to reduce](aggregator-fold.md) |
 |  | [Finding the aggregator that blocks a round](aggregator-eviction.md) |
 |  | [Keeping single plain updates out of partial sums](partial-sum-privacy.md) |

@@ -11,8 +11,8 @@ with the aggregator pinned to two cores that other processes also used. Runs of 
 to 70%, so only large differences count. The links are shaped by `tc` on the loopback device, and part
 of that work (9% of the samples at 10 Mbps, up to 40% at 1.33 Mbps) is charged to the aggregator.
 
-The commands below are those of that time. The benchmark is now `journal/experiments/aggregator/data_path.py`, with masked
-updates; [masked-roofline.md](masked-roofline.md) has the later figures.
+The commands below are those of that time. The benchmark is now `journal/experiments/aggregator/data_path.py`, whose variants run in
+one simulation; [masked-roofline.md](masked-roofline.md) has the later figures.
 
 ## Roofline
 

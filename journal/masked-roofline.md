@@ -5,6 +5,8 @@ The goal is 0.30 server CPU seconds per full-size update, key holders included, 
 **Every figure comes from a busy machine**: 32 virtual AMD EPYC cores at a load average of 20 to 130, where a
 core's rate varies by about 2x. Variants therefore ran side by side on the same updates.
 
+The commands are those of commit 364cd10. `experiments/aggregator/data_path.py` now runs the variants in one simulation.
+
 ## Roofline
 
 One update has 25M 16-bit words (50 MB), and its client downloads about 20 MB.

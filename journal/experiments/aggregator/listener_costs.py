@@ -13,13 +13,13 @@ import psutil
 import uvloop
 from aiohttp import web
 
-from fedlap.operations.provisioning import get_node_directory
-from fedlap.runtime.config import load_node_config
+from fedlap.operations.provisioning import create_access_profile, get_node_directory, initialise_cluster
+from fedlap.runtime.config import PeerConfig, load_node_config
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.transport.file_response import send_file
-from journal.experiments.aggregator.launch_variant import use_aiohttp
-from tests.support.cluster import create_http_client, provision_cluster
+from fedlap.transport.http_client import HttpClient, create_client_context
+from journal.experiments.aggregator.sitecustomize import use_aiohttp
 
 BODY = os.urandom(2**21)
 # Path, request count, whether each needs a new connection, and requests per reported unit.
@@ -68,7 +68,8 @@ async def measure_workload(directory, node_id, process, path, count, has_handsha
                 while await response.content.readany():
                     pass
 
-    async with create_http_client(directory, "device", "reader") as http:
+    profile = create_access_profile(directory, "device", "reader")
+    async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
         await asyncio.gather(*(send_requests(http) for _ in range(4)))
     return round(1e3 * unit * (sum(process.cpu_times()[:2]) - start_seconds) / count, 3)
 
@@ -76,7 +77,11 @@ async def measure_workload(directory, node_id, process, path, count, has_handsha
 def main():
     with tempfile.TemporaryDirectory() as name:
         directory, processes = Path(name), {}
-        provision_cluster(directory, 1, 2)
+        initialise_cluster(
+            directory,
+            [PeerConfig("coordinator-1", "127.0.0.1", *range(17400, 17404))],
+            [PeerConfig(f"aggregator-{number}", "127.0.0.1", 17430 + number) for number in (1, 2)],
+        )
         (directory / "file").write_bytes(100 * BODY)
         for node_id, is_stock in (("aggregator-1", False), ("aggregator-2", True)):
             is_listening = multiprocessing.Event()

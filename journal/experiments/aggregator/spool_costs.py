@@ -7,14 +7,14 @@ import time
 
 import numpy as np
 
-from fedlap.codec.ring import add_stripes
+from fedlap.codec.ring import add_words
 
 PIECE_BYTES = 2**19
 SIZE_BYTES = 95 * PIECE_BYTES
 FILE_COUNT = 40
 buffer = mmap.mmap(-1, PIECE_BYTES)
 buffer.write(os.urandom(PIECE_BYTES))
-sums = np.ones(2 * SIZE_BYTES, np.uint16)
+sums = np.ones(SIZE_BYTES // 2, np.uint16)
 
 
 def measure_step(name, run_step, descriptors):
@@ -46,25 +46,23 @@ def fold_with_mmap(descriptors):
     for start in range(0, sums.size, 2**21):
         for descriptor in descriptors:
             with mmap.mmap(descriptor, SIZE_BYTES, access=mmap.ACCESS_READ) as payload:
-                add_stripes(
-                    sums[start : start + 2**21], np.frombuffer(payload, "u1", offset=start // 2), 0, 4, 16
-                )
+                add_words(sums[start : start + 2**21], np.frombuffer(payload, "u1", offset=2 * start), 16)
 
 
 def fold_with_pread(descriptors):
-    for start in range(0, sums.size, 2**20):
+    for start in range(0, sums.size, 2**18):
         for descriptor in descriptors:
-            os.preadv(descriptor, [buffer], start // 2)
-            add_stripes(sums[start : start + 2**20], buffer, 0, 4, 16)
+            os.preadv(descriptor, [buffer], 2 * start)
+            add_words(sums[start : start + 2**18], buffer, 16)
 
 
 def fold_from_buffer(descriptors):
-    for index in range(len(descriptors)):
-        for start in range(0, sums.size, 2**20):
-            add_stripes(sums[start : start + 2**20], buffer, index % 16, 4, 16)
+    for _ in descriptors:
+        for start in range(0, sums.size, 2**18):
+            add_words(sums[start : start + 2**18], buffer, 16)
 
 
-add_stripes(sums[:1024], buffer, 0, 4, 16)
+add_words(sums[:1024], buffer, 16)
 for _ in range(2):
     files = open_files()
     measure_step("new files", write_files, files)

@@ -1,6 +1,4 @@
-"""Run an aggregator with one part of the data path replaced by a design that lost.
-
-    python -m journal.experiments.aggregator.data_path VARIANT...
+"""Replaces parts of a simulated aggregator's data path by designs that lost. data_path.py loads it.
 
 The variants are the keys of VARIANTS. See journal/aggregator-ingest.md, journal/aggregator-fold.md
 and journal/masked-roofline.md.
@@ -10,16 +8,14 @@ import asyncio
 import contextlib
 import functools
 import os
+import re
 import socket
 import sys
 import types
-from pathlib import Path
 
 from fedlap.aggregation import range_check
 from fedlap.aggregator import accumulator, rounds, spool, uploads
 from fedlap.aggregator import server as aggregator_server
-from fedlap.aggregator.server import run_aggregator
-from fedlap.runtime.node import run_until_signalled
 from fedlap.transport import access, file_response, server
 from fedlap.transport.tls import listener, transfers, workers
 
@@ -94,6 +90,7 @@ VARIANTS = {
         workers.TransferWorkers, "_run_spare_thread", workers.TransferWorkers._run_first_thread
     ),
     "small-send-buffer": lambda: setattr(transfers, "_has_tcp_memory", lambda: False),
+    "frequent-folds": lambda: setattr(rounds, "_FOLD_INTERVAL_SECONDS_PER_SUM", 0),
     "small-segments": lambda: setattr(accumulator, "_MAX_SEGMENT_COUNT", 32),
     "no-sample-window": lambda: setattr(range_check, "_WINDOW_SAMPLES", 0),
     "small-buffers": use_small_buffers,
@@ -115,7 +112,6 @@ VARIANTS = {
     "blake3": hash_with_blake3,
 }
 
-if __name__ == "__main__":
-    for name in sys.argv[1:-1]:
+if node := re.search(r"nodes/aggregator-(\d+)", " ".join(sys.orig_argv)):
+    for name in os.environ["AGGREGATOR_VARIANTS"].split()[int(node[1]) - 1].split(","):
         VARIANTS[name]()
-    run_until_signalled(run_aggregator(Path(sys.argv[-1])))
