@@ -17,6 +17,7 @@ from fedlap.operations.provisioning import create_access_profile, get_node_direc
 from fedlap.runtime.config import PeerConfig, load_node_config
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
+from fedlap.transport import request_pacer
 from fedlap.transport.file_response import send_file
 from fedlap.transport.http_client import HttpClient, create_client_context
 from journal.experiments.aggregator.sitecustomize import use_aiohttp
@@ -51,6 +52,7 @@ def run_server(directory, node_id, is_stock, is_listening):
             is_listening.set()
             await asyncio.Future()
 
+    request_pacer.MAX_REQUESTS_PER_SECOND = 10**6
     if is_stock:
         use_aiohttp(has_low_water_mark=False)
     uvloop.run(serve())
