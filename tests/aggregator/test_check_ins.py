@@ -7,6 +7,7 @@ import itertools
 import pytest
 
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
+from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.protocol.announcements import AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn, CheckInReply, JobRefusal, RecordPosition
 from fedlap.protocol.errors import FencedError, UnavailableError
@@ -130,3 +131,16 @@ def test_clients_that_never_return_do_not_delay_the_remaining_one():
     for index in range(200_000):
         schedule.assign_retry_seconds(100.0, index / 2000)
     assert schedule.assign_retry_seconds(100.0, 110.0) < 2
+
+
+async def test_one_client_cannot_hold_many_check_ins(leader):
+    await exchange_reports(leader, latest_version=0)
+    state_tag = (await send_check_in(leader, "member")).state_tag
+    polls = [
+        asyncio.create_task(send_check_in(leader, "member", state_tag=state_tag, wait_seconds=25))
+        for _ in range(MAX_REQUESTS_PER_CLIENT + 1)
+    ]
+    (refused,), held = await asyncio.wait(polls, return_when=asyncio.FIRST_COMPLETED)
+    assert "open requests" in str(refused.exception())
+    await exchange_reports(leader, latest_version=0)
+    assert all(reply.is_invited for reply in await asyncio.gather(*held))

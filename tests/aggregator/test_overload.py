@@ -47,7 +47,7 @@ async def test_busy_host_is_an_overload_only_with_many_clients(monkeypatch):
 
 def test_connection_budget_is_divided_among_the_transferring_clients(monkeypatch):
     set_overload(monkeypatch, False)
-    admission, requests, grants = load.TransferAdmission(load.LoadMeter()), [], {}
+    admission, requests, grants = load.RequestAdmission(load.LoadMeter()), [], {}
     for client_count in range(1, 1001):
         requests.append(admission.admit_request(f"client-{client_count}"))
         requests[-1].__enter__()

@@ -6,7 +6,7 @@ from aiohttp import web
 
 from fedlap.aggregator.cache import FileCache
 from fedlap.aggregator.catalog import JobCatalog
-from fedlap.aggregator.load import TransferAdmission
+from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.revisions import Entry, RevisionBuilder
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
@@ -30,7 +30,7 @@ class DownloadService:
         self._cache = cache
         self._builder = builder
         self._metrics = metrics
-        self._admission = TransferAdmission(state.load)
+        self._admission = RequestAdmission(state.load)
         self.routes = [web.get(BLOB_PATH, self._handle_blob), web.get(REVISION_PATH, self._handle_revision)]
 
     async def prefetch_continuously(self) -> None:

@@ -67,8 +67,8 @@ class LoadMeter:
         return time.thread_time(), *TransferWorkers.busy_seconds.values()
 
 
-class TransferAdmission:
-    """Counts the open requests of one direction, and divides the connection budget among their clients."""
+class RequestAdmission:
+    """Counts the open requests of one kind, and divides the connection budget among their clients."""
 
     def __init__(self, load: LoadMeter) -> None:
         self._load = load

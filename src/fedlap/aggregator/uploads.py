@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.contributors import ContributorCache
-from fedlap.aggregator.load import TransferAdmission
+from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.spool import RETRY_AFTER_SECONDS, SpooledUpload, UploadClosedError
@@ -48,7 +48,7 @@ class UploadService:
         self._check_ins = check_ins
         self._contributors = contributors
         self._metrics = metrics
-        self._admission = TransferAdmission(state.load)
+        self._admission = RequestAdmission(state.load)
         path = UPLOAD_PATH.replace("{digest}", "{digest:[0-9a-f]{64}}")
         self.routes = [web.put(path, self._handle_upload), web.get(path, self._handle_upload)]
 

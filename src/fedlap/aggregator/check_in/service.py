@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
+from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.protocol.announcements import Announcement, ClientReport
 from fedlap.protocol.device_messages import CHECK_IN_PATH, MAX_LOSS_REPORTS, CheckIn, CheckInReply, Ticket
@@ -32,6 +33,7 @@ _RESUMPTIONS_PER_ITERATION = 256
 class CheckInService:
     def __init__(self, state: AggregatorState) -> None:
         self._state = state
+        self._admission = RequestAdmission(state.load)
         self._replies: ReplyBuilder | None = None
         self._idle_rate = 1.0
         self._exchanged_at = 0.0
@@ -190,8 +192,9 @@ class CheckInService:
         return self._replies
 
     async def _handle_check_in(self, request: web.Request) -> web.Response:
-        check_in = await read_message(request, CheckIn, _MAX_CHECK_IN_SIZE_BYTES)
-        reply = await self.answer_check_in(get_identity(request).subject, check_in)
+        with self._admission.admit_request(client_id := get_identity(request).subject):
+            check_in = await read_message(request, CheckIn, _MAX_CHECK_IN_SIZE_BYTES)
+            reply = await self.answer_check_in(client_id, check_in)
         response = create_response(reply)
         if reply.job is not None and len(reply.job.manifests) > 2:
             # Successive manifests share all but one block digest.
