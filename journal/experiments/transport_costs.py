@@ -15,15 +15,15 @@ import psutil
 import uvloop
 from aiohttp import web
 
-from fedlap.operations.provisioning import get_node_directory, load_authority
+from fedlap.operations.provisioning import get_node_directory, initialise_cluster, load_authority
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
-from fedlap.runtime.config import load_node_config
+from fedlap.runtime import server as node_server
+from fedlap.runtime.config import PeerConfig, load_node_config
 from fedlap.runtime.node import open_node, raise_open_file_limit, run_until_signalled
 from fedlap.runtime.server import serve_routes
 from fedlap.security import tokens
 from fedlap.transport import server
 from fedlap.transport.http_client import HttpClient, create_client_context
-from tests.support.cluster import provision_cluster, wait_until
 
 VARIANTS = ("product", "default_client", "rsa_certificate", "session_tickets", "no_token_cache")
 CLIENT_COUNT = 3000
@@ -43,22 +43,26 @@ def run_server(directory: Path, variant: str, is_listening, held_count) -> None:
             is_listening.set()
             await asyncio.Future()
 
-    create_context = server._create_server_context
+    create_context = server.create_server_context
 
-    def create_context_with_tickets(config):
-        context = create_context(config)
+    def create_context_with_tickets(*paths):
+        context = create_context(*paths)
         context.num_tickets = 2
         return context
 
     if variant == "session_tickets":
-        server._create_server_context = create_context_with_tickets
+        node_server.create_server_context = create_context_with_tickets
     if variant == "no_token_cache":
         tokens._MAX_CACHED_TOKENS = 0
     run_until_signalled(serve())
 
 
 async def measure_variant(directory: Path, variant: str) -> str:
-    provision_cluster(directory)
+    initialise_cluster(
+        directory,
+        [PeerConfig("coordinator-1", "127.0.0.1", *range(17400, 17404))],
+        [PeerConfig("aggregator-1", "127.0.0.1", 17430)],
+    )
     config = load_node_config(get_node_directory(directory, "coordinator-1"))
     ca_path = config.ca_path
     if variant == "rsa_certificate":
@@ -95,7 +99,8 @@ async def measure_variant(directory: Path, variant: str) -> str:
     first_microseconds = await measure_microseconds(1)
     later_microseconds = await measure_microseconds(REQUESTS_PER_CLIENT)
     held_requests = send_all(CheckIn(wait_seconds=25))
-    await wait_until(lambda: held_count.value == CLIENT_COUNT)
+    while held_count.value < CLIENT_COUNT:
+        await asyncio.sleep(0.05)
     held_kib = (process.memory_info().rss - idle_bytes) / CLIENT_COUNT / 1024
     held_requests.cancel()
     await asyncio.gather(held_requests, return_exceptions=True)
