@@ -4,8 +4,8 @@ import contextlib
 import numpy as np
 import pytest
 
-from fedlap.aggregator import downloads
-from fedlap.aggregator.revision_streams import RevisionStreams
+from fedlap.aggregator.download import service as downloads
+from fedlap.aggregator.download.revision_streams import RevisionStreams
 from fedlap.codec.patch import apply_patch
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import NotFoundError, UnavailableError

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, compute_check_digest
-from fedlap.aggregator.rounds import OpenRound
-from fedlap.aggregator.spool import Spool
+from fedlap.aggregator.upload.rounds import OpenRound
+from fedlap.aggregator.upload.spool import Spool
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.server import run_key_holder
@@ -76,7 +76,7 @@ async def test_the_unmasked_sum_is_the_mean_of_the_selection_whichever_aggregato
 
 
 async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(leader, monkeypatch):
-    monkeypatch.setattr("fedlap.aggregator.uploads._VERDICT_WAIT_SECONDS", 60)
+    monkeypatch.setattr("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 60)
     honest = leader.create_masked_payload("client-0", 1, DELTA)
     payload = leader.create_masked_payload("client-1", 1, DELTA)
     random_words = np.random.default_rng(1).bytes(len(payload) - PREFIX_SIZE_BYTES)
@@ -93,7 +93,7 @@ async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(
 
 
 async def test_the_refusal_of_an_earlier_payload_is_not_the_answer_to_another(leader, monkeypatch):
-    monkeypatch.setattr("fedlap.aggregator.uploads._VERDICT_WAIT_SECONDS", 60)
+    monkeypatch.setattr("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 60)
     waiting_uploads, wait_for_verdicts, check_updates = (
         [],
         OpenRound.wait_for_verdicts,

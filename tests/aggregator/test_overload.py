@@ -8,7 +8,7 @@ import time
 import pytest
 
 from fedlap.aggregator import load
-from fedlap.aggregator.spool import SpooledUpload
+from fedlap.aggregator.upload.spool import SpooledUpload
 from fedlap.protocol.device_messages import BLOB_PATH, CONNECTION_LIMIT_HEADER
 from fedlap.protocol.errors import InvalidInputError
 from tests.support.aggregators import iterate_chunks, run_aggregators, start_stalled_upload

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.scheme import UpdateTerms
-from fedlap.aggregator.spool import MAX_HELD_RANGES, Spool, SpooledUpload
+from fedlap.aggregator.upload.spool import MAX_HELD_RANGES, Spool, SpooledUpload
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from tests.support.aggregators import start_stalled_upload

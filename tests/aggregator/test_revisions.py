@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
-from fedlap.aggregator.cache import FileCache
 from fedlap.aggregator.catalog import JobCatalog
-from fedlap.aggregator.revision_streams import RevisionStreams
-from fedlap.aggregator.revisions import RevisionBuilder
+from fedlap.aggregator.download.cache import FileCache
+from fedlap.aggregator.download.revision_streams import RevisionStreams
+from fedlap.aggregator.download.revisions import RevisionBuilder
 from fedlap.codec.grid import get_block_grid
 from fedlap.codec.patch import PATCH_CHUNK_PARAMETERS, encode_patch
 from fedlap.model.history import SNAPSHOT_INTERVAL

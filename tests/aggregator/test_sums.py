@@ -6,8 +6,8 @@ import pytest
 
 from fedlap.aggregation.partial_sums import add_encoded_sums, encode_sums
 from fedlap.aggregation.scheme import UpdateTerms
-from fedlap.aggregator.accumulator import FOLD_BATCH_SIZE, create_segments, plan_fold
-from fedlap.aggregator.spool import Spool, SpooledUpload
+from fedlap.aggregator.upload.accumulator import FOLD_BATCH_SIZE, create_segments, plan_fold
+from fedlap.aggregator.upload.spool import Spool, SpooledUpload
 from fedlap.codec.fold import fold_updates, get_fraction_bits
 from fedlap.protocol.errors import InvalidInputError
 

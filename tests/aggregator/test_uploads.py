@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from fedlap import failpoints
-from fedlap.aggregator.accumulator import Segment
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
+from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_LENGTH_HEADER
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
 from fedlap.transport.tls import transfers
@@ -271,7 +271,8 @@ async def test_metrics_count_replies(leader, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "target", ["rounds.plan_fold", "state.check_continuously", "accumulator.Segment._update_sums"]
+    "target",
+    ["upload.rounds.plan_fold", "state.check_continuously", "upload.accumulator.Segment._update_sums"],
 )
 async def test_unexpected_error_in_a_rounds_task_ends_the_aggregator(tmp_path, monkeypatch, target):
     mock_type = mock.AsyncMock if "check" in target else mock.Mock

@@ -8,7 +8,7 @@ import random
 
 import pytest
 
-from fedlap.aggregator.rounds import OpenRound
+from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.coordinator.links.verdict import LEADER_ID, Probe, choose_evictions, is_aggregator_lost
 from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.drain import drain_aggregator

@@ -14,8 +14,9 @@ import sys
 import types
 
 from fedlap.aggregation import range_check
-from fedlap.aggregator import accumulator, rounds, spool, uploads
 from fedlap.aggregator import server as aggregator_server
+from fedlap.aggregator.upload import accumulator, rounds, spool
+from fedlap.aggregator.upload import service as uploads
 from fedlap.transport import access, file_response, server
 from fedlap.transport.tls import listener, transfers, workers
 

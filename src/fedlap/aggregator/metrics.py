@@ -2,7 +2,7 @@
 
 from prometheus_client import CollectorRegistry, Counter, Gauge
 
-from fedlap.aggregator.cache import FileCache
+from fedlap.aggregator.download.cache import FileCache
 from fedlap.aggregator.state import AggregatorState
 
 

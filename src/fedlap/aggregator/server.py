@@ -7,17 +7,17 @@ import logging
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fedlap.aggregator.cache import FileCache
 from fedlap.aggregator.check_in.service import CheckInService
-from fedlap.aggregator.contributors import ContributorCache
 from fedlap.aggregator.coordinators import CoordinatorClient
-from fedlap.aggregator.downloads import DownloadService
+from fedlap.aggregator.download.cache import FileCache
+from fedlap.aggregator.download.revisions import RevisionBuilder
+from fedlap.aggregator.download.service import DownloadService
 from fedlap.aggregator.exchange import ExchangeService
 from fedlap.aggregator.metrics import AggregatorMetrics
-from fedlap.aggregator.revisions import RevisionBuilder
 from fedlap.aggregator.seal.service import SealService
 from fedlap.aggregator.state import AggregatorState
-from fedlap.aggregator.uploads import UploadService
+from fedlap.aggregator.upload.contributors import ContributorCache
+from fedlap.aggregator.upload.service import UploadService
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.runtime.link_probe import create_probe_route, create_sample_route

@@ -9,10 +9,10 @@ from concurrent.futures import Executor
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.load import LoadMeter
-from fedlap.aggregator.range_checks import check_continuously
-from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.seal.fence import SealFence
-from fedlap.aggregator.spool import Spool
+from fedlap.aggregator.upload.range_checks import check_continuously
+from fedlap.aggregator.upload.rounds import OpenRound
+from fedlap.aggregator.upload.spool import Spool
 from fedlap.protocol.log import Log, LogLoader, LogSet
 from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobView
 from fedlap.runtime.node import NodeContext

@@ -15,8 +15,8 @@ from fedlap.aggregation.keystream import SEED_SIZE_BYTES
 from fedlap.aggregation.partial_sums import add_encoded_sums, encode_sums, generate_pad
 from fedlap.aggregation.scheme import Sums
 from fedlap.aggregator.metrics import AggregatorMetrics
-from fedlap.aggregator.rounds import OpenRound
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
+from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.protocol import seal_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import (

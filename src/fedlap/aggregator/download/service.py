@@ -4,11 +4,11 @@ import contextlib
 
 from aiohttp import web
 
-from fedlap.aggregator.cache import FileCache
 from fedlap.aggregator.catalog import JobCatalog
+from fedlap.aggregator.download.cache import FileCache
+from fedlap.aggregator.download.revisions import Entry, RevisionBuilder
 from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
-from fedlap.aggregator.revisions import Entry, RevisionBuilder
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.failpoints import reach_step
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH

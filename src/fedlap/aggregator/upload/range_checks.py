@@ -5,8 +5,8 @@ import contextlib
 import itertools
 import logging
 
-from fedlap.aggregator.rounds import OpenRound
-from fedlap.aggregator.spool import SpooledUpload
+from fedlap.aggregator.upload.rounds import OpenRound
+from fedlap.aggregator.upload.spool import SpooledUpload
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.key_holder_messages import CheckRequest
 from fedlap.runtime.key_holders import KeyHolderClient

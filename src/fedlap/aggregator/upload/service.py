@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.check_in.service import CheckInService
-from fedlap.aggregator.contributors import ContributorCache
 from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
-from fedlap.aggregator.rounds import OpenRound
-from fedlap.aggregator.spool import RETRY_AFTER_SECONDS, SpooledUpload, UploadClosedError
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
+from fedlap.aggregator.upload.contributors import ContributorCache
+from fedlap.aggregator.upload.rounds import OpenRound
+from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, SpooledUpload, UploadClosedError
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.failpoints import reach_step
 from fedlap.protocol.device_messages import (

@@ -12,7 +12,7 @@ from collections.abc import Collection
 import numpy as np
 
 from fedlap.aggregation.scheme import AggregationScheme, Sums
-from fedlap.aggregator.spool import SpooledUpload
+from fedlap.aggregator.upload.spool import SpooledUpload
 
 # Small segments let a small block fold in parallel and before its uploads end; large ones cost fewer mmaps.
 _SEGMENT_SIZES = (2**18, 2**19, 2**20, 2**21)

@@ -7,10 +7,10 @@ import itertools
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager
 
-from fedlap.aggregator.cache import CacheEntry, FileCache, Producer
 from fedlap.aggregator.catalog import JobCatalog, Revision
 from fedlap.aggregator.coordinators import CoordinatorClient
-from fedlap.aggregator.revision_streams import RevisionStreams
+from fedlap.aggregator.download.cache import CacheEntry, FileCache, Producer
+from fedlap.aggregator.download.revision_streams import RevisionStreams
 from fedlap.codec.grid import get_block_grid
 from fedlap.model.history import DeltaChain, PatchReference, find_delta_chain
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, UnavailableError

@@ -13,8 +13,8 @@ import numpy as np
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import Sums, UpdateTerms
-from fedlap.aggregator.accumulator import UploadSet, create_segments, plan_fold
-from fedlap.aggregator.spool import RETRY_AFTER_SECONDS, Spool, SpooledUpload
+from fedlap.aggregator.upload.accumulator import UploadSet, create_segments, plan_fold
+from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, Spool, SpooledUpload
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import CheckResult, RoundReference

@@ -1,0 +1,1 @@
+"""Building, caching and serving revisions, patches and assets."""
