@@ -47,7 +47,7 @@ Variants ran side by side on the same updates, with 60 scripted clients of 8 MB 
 - In one simulation with shipped clients and few downloads (`experiments/aggregator/data_path.py`), the shipped aggregator took 65 ms, one with all three
   variants and `frequent-folds` 67 ms, and `blake3` 75 ms. So that run resolves nothing below about 10 ms.
 
-The largest gain is not here: a client no longer sends ranges to a busy aggregator ([connection-grants.md](connection-grants.md)), which was a third of its CPU time under overload.
+The largest gain is not here: a client no longer sends ranges to a busy aggregator ([connection-grants.md](connection-grants.md)). Under overload that cost 40% of its CPU time.
 
 ## Not changed
 
