@@ -5,7 +5,7 @@
 
 The job trains the first blocks, which need the most memory. A client that exceeds --limit-gb is killed,
 as on a phone. --evict drops its blocks from the page cache continuously, so that every pass reads the disk.
-To let the kernel enforce both, use --wrapper 'systemd-run --scope -p MemoryMax=4G -p MemorySwapMax=0'.
+To let the kernel enforce both, use --wrapper 'systemd-run --scope -p MemoryMax=2G -p MemorySwapMax=0'.
 """
 
 import argparse
@@ -59,6 +59,7 @@ def write_job(arguments: argparse.Namespace) -> None:
     seed = next(seed for seed in itertools.count() if create_schedule(block_count, 2, seed) == (1, 0))
     settings = {"model": str(arguments.model), "rounds": arguments.rounds, "clients_per_round": 2}
     settings |= {"local_steps": arguments.steps, "seed": seed}
+    settings |= {"privacy_epsilon": "inf" if arguments.dense else 8}
     Path("job.toml").write_text(
         "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
     )
@@ -118,7 +119,8 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=2)
     parser.add_argument("--threads", type=int, default=2)
-    parser.add_argument("--limit-gb", type=float, default=4.0)
+    parser.add_argument("--dense", action="store_true", help="train every value, in a job without noise")
+    parser.add_argument("--limit-gb", type=float, default=2.0)
     parser.add_argument("--evict", action="store_true")
     parser.add_argument("--wrapper", default="", help="a command that execs each client")
     parser.add_argument("--base-port", type=int, default=7400)
