@@ -52,6 +52,7 @@ CONFIGS = {
     },
     "mpt": {"vocab_size": 264, "d_model": 32, "n_heads": 2, "n_layers": 2, "max_seq_len": 24},
     "bert": SIZES | {"vocab_size": 264, "initializer_range": 0.5},
+    "xlstm": {"vocab_size": 264, "hidden_size": 128, "num_hidden_layers": 2, "num_heads": 2},
     "rwkv": {"vocab_size": 264, "hidden_size": 32, "num_hidden_layers": 2, "rescale_every": 1},
 }
 
@@ -94,7 +95,7 @@ def compute_stored_gradients(model_class, directory, examples):
     return load_file(directory.parent / "gradients/model.safetensors")
 
 
-@pytest.mark.parametrize("family", sorted(CONFIGS.keys() - {"bert", "rwkv"}))
+@pytest.mark.parametrize("family", sorted(CONFIGS.keys() - {"bert", "rwkv", "xlstm"}))
 def test_the_text_layers_train_as_in_transformers_and_export_as_stored(tmp_path, storage, family):
     source, chat_path = tmp_path / "source", write_chats(tmp_path / "chats.jsonl", chats_per_client=1)
     model = save_model(source, family, torch.float16)
@@ -208,6 +209,7 @@ def add_layer_tensor(directory):
         ("llama", {"model_type": "t5"}, "not a decoder-only"),
         ("bert", {}, "not causal"),
         ("rwkv", {}, "changes its own tensor"),
+        ("xlstm", {}, "same dtype"),
         ("zamba2", store_shared_tensor_twice, "stores both"),
     ],
 )

@@ -33,6 +33,8 @@ _SENSITIVITY_LENGTH = 64
 # Both gradients are float32 sums in different orders.
 _GRADIENT_TOLERANCE = 0.01
 _MAX_COMPARED_VALUES = 2**24
+# Recurrent layers have a second implementation for inputs of more than one chunk.
+_BFLOAT16_TRIAL_LENGTH = 128
 _TRIAL_CHAT = Chat(
     1, None, [{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "Hi"}], [1]
 )
@@ -49,7 +51,9 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         encoder = load_encoder(directory, _TRIAL_LENGTH)
         model = StoredModel(directory, torch.float32, mapped_tensors := map_tensors(tensors))
         try:
-            working_copy = _run_trial(model, _create_trial_example(model, encoder), layers, mapped_tensors)
+            example = _create_trial_example(model, encoder)
+            working_copy = _run_trial(model, example, layers, mapped_tensors)
+            _try_bfloat16(directory, example, mapped_tensors)
             matrix_sizes = {
                 tensor.name: tensor.element_count
                 for tensor in tensors
@@ -95,6 +99,16 @@ def _group_layer_tensors(names: TensorNames, tensors: Sequence[StoredTensor]) ->
         if is_layer_weight and tensor.name not in names.loaded:
             raise InvalidInputError(f"the model that config.json describes does not use tensor {tensor.name}")
     return layers
+
+
+def _try_bfloat16(directory: Path, example: Example, tensors: Mapping[str, TensorData]) -> None:
+    """Run a forward pass in the dtype of most clients, unless the blocks are float16."""
+    if all(tensor.dtype != torch.float16 for tensor in tensors.values()):
+        model = StoredModel(directory, torch.bfloat16, tensors)
+        length = limit_max_length(model.module.config, _BFLOAT16_TRIAL_LENGTH)
+        repeated = Example(example.token_ids.repeat(length)[:length], example.target_positions)
+        if not math.isfinite(model.compute_mean_loss([repeated])):
+            raise InvalidInputError("a trial pass in bfloat16 gave no finite loss")
 
 
 def _create_trial_example(model: StoredModel, encoder: ExampleEncoder) -> Example:
