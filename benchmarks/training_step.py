@@ -36,7 +36,7 @@ CAPABILITIES = {
     "arm-bf16": {"architecture": "arm64", "bf16": True},
 }
 WORDS = ("the", "of", "and", "to", "in", "is", "you", "that", "it", "he", "was", "for", "on", "are", "as")
-# The sizes of Llama 3.2 3B, Granite 3.1 3B-A800M, Mamba-2 2.7B and Gemma 2 2B.
+# The sizes of Llama 3.2 3B, Granite 3.1 3B-A800M, Mamba-2 2.7B, Mamba 2.8B and Gemma 2 2B.
 LAYOUTS = {
     "llama": {"vocab_size": 128_256, "hidden_size": 3072, "intermediate_size": 8192, "num_hidden_layers": 28}
     | {"num_attention_heads": 24, "num_key_value_heads": 8},
@@ -59,6 +59,7 @@ LAYOUTS = {
         "num_heads": 80,
         "n_groups": 1,
     },
+    "mamba": {"vocab_size": 50_280, "hidden_size": 2560, "num_hidden_layers": 64},
     "gemma2": {},
 }
 

@@ -34,6 +34,7 @@ CONFIGS = {
     "gpt_oss": TEXT | {"num_local_experts": 2, "num_experts_per_tok": 2},
     "llama4_text": TEXT | {"num_local_experts": 2, "intermediate_size_mlp": 64},
     "mixtral": TEXT | {"num_local_experts": 11},
+    "mamba": {"vocab_size": 264, "hidden_size": 32, "num_hidden_layers": 2},
     "granitemoe": TEXT | {"num_local_experts": 4},
     "zamba2": SIZES
     | {"vocab_size": 264, "num_hidden_layers": 3, "layers_block_type": ["hybrid", "mamba", "hybrid"]}
@@ -126,13 +127,14 @@ class LiveBytesMode(TorchDispatchMode):
 
     def __init__(self):
         super().__init__()
-        self.sizes, self.peak_bytes = {}, 0
+        self.sizes, self.peak_bytes, self.total_bytes = {}, 0, 0
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         output = func(*args, **kwargs or {})
         if type(output) is torch.Tensor and not output.is_meta and not func.is_view:
             storage = output.untyped_storage()
             self.sizes[id(storage)] = storage.nbytes()
+            self.total_bytes += storage.nbytes()
             weakref.finalize(storage, self.sizes.pop, id(storage), None)
             self.peak_bytes = max(self.peak_bytes, sum(self.sizes.values()))
         return output
@@ -161,6 +163,20 @@ def test_a_step_keeps_to_the_budget_whatever_the_layers_save(tmp_path, monkeypat
         assert trainer.train_step()
 
     assert limited.peak_bytes < unlimited.peak_bytes / 2.5
+
+
+def test_the_bytes_that_a_mamba_step_allocates_are_linear_in_the_length(tmp_path):
+    save_model(tmp_path / "source", "mamba", torch.float16)
+    job, total_bytes = ImportedJob(tmp_path / "source", tmp_path, max_length=512), []
+    for length in (1, 70):
+        trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", 1, 1, reply="a" * length))
+        job.load_trainer(trainer)
+        trainer.start_round(1, seed=0)
+        with LiveBytesMode() as mode:
+            assert trainer.train_step()
+        total_bytes.append(mode.total_bytes)
+
+    assert total_bytes[1] < 3.2 * total_bytes[0]  # 109 tokens against 40.
 
 
 def test_a_model_whose_training_would_differ_from_a_plain_pass_is_refused(tmp_path, monkeypatch):

@@ -26,6 +26,7 @@ from fedlap.training.loss import (
     group_examples,
 )
 from fedlap.training.streaming.activations import limit_activations
+from fedlap.training.streaming.selective_scan import replace_selective_scan
 from fedlap.training.streaming.tiles import Tile, release_pages
 from fedlap.training.streaming.weights import (
     StreamedWeight,
@@ -253,6 +254,7 @@ class StoredModel:
     @contextlib.contextmanager
     def _run_pass(self) -> Iterator[None]:
         try:
-            yield
+            with replace_selective_scan(self.module):
+                yield
         finally:
             self._stream.reader.finish_pass()
