@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from benchmarks.quality.parties import Parties, plan_masking, run_range_check
 from fedlap.aggregation.masked_format import FIRST_VALUE_WORD, HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
+from fedlap.aggregation.range_check import compute_min_half_ring
 from fedlap.codec.ring import gather_words, pack_words
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError
@@ -20,8 +21,9 @@ from fedlap.protocol.layout import BlockLayout, ModelLayout
 
 CLIENT_COUNT, ROUND_COUNT, STEP_COUNT, BATCH_SIZE, LEARNING_RATE, SEEDS = 99, 40, 20, 8, 3e-3, (1, 2, 3)
 SHAPES = ((17, 64), (65, 16))  # The last row of each is the bias.
-# A harmful masked update's RMS over the clipping limit. At 4, every value is at its own limit.
-RMS_FACTORS = (2.0, 2.5, 3.0, 4.0)
+# A harmful masked update's RMS, over that at which the range check refuses about half.
+RMS_FACTORS = (0.65, 0.8, 1.0, 1.3)
+RMS_LIMIT_PER_HALF_RING = 3.06 / 256
 SCHEMES = {
     "plain": {"secure_aggregation": False},
     "no noise": {},
@@ -64,11 +66,10 @@ def encode_harmful_update(parties, number, direction, rms_factor, generator):
     unblinded_job = replace(job, masking=replace(masking, clip_level=1e-6))
     payload = Parties(unblinded_job).encode_update(number, 0 * direction, generator)
     values = get_block_values(job, job.get_block(number)).arrange_for_upload(direction, job.stripe_count)
+    rms_limit = RMS_LIMIT_PER_HALF_RING * compute_min_half_ring(masking)
     packed, bits = bytes(payload[PREFIX_SIZE_BYTES:]), masking.ring_bits
     words = gather_words(packed, np.arange(8 * len(packed) // bits), bits).astype(parties.scheme.sum_dtype)
-    words[FIRST_VALUE_WORD:] += (
-        np.rint(values * rms_factor * masking.clip_level).astype(np.int64).astype(words.dtype)
-    )
+    words[FIRST_VALUE_WORD:] += np.rint(values * rms_factor * rms_limit).astype(np.int64).astype(words.dtype)
     return payload[:PREFIX_SIZE_BYTES] + pack_words(words, bits)
 
 
@@ -91,7 +92,7 @@ def is_accepted(parties, number, payload, generator):
     if parties.job.masking is None:
         return True
     query, mask_sample = run_range_check(payload, generator)
-    return mask_sample.is_in_range(query, parties.job.masking.clip_level)
+    return mask_sample.is_in_range(query, parties.job.masking)
 
 
 def run_job(scheme, attack, harmful_count, rms_factor, seed):
@@ -135,7 +136,7 @@ def main() -> None:
                 runs = [executor.submit(run_job, scheme, attack, count, factor, seed) for seed in SEEDS]
                 losses, refused_shares = np.array([run.result() for run in runs]).T
                 print(
-                    f"{scheme:9} {attack:12} {count:7} {factor:11.1f}  "
+                    f"{scheme:9} {attack:12} {count:7} {factor:11.2f}  "
                     f"{losses.mean():.5f} ({losses.min():.5f}-{losses.max():.5f})",
                     f"{refused_shares.mean():16.0%}",
                     flush=True,

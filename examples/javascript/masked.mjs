@@ -9,7 +9,7 @@ const HEADER_BYTES = 64;
 const CHECK_WORDS = 64;
 const LOSS_COPIES = 16;
 const BLINDING_WORDS = 32;
-const BLINDING_DEVIATION = 1.5 * Math.sqrt((1024 * 2) / 3);
+const SUM_DEVIATION = Math.sqrt((1024 * 2) / 3);
 
 const generateKeystream = (seed, length) =>
   createCipheriv("aes-128-ctr", seed, Buffer.alloc(16)).update(Buffer.alloc(length));
@@ -34,9 +34,9 @@ export function roundToLevels(values, maxNorm, { scale, max_level: maxLevel, cli
   }
 }
 
-function drawBlinding(clipLevel) {
+function drawBlinding(masking) {
   const [radii, angles] = [drawUniforms(BLINDING_WORDS), drawUniforms(BLINDING_WORDS)];
-  const deviation = BLINDING_DEVIATION * clipLevel;
+  const deviation = Math.max(1.5, 3 * masking.noise_multiplier) * SUM_DEVIATION * masking.clip_level;
   return radii.map((uniform, index) =>
     Math.round(deviation * Math.sqrt(-2 * Math.log(uniform)) * Math.cos(2 * Math.PI * angles[index])),
   );
@@ -90,6 +90,6 @@ export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, des
   const maxNorm = masking.clip_level * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
   const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, masking);
   const statistics = [fields.trainLoss, fields.heldOutLoss].flatMap((loss) => encodeLoss(loss ?? null, masking.max_level));
-  const words = maskWords(drawBlinding(masking.clip_level), statistics, levels, masking.ring_bits, maskSeed);
+  const words = maskWords(drawBlinding(masking), statistics, levels, masking.ring_bits, maskSeed);
   return Buffer.concat([header, envelope, words]);
 }

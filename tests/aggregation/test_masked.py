@@ -218,9 +218,7 @@ def test_validator_names_the_reason(offset, value, reason):
 def check_range(job, payload):
     seed = bytes.fromhex(job.open_envelope(payload).mask_seed)
     query = create_range_query(payload, "0" * 64)
-    return sample_mask(MaskedHeader.parse(payload), query.seed, seed).is_in_range(
-        query, job.masking.clip_level
-    )
+    return sample_mask(MaskedHeader.parse(payload), query.seed, seed).is_in_range(query, job.masking)
 
 
 def add_levels(job, payload, levels, first_sum=FIRST_VALUE_SUM):
@@ -246,7 +244,7 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
         random_levels,
         random_levels * (generator.random(value_count) < 0.02),
         np.full(value_count, half_ring),
-        np.full(value_count, int(8 * masking.clip_level)),
+        np.full(value_count, int(8 * max(1, 2 * masking.noise_multiplier) * masking.clip_level)),
     ):
         assert not check_range(job, add_levels(job, payload, levels))
     assert not check_range(job, add_levels(job, payload, np.ones(1), first_sum=0))

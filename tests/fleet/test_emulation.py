@@ -101,7 +101,7 @@ async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defec
         mask_seed = bytes.fromhex(job.open_envelope(data).mask_seed)
         query = create_range_query(data, payload.digest)
         assert not sample_mask(MaskedHeader.parse(data), query.seed, mask_seed).is_in_range(
-            query, job.masking.clip_level
+            query, job.masking
         )
     else:
         with pytest.raises(InvalidUpdateError) as error:

@@ -9,7 +9,7 @@ import pytest
 from fedlap.aggregation.envelope import EnvelopeContent
 from fedlap.aggregation.keystream import generate_normals
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, MaskedHeader
-from fedlap.aggregation.range_check import BLINDING_DEVIATION, sample_mask
+from fedlap.aggregation.range_check import sample_mask
 from fedlap.client.compute.learner import _TrainedRound
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, create_segments
 from fedlap.protocol import key_holder_messages as api
@@ -28,9 +28,11 @@ async def test_learner_masks_the_same_update_with_a_new_seed():
     assert len({job.open_envelope(payload.data).mask_seed for payload in payloads}) == 2
 
 
-def test_range_sums_have_blinding_that_the_mask_seed_does_not_give():
-    job = MaskedJob(3000)
-    deviation, blinding, derived_blinding = BLINDING_DEVIATION * job.masking.clip_level, [], []
+@pytest.mark.parametrize("epsilon", ["inf", 8])
+def test_range_sums_have_blinding_that_follows_the_noise_and_that_the_mask_seed_does_not_give(epsilon):
+    job = MaskedJob(3000, privacy_epsilon=epsilon)
+    factor = 1.5 if epsilon == "inf" else 3 * job.masking.noise_multiplier
+    deviation, blinding, derived_blinding = factor * np.sqrt(2048 / 3) * job.masking.clip_level, [], []
     for _ in range(100):
         payload, contribution = job.encode_update(np.zeros(3000, np.float32))
         seed = bytes.fromhex(job.open_envelope(payload).mask_seed)

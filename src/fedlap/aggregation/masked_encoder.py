@@ -8,7 +8,7 @@ from fedlap.aggregation import masked_format as layout
 from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
 from fedlap.aggregation.keystream import derive_seed, generate_normals, generate_words
 from fedlap.aggregation.noise import compute_max_norm
-from fedlap.aggregation.range_check import BLINDING_DEVIATION
+from fedlap.aggregation.range_check import compute_blinding_deviation
 from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.aggregation.statistics import encode_losses
 from fedlap.codec.kernels import Floats, view_read_only
@@ -58,7 +58,7 @@ class MaskedEncoder(UpdateEncoder):
         envelope = seal_envelope(content, masking.envelope_key.public_key, descriptor_digest, header.encode())
         blinding = generate_normals(blinding_seed, 0, layout.BLINDING_WORD_COUNT)
         leading_levels = (
-            np.rint(BLINDING_DEVIATION * masking.clip_level * blinding).astype(np.int64),
+            np.rint(compute_blinding_deviation(masking) * blinding).astype(np.int64),
             np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
             encode_losses(masking, (metadata.train_loss, metadata.held_out_loss)),
         )

@@ -8,7 +8,7 @@ from fedlap.aggregation import tuning
 from fedlap.aggregation.budget import Origin, plan_guarantee
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.policy import MAX_DEVIATION
-from fedlap.aggregation.range_check import MIN_HALF_RING_PER_CLIP_LEVEL
+from fedlap.aggregation.range_check import compute_min_half_ring
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import (
@@ -112,7 +112,7 @@ def _plan_ring(
     )
     deviation = compute_max_deviation(unit, parameter_count)
     largest_sum = unit.max_stripe_updates * _VALUE_LIMIT + MAX_NOISE_DEVIATIONS * deviation
-    level = (2 ** (ring_bits - 1) - 1) / max(largest_sum, MIN_HALF_RING_PER_CLIP_LEVEL)
+    level = (2 ** (ring_bits - 1) - 1) / max(largest_sum, compute_min_half_ring(unit))
     level = min(level, _MAX_CLIP_LEVEL, (MAX_DEVIATION - 1) / max(deviation, 1))
     if level < _MIN_CLIP_LEVELS[ring_bits]:
         return None

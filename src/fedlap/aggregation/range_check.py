@@ -24,6 +24,7 @@ from fedlap.codec.kernels import Buffer, Integers, view_bytes
 from fedlap.codec.ring import Words, centre_words, get_word_dtype
 from fedlap.codec.sampling import UnsignedWords, add_samples, gather_word_parts, locate_samples
 from fedlap.protocol.key_holder_messages import RangeQuery, UploadHint
+from fedlap.protocol.privacy import MaskingParameters
 
 # Each sample joins a random sum. With a fixed, even number in each, an update with every word at half the
 # ring would pass, and with a fixed position, a client could confine its harm to one sum.
@@ -32,14 +33,27 @@ SAMPLE_COUNT = int(BLINDING_WORD_COUNT * _MEAN_SAMPLES_PER_SUM)
 _WINDOW_SAMPLES = 2048
 _LEADING_INDICES = np.arange(FIRST_VALUE_WORD)
 _SUM_DEVIATION = math.sqrt(_MEAN_SAMPLES_PER_SUM)
-_BLINDING_FACTOR = 1.5
-BLINDING_DEVIATION = _BLINDING_FACTOR * _SUM_DEVIATION
-"""Per unit of clip_level."""
+# The blinding's deviation over a sum's. What the sums tell the key holders adds up over a client's rounds, as
+# what the released sums tell the operator does. So it follows the noise.
+_MIN_BLINDING_FACTOR = 1.5
+_BLINDING_PER_NOISE_MULTIPLIER = 3
 # The quantile of chi-squared with 32 degrees of freedom, over 32, that an honest update exceeds once in 1e7.
 _TOLERANCE = 2.88
-_MAX_MEAN_SQUARE = _TOLERANCE * (_SUM_DEVIATION**2 + BLINDING_DEVIATION**2)
-MIN_HALF_RING_PER_CLIP_LEVEL = 256
-"""In a tighter ring, the sums of random bytes look like honest ones."""
+# In a tighter ring, the sums of random bytes look like honest ones.
+_MIN_HALF_RING_DEVIATIONS = 5.44
+
+
+def compute_blinding_deviation(masking: MaskingParameters) -> float:
+    factor = max(_BLINDING_PER_NOISE_MULTIPLIER * masking.noise_multiplier, _MIN_BLINDING_FACTOR)
+    return factor * _SUM_DEVIATION * masking.clip_level
+
+
+def _compute_blinded_deviation(masking: MaskingParameters) -> float:
+    return math.hypot(_SUM_DEVIATION * masking.clip_level, compute_blinding_deviation(masking))
+
+
+def compute_min_half_ring(masking: MaskingParameters) -> float:
+    return _MIN_HALF_RING_DEVIATIONS * _compute_blinded_deviation(masking)
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,11 +69,11 @@ class MaskSample:
         sums = centre_words(np.frombuffer(query.sums, "<u4") - self.sums, self.ring_bits)
         return sums, query.check_digest == self.check_digest
 
-    def is_in_range(self, query: RangeQuery, clip_level: float) -> bool:
+    def is_in_range(self, query: RangeQuery, masking: MaskingParameters) -> bool:
         """Answers to several queries about one envelope would decrypt it."""
         sums, has_zero_check_words = self.unmask_query(query)
-        levels = sums / clip_level
-        return has_zero_check_words and bool(levels @ levels <= _MAX_MEAN_SQUARE * levels.size)
+        scores = sums / _compute_blinded_deviation(masking)
+        return has_zero_check_words and bool(scores @ scores <= _TOLERANCE * scores.size)
 
 
 def draw_samples(header: MaskedHeader, seed: bytes, start: int, stop: int) -> tuple[UnsignedWords, Integers]:

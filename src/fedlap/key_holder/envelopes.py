@@ -49,7 +49,7 @@ class EnvelopeChecker:
         opened = self._load_envelope(UploadHint(query.prefix, query.seed))
         if opened is None or (subject := self._find_subject(opened.content)) is None:
             return None
-        is_accepted = opened.sample.is_in_range(query, self._descriptor.get_masking().clip_level)
+        is_accepted = opened.sample.is_in_range(query, self._descriptor.get_masking())
         return CheckedEnvelope(
             envelope_digest=opened.digest,
             update_digest=query.update_digest,
