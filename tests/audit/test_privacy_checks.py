@@ -87,6 +87,7 @@ async def test_update_that_the_client_encodes_for_a_diverged_round_is_recomputed
     monkeypatch.setattr(
         synthetic_learner._SyntheticRound, "is_finite", property(lambda _: False, lambda *_: None)
     )
+    monkeypatch.setattr(synthetic_learner, "_GENERATION_WINDOW", 1e12)  # No update is generated ahead.
     audit = await run_job(tmp_path, replace(SPEC, rounds=1))
     assert audit.findings == []
     assert {
