@@ -91,6 +91,18 @@ def test_budget_leaves_slack_and_an_unknown_fleet_may_take_part_in_every_round()
         MaskedJob(**MAIN_JOB | {"fleet_size": 1999})
 
 
+def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_continuation():
+    settings = {"policy": PrivacyPolicy(), "rounds": 8, "clients_per_round": 100, "fleet_size": 125}
+    first = MaskedJob(**settings, privacy_epsilon=4).descriptor
+    second = MaskedJob(**settings, job_id="second", origin=Origin(first, 0)).descriptor
+    costs = [
+        compute_round_cost(job, ((1, number - 1),) if number > 1 else (), number)
+        for job, round_count in ((first, 2), (second, 8))
+        for number in range(1, round_count + 1)
+    ]
+    assert sum(costs) <= compute_max_cost(8.0)
+
+
 def test_continued_job_shares_the_budget_of_its_origin():
     first = MaskedJob(**MAIN_JOB, job_id="first").descriptor
     second = MaskedJob(**MAIN_JOB, job_id="second", origin=Origin(first, 150)).descriptor

@@ -54,7 +54,9 @@ def plan_guarantee(
     inherited = origin.job.guarantee if origin else None
     inherited_cost = 0.0
     if origin and inherited:
-        inherited_cost = inherited.inherited_cost + origin.round_count * inherited.mean_round_cost
+        # Clients have also paid for the rounds that were open when the job was cancelled.
+        paid_count = min(origin.round_count + origin.job.open_round_count, origin.job.spec.rounds)
+        inherited_cost = inherited.inherited_cost + paid_count * inherited.mean_round_cost
     remaining_cost = compute_max_cost(epsilon) - inherited_cost
     if inherited and (
         epsilon < inherited.epsilon or remaining_cost < _MIN_REMAINING_SHARE * compute_max_cost(epsilon)
