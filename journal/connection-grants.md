@@ -24,6 +24,7 @@ thread and the order of rounds.
 | **New, with the event loop's backlog** (alone, then beside the other two) | 1.26, 1.52, 1.51 | 3.8, 2.9, 3.1 | 29, 44, 34 | 296, 182, 133 | 16.8, 14.6, 16.2 |
 
 In the second row the grant was nearly always 8, so it shows what the choice of thread and the order of rounds gain without grants.
+With the private scheme and all later changes, one run measured 1.51, 3.2 bits, 28 s and 378 connections: clients probe before the load shows.
 
 ## What counts as busy
 
