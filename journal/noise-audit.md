@@ -55,3 +55,7 @@ noise, a norm 1% too large, and a budget 1% too small with both enforcers disabl
 It now runs 100 clients a round under the production policy. Jobs that continue one another share a budget, so its operators start most jobs
 anew at epsilon 4, and continue each at most once, at 8. Its own process class and disk faults gave way to the simulator's `Server`
 and `FaultEffects`. The random choice of overlapping faults stays its own: a scenario fixes each fault's round in advance.
+
+Its first full run found a stall. A job was cancelled at version 0 and continued. The plan counted no inherited cost, but the clients had
+paid for the two open rounds, so only 31 of 125 could afford the continuation's last round. The plan now counts open rounds. Two jobs that continue the
+*same* origin would overdraw in the same way, and the check does not submit them.
