@@ -90,7 +90,10 @@ class ClientMachine:
                     return []
             case ops.TransferMeasured() if job is not None:
                 rate = job.pacer.upload_rate if event.is_upload else job.pacer.download_rate
-                rate.add_sample(event.size_bytes, event.duration_seconds, event.is_whole_body)
+                if event.is_running:
+                    rate.record_progress(event.size_bytes, event.duration_seconds)
+                else:
+                    rate.add_sample(event.size_bytes, event.duration_seconds, event.is_whole_body)
             case ops.AvailabilityChanged():
                 self._is_available = event.is_available
                 if not event.is_available and self.phase != "loading":

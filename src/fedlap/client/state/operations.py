@@ -192,6 +192,7 @@ class TransferMeasured(NamedTuple):
     size_bytes: int
     duration_seconds: float
     is_whole_body: bool = False
+    is_running: bool = False
 
 
 class UploadAnswered(NamedTuple):

@@ -24,7 +24,17 @@ class RateEstimator:
     def __init__(self) -> None:
         self._rates: tuple[float, ...] = ()
         self._short = (0, 0.0)
+        self._running_rate: float | None = None
         self.bytes_per_second: float | None = None
+
+    @property
+    def expected_rate(self) -> float | None:
+        """Before the first sample, the rate so far: a first upload can outlast the next round's training."""
+        return self.bytes_per_second or self._running_rate
+
+    def record_progress(self, size_bytes: int, duration_seconds: float) -> None:
+        if duration_seconds >= _MIN_SAMPLE_SECONDS:
+            self._running_rate = size_bytes / duration_seconds
 
     def add_sample(self, size_bytes: int, duration_seconds: float, is_whole_body: bool) -> None:
         """Record one request. A short one mostly measures bursts, so short ones are added up."""
@@ -161,7 +171,7 @@ class Pacer:
         self.pace = PaceReport(round_number, min(max(train_seconds, 1e-6), 1e7))
 
     def _estimate_delivery_seconds(self, block: int, width: int) -> float:
-        rate, download_rate = self.upload_rate.bytes_per_second, self.download_rate.bytes_per_second
+        rate, download_rate = self.upload_rate.expected_rate, self.download_rate.bytes_per_second
         if rate is None and (fleet := self._fleet_rates) is not None:
             rate = fleet.upload * (download_rate / fleet.download if download_rate else 1.0)
         elif rate is None and download_rate is not None:

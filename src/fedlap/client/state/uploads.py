@@ -1,11 +1,12 @@
 """The upload path: the life cycle of each update, and its delivery to an aggregator."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SendUpdate, Sleep
+from fedlap.client.state.pacing import RateEstimator
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import AggregatorAddress, Assignment, UploadReply
 from fedlap.protocol.errors import FedlapError, ForbiddenError, UnavailableError
@@ -28,12 +29,26 @@ class Delivery:
         self._aggregator: AggregatorAddress | None = None
         self._attempt_count = self._held_bytes = self._move_count = self._restart_count = 0
         self._backoff: Backoff | None = None
+        self._started_at = 0.0
+
+    def estimate_remaining_seconds(self, now: float, bytes_per_second: float) -> float:
+        seconds = (self.update.payload.size_bytes - self._held_bytes) / bytes_per_second
+        return max(seconds - (now - self._started_at), 0.0) if self._is_sending else seconds
+
+    def suspend(self) -> None:
+        """Cancel a running PUT. The next request asks how much of it the aggregator holds."""
+        if self._is_sending:
+            self.operation, self._ranges, self._attempt_count = None, (), 0
+
+    @property
+    def _is_sending(self) -> bool:
+        return isinstance(self.operation, SendUpdate) and bool(self.operation.ranges)
 
     def advance(self, servers: ServerDirectory, now: float, usual_rate: float | None = None) -> None:
         if self._aggregator is not None and not servers.has_url(self._aggregator.url):
             self._move(UnavailableError(f"{self._aggregator.node_id} left the cluster"), servers, now)
         if self.operation is None and (aggregator := self._aggregator or servers.choose_aggregator(now)):
-            self._aggregator = aggregator
+            self._aggregator, self._started_at = aggregator, now
             self._attempt_count += bool(self._ranges)
             # If the next aggregator is slow too, the cause is the link.
             if self._move_count or not servers.has_alternative(aggregator.url, now):
@@ -159,10 +174,25 @@ def advance_uploads(
     committed_version: int,
     servers: ServerDirectory,
     now: float,
-    usual_rate: float | None,
+    rate: RateEstimator,
+    get_deadline: Callable[[int], float],
 ) -> None:
-    """The oldest round goes first: a later update starts no request while an earlier one is being sent."""
+    """Send one update at a time, the oldest first, unless it is late and would make the next one late too."""
+    queue = sorted(uploads, key=lambda upload: upload.round)
+    deliveries = [
+        upload.delivery
+        for upload in queue
+        if upload.delivery and not (upload.receipt or upload.local_operation)
+    ]
+    if (expected_rate := rate.expected_rate) and len(deliveries) == 2:
+        older_seconds, newer_seconds = (
+            item.estimate_remaining_seconds(now, expected_rate) for item in deliveries
+        )
+        older_limit, newer_limit = (get_deadline(item.update.round) - now for item in deliveries)
+        if older_seconds > older_limit and newer_seconds <= newer_limit < older_seconds + newer_seconds:
+            deliveries[0].suspend()
+            queue.reverse()
     may_send = True
-    for upload in sorted(uploads, key=lambda upload: upload.round):
-        upload.advance(committed_version, servers, now, usual_rate, may_send)
+    for upload in queue:
+        upload.advance(committed_version, servers, now, rate.bytes_per_second, may_send)
         may_send &= not isinstance(upload.operation, SendUpdate)

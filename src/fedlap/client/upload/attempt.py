@@ -39,7 +39,7 @@ class UploadAttempt:
         sending = transfer_parts(ranges, self._send_part, self._tuner) if ranges else self._send_request(None)
         reply = None
         try:
-            await run_until_first_exit(sending, self._watch_progress())
+            await run_until_first_exit(sending, self._watch_progress(report_rate))
             reply = self._reply
             assert reply is not None
             return reply
@@ -71,7 +71,7 @@ class UploadAttempt:
         if self._reply is None or self._reply.status == "partial":
             self._reply = reply
 
-    async def _watch_progress(self) -> None:
+    async def _watch_progress(self, report_rate: Callable[[TransferMeasured], None]) -> None:
         send, started_at = self._send, time.monotonic()
         monitor = RateMonitor(send.usual_rate, send.timeout_seconds / 2, started_at)
         missing_bytes = sum(stop - start for start, stop in send.ranges)
@@ -80,6 +80,8 @@ class UploadAttempt:
             await asyncio.sleep(min(poll_seconds, send.timeout_seconds / 4))
             if any(request.is_stalled(send.timeout_seconds) for request in self._requests):
                 raise UnavailableError(f"the upload made no progress for {send.timeout_seconds:.1f} s")
+            if send.usual_rate is None:
+                report_rate(self._measure_rate()._replace(is_running=True))
             delivered_bytes = self._count_delivered_bytes()
             remaining_bytes = missing_bytes - delivered_bytes
             lost_bytes = send.update.payload.size_bytes - remaining_bytes
