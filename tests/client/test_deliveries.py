@@ -1,5 +1,7 @@
 """The order of uploads, and their reaction to an aggregator's answers."""
 
+import pytest
+
 from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.errors import UnauthenticatedError
@@ -53,3 +55,30 @@ def test_update_with_a_refused_envelope_is_sent_again_until_its_round_is_committ
     assert len(driver.list_started(ops.EncodeUpdate)) == 1
     driver.announce(4, {5: None})
     assert not driver.updates
+
+
+@pytest.mark.parametrize(
+    ("deadlines", "expected_round"),
+    [({4: 9, 5: 60}, 5), ({4: 12, 5: 60}, 4), ({4: 9, 5: 70}, 4), ({4: 9, 5: 40}, 4)],
+    ids=["saves_the_next", "in_time", "next_can_wait", "both_late"],
+)
+def test_late_upload_is_suspended_only_if_that_saves_the_next_one(deadlines, expected_round) -> None:
+    driver = start_uploading_client()
+    driver.train_round()
+    driver.feed(ops.TransferMeasured(True, 10**7, 50.0, True))
+    driver.now += 18  # Round 4 has 12 s left to send, and round 5 has 50 s.
+    driver.announce(3, deadlines)
+    assert driver.get_running(ops.SendUpdate).update.round == expected_round
+    driver.end(ops.SendUpdate, UploadReply("received", "i0"))
+    send = driver.get_running(ops.SendUpdate)
+    assert (send.update.round, send.ranges) == ((4, ()) if expected_round == 5 else (5, ((0, 10**7),)))
+
+
+def test_second_width_follows_the_rate_of_a_running_first_upload() -> None:
+    driver = start_uploading_client()
+    driver.announce(3, {4: None, 5: 30.0})
+    driver.feed(ops.TransferMeasured(True, 100_000, 2.5, is_running=True))
+    driver.train_round()
+    widths = [encoding.metadata.width for encoding in driver.list_started(ops.EncodeUpdate)]
+    assert widths == [driver.machine.job.scheme.widths[0], driver.machine.job.scheme.widths[-1]]
+    assert driver.machine.job.pacer.upload_rate.bytes_per_second is None
