@@ -42,4 +42,5 @@ else
 		|| { echo "No CPU build of PyTorch is available. Add CUDA=1 to take PyPI's, with 2.7 GB of CUDA libraries."; exit 1; }
 endif
 	$(BIN)/pip install --quiet --editable ".[dev]"
+	$(BIN)/python -m compileall -q src
 	touch $@

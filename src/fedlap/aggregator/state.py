@@ -22,7 +22,8 @@ from fedlap.runtime.tasks import run_until_first_exit
 VIEW_WAIT_SECONDS = 2.0
 """The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
 
-_MANIFEST_BATCH_SIZE = 16
+# Each concurrent request of a node that has just started costs the leader a TLS handshake.
+_MANIFEST_BATCH_SIZE = 4
 
 
 class AggregatorState:

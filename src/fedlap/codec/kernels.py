@@ -16,6 +16,7 @@ import numba
 import numpy as np
 from numba.core import types
 from numba.core.caching import FunctionCache
+from numba.core.runtime import rtsys
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
@@ -36,7 +37,9 @@ class _OptionalCache(FunctionCache):
 
     def load_overload(self, signature: Any, target_context: Any) -> Any:
         try:
-            return FunctionCache.load_overload(self, signature, target_context)
+            # Numba's method first imports its whole compiler. Machine code needs only the runtime.
+            rtsys.initialize(target_context)
+            return FunctionCache._load_overload(self, signature, target_context)
         except Exception as error:  # Unpickling damaged bytes can raise any type.
             logger.warning("the kernel cache in %s is unreadable: %r", self.cache_path, error)
         with suppress(OSError):

@@ -241,7 +241,8 @@ class Participant:
                 await self._election.release_lease()
 
     async def _acquire_lease(self, epoch: int, superseded_epoch: int) -> bool:
-        if self._election is not None:
+        # If no node has led since this one started, etcd is starting too, and slower than a campaign.
+        if self._election is not None and (self.epoch_count or self.replica.heartbeat_count):
             try:
                 return await self._election.acquire_lease(epoch, superseded_epoch)
             except UnavailableError as error:
