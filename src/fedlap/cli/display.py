@@ -1,6 +1,7 @@
 """Terminal output of jobs and progress. Commands import this module lazily, because Rich is slow to load."""
 
 import contextlib
+import statistics
 from collections.abc import Iterable, Iterator, Sequence
 
 import rich.progress
@@ -10,7 +11,7 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
 
-ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB"
+ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB  released"
 _RECENT_ROUND_COUNT = 10
 # A held-out loss is measured after its version is installed, so a round's line is complete this much later.
 _LOSS_DELAY_ROUNDS = 2
@@ -62,10 +63,11 @@ def format_round(summary: RoundSummary) -> str:
     train_loss, held_out_loss = (
         "-" if loss is None else f"{loss:.3f}" for loss in (summary.train_loss, summary.held_out_loss)
     )
+    released_share = "-" if summary.released_share is None else f"{summary.released_share:.0%}"
     return (
         f"{summary.round:>5}  {summary.block:>5}  {summary.counted_count:>7}  "
         f"{sum(summary.refusal_counts.values()):>7}  {train_loss:>10}  {held_out_loss:>13}  "
-        f"{summary.patch_size_bytes / 1e6:>8.2f}"
+        f"{summary.patch_size_bytes / 1e6:>8.2f}  {released_share:>8}"
     )
 
 
@@ -94,6 +96,12 @@ def format_status(status: JobStatus) -> str:
             "cannot load the model" if refusal.reason == "load_error" else "refuse the job by their policy"
         )
         lines.append(f"{refusal.client_count} clients {cause}. Most say: {escape_text(refusal.message)}")
+    shares = [item.released_share or 1.0 for item in status.history[-_RECENT_ROUND_COUNT:]]
+    if shares and (share := statistics.median(shares)) < 1:
+        lines.append(
+            f"Recent rounds release only {share:.0%} of the trained values: slow links send fewer, and each "
+            "needs the minimum sum size. Raise clients_per_round, or lower upload_bits."
+        )
     if status.history:
         lines += ["", ROUND_HEADER, *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
     return "\n".join(lines)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from fedlap import failpoints
+from fedlap.aggregation.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.clock import get_time
@@ -240,6 +241,10 @@ class JobRunner:
         self, open_round: RoundMachine, version: PreparedVersion, step_times: Mapping[str, float]
     ) -> RoundSummary:
         measured_seconds = self.feedback.measure_train_seconds(open_round.number, len(version.contributions))
+        released_share = None
+        if masking := self.chain.descriptor.masking:
+            released_count = count_released_stripes(version.contributions, masking.min_sum_size)
+            released_share = released_count / masking.max_stripes
         return RoundSummary(
             round=open_round.number,
             block=open_round.block,
@@ -257,6 +262,7 @@ class JobRunner:
             train_loss=version.train_loss,
             held_out_loss=None,
             diverged_count=0,
+            released_share=released_share,
             was_paused=open_round.number <= self.job.resumed_version,
         )
 

@@ -64,6 +64,8 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     diverged_count: int
     initial_held_out_loss: float | None = None
     """Only in round 1: the held-out loss of version 0."""
+    released_share: float | None = None
+    """Only in a masked job: the share of the trained stripes that at least min_sum_size updates held."""
     was_paused: bool = False
     """The job was paused while the round was open, so the time since the previous commit is no period."""
 
