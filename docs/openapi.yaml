@@ -337,6 +337,11 @@ components:
           - {type: number}
           - {type: 'null'}
           default: null
+        max_stripes:
+          anyOf:
+          - {type: integer}
+          - {type: 'null'}
+          default: null
       required: [round, block, base_version, base_digest, ticket]
     AggregatorAddress:
       type: object

@@ -197,7 +197,9 @@ class Client:
             self.budget = BudgetReport(budget.remaining_cost - cost, add_round(budget.charged_rounds, number))
         pacer.record_round_end(number, progress._replace(should_continue=False), self._clock.now)
         self._service.figures.trained_steps += step_count
-        width = pacer.choose_width(terms.block, terms.deadline - self._clock.now, terms.transfer_seconds)
+        width = pacer.choose_width(
+            terms.block, terms.deadline - self._clock.now, terms.transfer_seconds, terms.max_stripes
+        )
         self._service.figures.widths.append(self._service.scheme.get_bits(width))
         pacer.record_encoding(self._service.encode_seconds)
         if self._random.random() >= self._fleet.delayed_fraction / 2 + self._fleet.invalid_fraction:

@@ -49,6 +49,7 @@ class RoundTerms:
     client_ids: set[str] = None
     deadline: float = math.inf
     transfer_seconds: float | None = None
+    max_stripes: int | None = None
 
 
 class Service:
@@ -167,6 +168,7 @@ class Service:
             )
             terms.client_ids, terms.deadline = set(open_round.client_ids), open_round.deadline or math.inf
             terms.transfer_seconds = open_round.transfer_seconds
+            terms.max_stripes = open_round.plan and open_round.plan.max_stripes
             invited_ids |= terms.client_ids
         self.rounds, self.fleet_rates = rounds, scheduler.plan and scheduler.plan.rates
         for client in list(self.connected.values()):

@@ -1,11 +1,13 @@
 """The order of uploads, and their reaction to an aggregator's answers."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.errors import UnauthenticatedError
 from tests.client.machine import Driver, create_chain
+from tests.client.test_privacy import ENROLMENT, create_masked_chain
 
 
 def start_uploading_client() -> Driver:
@@ -82,3 +84,14 @@ def test_second_width_follows_the_rate_of_a_running_first_upload() -> None:
     widths = [encoding.metadata.width for encoding in driver.list_started(ops.EncodeUpdate)]
     assert widths == [driver.machine.job.scheme.widths[0], driver.machine.job.scheme.widths[-1]]
     assert driver.machine.job.pacer.upload_rate.bytes_per_second is None
+
+
+@pytest.mark.parametrize(("max_stripes", "expected_width"), [(None, 85), (27, 27), (-1, 22), (300, 85)])
+def test_update_has_at_most_the_assigned_stripes_within_the_limits_of_the_job(max_stripes, expected_width):
+    driver = Driver(create_masked_chain(upload_bits=4), enrolment=ENROLMENT).start()
+    assert (driver.chain.descriptor.masking.min_stripes, driver.chain.descriptor.stripe_count) == (22, 85)
+    driver.announce(0, {1: None})
+    assignments = driver.machine.job.assignments.by_round
+    assignments[1] = replace(assignments[1], max_stripes=max_stripes)
+    driver.train_round()
+    assert driver.list_started(ops.EncodeUpdate)[0].metadata.width == expected_width

@@ -53,3 +53,9 @@ def test_full_cache_disk_costs_only_compilation(run_kernel, tmp_path, monkeypatc
     monkeypatch.setattr(IndexDataCacheFile, "_open_for_write", fail_write)
     assert run_kernel() == 0
     assert "not writable" in caplog.text
+
+
+def test_cached_kernel_is_loaded_without_the_compiler(run_kernel, monkeypatch):
+    run_kernel()
+    monkeypatch.setattr("numba.core.cpu.CPUContext.load_additional_registries", None)
+    assert run_kernel() == 1

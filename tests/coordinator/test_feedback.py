@@ -20,7 +20,7 @@ def test_uninvited_clients_report_no_loss():
     assert feedback.losses.merge_into_summaries([create_summary(1)], {})[0].train_loss is None
 
 
-def test_the_status_shows_refusals_as_plain_text():
+def test_the_status_shows_refusals_as_plain_text_and_explains_unreleased_stripes():
     descriptor = create_job()[0]
     feedback = FeedbackCollector(descriptor)
     messages = {"a": "no \x1b[2Jmodel", "b": "no \x1b[2Jmodel", "c": "other", "d": "recovered"}
@@ -38,5 +38,8 @@ def test_the_status_shows_refusals_as_plain_text():
         descriptor_digest="",
         latest_version=0,
         client_refusals=feedback.summarise_refusals(),
+        history=(create_summary(1, released_share=0.25),),
     )
     assert "3 clients cannot load the model. Most say: no \\x1b[2Jmodel" in format_status(status)
+    assert "release only 25% of the trained values" in format_status(status)
+    assert format_status(status).endswith(" 25%")

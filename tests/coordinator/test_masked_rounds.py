@@ -96,6 +96,7 @@ async def test_an_interruption_at_each_step_changes_neither_the_release_nor_the_
         assert version.manifest_digest == status.manifest_digests[manifest.version]
         assert version.contributions == dict(recorder.releases)[manifest.version]
     assert 0 < status.history[-1].train_loss < status.history[0].train_loss
+    assert max(summary.released_share for summary in status.history) == 1
 
 
 async def test_a_refused_selection_is_cleared_and_another_leaders_release_pauses_the_job(

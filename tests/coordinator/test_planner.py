@@ -1,8 +1,13 @@
+import dataclasses
+
 import numpy as np
 import pytest
 
 from fedlap.coordinator.scheduling.planner import FleetEstimate, plan_round
+from fedlap.protocol.device_messages import LinkRates
+from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.jobs import create_job
+from tests.support.masking import MaskedJob
 
 
 def create_fleet(train_seconds, download_share=0.05, upload_share=0.25, delivery_share=1.0):
@@ -50,3 +55,13 @@ def test_two_clients_wait_for_the_slower_one_within_reason(slow_seconds, expecte
     assert plan_round(create_job(clients_per_round=2)[0], fleet).period_seconds == pytest.approx(
         expected_period
     )
+
+
+@pytest.mark.parametrize(("clients_per_round", "is_limited"), [(100, True), (400, False)])
+def test_stripes_are_limited_to_those_that_the_minimum_sum_size_can_send(clients_per_round, is_limited):
+    job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=clients_per_round, upload_bits=4).descriptor
+    # Every second link needs two periods for the whole update, and 2.8 with the margin.
+    fleet = create_fleet([1.0] * 100, upload_share=np.array([0.2, 2.8] * 50))
+    assert plan_round(job, fleet).max_stripes is None
+    plan = plan_round(job, dataclasses.replace(fleet, rates=LinkRates(1, 1)))
+    assert plan.max_stripes == (pytest.approx(job.stripe_count / 2, abs=1) if is_limited else None)

@@ -5,10 +5,10 @@ from fedlap.aggregation.scheme import AggregationScheme
 _MIN_WIDTH_FACTOR = 1.15
 # A late update loses all its steps, while fewer bits lose little. So any width but the smallest must leave
 # time to send part of the update again.
-_LARGER_WIDTH_FACTOR = 1.4
+LARGER_WIDTH_FACTOR = 1.4
 
 
 def compute_planned_size(scheme: AggregationScheme, parameter_count: int, width: int) -> float:
     """Return the bytes whose transfer time is reserved for an update of `width`."""
-    factor = _MIN_WIDTH_FACTOR if width == scheme.widths[-1] else _LARGER_WIDTH_FACTOR
+    factor = _MIN_WIDTH_FACTOR if width == scheme.widths[-1] else LARGER_WIDTH_FACTOR
     return factor * scheme.compute_update_size(parameter_count, width)

@@ -112,7 +112,11 @@ class JobRunner:
             latest_version=self.chain.latest_version,
             rounds=tuple(
                 AnnouncedRound(
-                    item.number, item.client_ids, item.deadline and item.deadline - now, item.transfer_seconds
+                    item.number,
+                    item.client_ids,
+                    item.deadline and item.deadline - now,
+                    item.transfer_seconds,
+                    item.plan.max_stripes if item.plan else None,
                 )
                 for item in self.scheduler.open_rounds
                 if self._job_state != "ended"

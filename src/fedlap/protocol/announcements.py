@@ -14,10 +14,11 @@ JobState = Literal["idle", "running", "ended"]
 class AnnouncedRound(Message, frozen=True):
     round: int
     client_ids: tuple[str, ...]
-    """Only these clients may upload. A client's index determines its first stripe."""
+    """Only these clients may upload."""
     deadline_seconds: float | None = None
     """Counted from the request that carries the announcement."""
     transfer_seconds: float | None = None
+    max_stripes: int | None = None
 
 
 class Announcement(Message, frozen=True, kw_only=True):

@@ -105,6 +105,8 @@ class Assignment(Message, frozen=True):
     """Time from this reply until the upload must be complete. None: not yet set, so train every step."""
     transfer_seconds: float | None = None
     """A patch download and an upload that take this long together cost the client no training time."""
+    max_stripes: int | None = None
+    """Further stripes would be sent in vain: too few members' links carry them for the minimum sum size."""
 
 
 class AggregatorAddress(Message, frozen=True):

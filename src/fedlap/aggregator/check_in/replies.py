@@ -61,6 +61,7 @@ class ReplyBuilder:
                 if item.deadline_seconds is None
                 else round(self._received_at + item.deadline_seconds - now, 3),
                 transfer_seconds=item.transfer_seconds,
+                max_stripes=item.max_stripes,
             )
             for item in announcement.rounds
             if (ticket := self.find_ticket(client_id, item.round))

@@ -295,6 +295,7 @@ class JobState:
                     assignment.block,
                     self.assignments.get_deadline(assignment.round) - now,
                     self.assignments.get_transfer_seconds(assignment.round),
+                    self.assignments.by_round.get(assignment.round, assignment).max_stripes,
                 ),
                 step_count=result.step_count,
                 weight=result.weight,

@@ -147,12 +147,21 @@ class Pacer:
         step_seconds = _add_jitter(self.step_seconds, self._job.spec.local_steps)
         return step_seconds <= self.compute_stop_time(block, remaining_seconds, None)
 
-    def choose_width(self, block: int, remaining_seconds: float, transfer_seconds: float | None) -> int:
+    def choose_width(
+        self,
+        block: int,
+        remaining_seconds: float,
+        transfer_seconds: float | None,
+        max_stripes: int | None = None,
+    ) -> int:
         """Return the largest width that is in time, and that ends before the next round's upload starts."""
         train_seconds = self.pace.train_seconds if self.pace else 0.0
         if transfer_seconds is not None and self._job.spec.overlap:
             remaining_seconds = min(remaining_seconds, max(transfer_seconds, train_seconds))
-        return self._find_width(block, remaining_seconds)
+        width = self._find_width(block, remaining_seconds)
+        if max_stripes is None or self._job.masking is None:
+            return width
+        return max(min(width, max_stripes), self._scheme.widths[-1])
 
     def record_announcement(self, patch_size_bytes: int, fleet_rates: LinkRates | None) -> None:
         self._patch_size_bytes = patch_size_bytes

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedlap.aggregation.upload_margin import LARGER_WIDTH_FACTOR
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import JobDescriptor
 
@@ -69,6 +70,8 @@ class PeriodPlan:
     """The median client's download and preferred upload."""
     rates: LinkRates | None
     cohort_size: int
+    max_stripes: int | None
+    """As in Assignment."""
     counted_work: float
     """Expected steps of the best clients_per_round updates / their local_steps."""
     median_step_share: float
@@ -153,6 +156,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         transfer_seconds=float(np.median(preferred_seconds)),
         rates=fleet.rates,
         cohort_size=cohort_size,
+        max_stripes=_count_releasable_stripes(job, fleet, period_seconds, cohort_size),
         counted_work=work,
         median_step_share=float(np.median(step_shares[index])),
         reasons=(
@@ -162,6 +166,17 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
             f"counted, so {work:.0%} of the steps of clients_per_round = {required_count} are expected",
         ),
     )
+
+
+def _count_releasable_stripes(
+    job: JobDescriptor, fleet: FleetEstimate, period_seconds: float, cohort_size: int
+) -> int | None:
+    """Return the most stripes that min_sum_size members can send in a period, or None if that is all."""
+    if (masking := job.masking) is None or fleet.rates is None:
+        return None
+    seconds = np.quantile(fleet.preferred_upload_seconds, min(masking.min_sum_size / cohort_size, 1))
+    share = LARGER_WIDTH_FACTOR * period_seconds / float(seconds)
+    return math.ceil(share * masking.max_stripes) if share < 1 else None
 
 
 def _count_updates(cohort_size: int, delivery_share: float, deviation_count: float) -> float:
