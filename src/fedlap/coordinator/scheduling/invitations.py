@@ -171,8 +171,10 @@ class Invitations:
             return ()
         return tuple(client.client_id for client in ready[: self.cohort_size])
 
-    def apply_record(self, job: JobRecord, released_ids: Sequence[str], has_new_round: bool) -> None:
-        """Release `released_ids`, and the stalled clients if others suffice."""
+    def apply_record(
+        self, job: JobRecord, released_ids: Sequence[str], has_new_round: bool, delivered_ids: Set[str]
+    ) -> None:
+        """Release `released_ids`, and the stalled clients if others suffice, unless they have delivered since."""
         self.latest_version = version = job.latest_version
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         for client_id in self._member_ids & self.clients.keys():
@@ -184,7 +186,7 @@ class Invitations:
             self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
         self._excluded_until = {key: end for key, end in self._excluded_until.items() if end > version}
         if len(self.readiness.ready) >= self.cohort_size:
-            stalled_ids = [client.client_id for client in self.readiness.stalled]
+            stalled_ids = {client.client_id for client in self.readiness.stalled} - delivered_ids
             self._excluded_until |= dict.fromkeys(stalled_ids, version + _EXCLUSION_ROUNDS)
             released_ids = (*released_ids, *stalled_ids)
         for client_id in released_ids:

@@ -126,7 +126,8 @@ class Scheduler:
         self.open_rounds += [self._create_round(job, cohort.round, now) for cohort in new_cohorts]
         for open_round, cohort in zip(self.open_rounds, job.cohorts, strict=False):
             open_round.handle_event(events.CohortRecorded(cohort.client_ids), now)
-        self.invitations.apply_record(job, released_ids, bool(new_cohorts))
+        delivered_ids = {key for item in self.open_rounds for key in item.progress.delivered_ids}
+        self.invitations.apply_record(job, released_ids, bool(new_cohorts), delivered_ids)
         self.refresh_plans(now, is_forced=True)
 
     def list_reasons(self) -> tuple[str, ...]:
