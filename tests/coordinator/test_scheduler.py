@@ -227,3 +227,17 @@ def test_members_that_deliver_only_the_newer_round_do_not_count_as_supply():
         fleet.advance_time(0)
     ready_ids = {client.client_id for client in fleet.scheduler.invitations.readiness.ready}
     assert len(ready_ids - set(older.client_ids)) >= 10
+
+
+@pytest.mark.parametrize("has_delivered_next", [True, False])
+def test_a_member_that_misses_a_long_round_stays_invited_if_it_delivered_the_next(has_delivered_next):
+    fleet = ScheduledFleet(40, tenure_rounds=10_000)
+    older, newer = fleet.scheduler.open_rounds
+    slow_id, *other_ids = older.client_ids
+    fleet.scheduler.record_progress(older, ProgressReported(set(other_ids)), fleet.now)
+    delivered_ids = {slow_id} if has_delivered_next else set()
+    fleet.scheduler.record_progress(newer, ProgressReported(delivered_ids), fleet.now)
+    for _ in range(15):
+        fleet.advance_time(0)
+    fleet.commit_round(failing_ids=[slow_id])
+    assert (slow_id in fleet.scheduler.invitations.clients) == has_delivered_next

@@ -241,8 +241,7 @@ class Participant:
                 await self._election.release_lease()
 
     async def _acquire_lease(self, epoch: int, superseded_epoch: int) -> bool:
-        # If no node has led since this one started, etcd is starting too, and slower than a campaign.
-        if self._election is not None and (self.epoch_count or self.replica.heartbeat_count):
+        if self._election is not None:
             try:
                 return await self._election.acquire_lease(epoch, superseded_epoch)
             except UnavailableError as error:

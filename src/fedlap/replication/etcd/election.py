@@ -48,12 +48,16 @@ class EtcdElection:
         self._ssl_context.load_cert_chain(config.certificate_path, config.key_path)
         self._session: aiohttp.ClientSession | None = None
         self._lease_id: str | None = None
+        self.is_starting = False
+        """etcd is starting with this node, which takes longer than a campaign without a lease."""
 
     async def close(self) -> None:
         if self._session is not None:
             await self._session.close()
 
     async def acquire_lease(self, epoch: int, superseded_epoch: int) -> bool:
+        if self.is_starting:
+            raise UnavailableError("the etcd member has not started yet")
         reason = "no reply"
         with suppress(TimeoutError):
             async with asyncio.timeout(ACQUIRE_TIMEOUT_SECONDS):

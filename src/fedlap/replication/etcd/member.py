@@ -38,6 +38,7 @@ class EtcdMember:
         self.is_healthy = False
         self._node = node
         self._election = election
+        election.is_starting = True
         self._directory = node.config.data_directory / "etcd"
         self._changes = ChangeSignal()
         self._generation = 0
@@ -130,7 +131,7 @@ class EtcdMember:
                 if failure_count >= MAX_FAILED_HEALTH_CHECKS:
                     raise
             else:
-                self.is_healthy = True
+                self.is_healthy, self._election.is_starting = True, False
                 failure_count = 0
                 backoff.reset()
 
