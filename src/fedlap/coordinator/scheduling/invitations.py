@@ -174,7 +174,7 @@ class Invitations:
     def apply_record(
         self, job: JobRecord, released_ids: Sequence[str], has_new_round: bool, delivered_ids: Set[str]
     ) -> None:
-        """Release `released_ids`, and the stalled clients if others suffice, unless they have delivered since."""
+        """Release `released_ids`, and if others suffice the stalled clients outside `delivered_ids`."""
         self.latest_version = version = job.latest_version
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         for client_id in self._member_ids & self.clients.keys():
