@@ -22,8 +22,11 @@ _PREFERRED_SERVER_RATE = 4.0
 _MAX_SERVER_RATE = 24.0
 _MIN_TRAINED_SHARE = 1 / 64
 _MAX_NOISY_SHARE = 1 / 32
-# A smaller cohort's mean is mostly its own sampling noise.
-_FULL_COHORT_SIZE = 16
+# The cohort's sampling noise adds up over the passes. With fewer clients per pass it limits the rate.
+_CLIENTS_PER_PASS = 4
+_MIN_COHORT_RATE = 0.25
+# A cohort of up to this size trains every value, because a higher rate would amplify its sampling noise.
+_SMALL_COHORT_SIZE = 8
 # Noise on a vector's values, each of which scales a whole column, counts this many times.
 _VECTOR_NOISE_FACTOR = 10.0
 # Of the angle that encodes a loss: about 0.06 nats.
@@ -56,13 +59,14 @@ def estimate_relative_noise(job: JobDescriptor, noise_multiplier: float, correla
 
 def choose_block_rate(job: JobDescriptor, relative_noise: float) -> float:
     """Return the server rate times the trained share, which decides both the gain and the noise's harm."""
-    cohort_rate = min(math.sqrt(job.spec.clients_per_round / _FULL_COHORT_SIZE), 1.0)
-    return cohort_rate / math.hypot(1, relative_noise)
+    pass_count = job.spec.rounds / len(job.layout.blocks)
+    cohort_rate = math.sqrt(job.spec.clients_per_round / _CLIENTS_PER_PASS / pass_count)
+    return 1 / math.hypot(1 / min(max(cohort_rate, _MIN_COHORT_RATE), 1.0), relative_noise)
 
 
 def choose_trained_share(job: JobDescriptor, relative_noise: float) -> float:
     """Return the least share of a block's values that learns about as much as all would."""
-    small_cohort_share = 0.0 if relative_noise else _FULL_COHORT_SIZE / 2 / job.spec.clients_per_round
+    small_cohort_share = 0.0 if relative_noise else _SMALL_COHORT_SIZE / job.spec.clients_per_round
     share = choose_block_rate(job, relative_noise) / _PREFERRED_SERVER_RATE
     return min(
         max(share, small_cohort_share, _MIN_TRAINED_SHARE), _MAX_NOISY_SHARE if relative_noise else 1.0
