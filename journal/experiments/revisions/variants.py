@@ -1,6 +1,8 @@
-"""Runs benchmarks/quality.py with another quantum, a linearly changing server rate, or a denoised mean.
+"""Runs the quality benchmark with another quantum, a linearly changing server rate, or a denoised mean.
 
 python -m journal.experiments.revisions.variants TRAIN EVAL RUN [--share S] [--rate-factors A B] [--shrink]
+
+Run it at commit 364cd10: the benchmark has changed since.
 """
 
 import argparse

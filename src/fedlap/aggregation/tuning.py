@@ -59,8 +59,11 @@ def estimate_relative_noise(job: JobDescriptor, noise_multiplier: float, correla
 
 def choose_block_rate(job: JobDescriptor, relative_noise: float) -> float:
     """Return the server rate times the trained share, which decides both the gain and the noise's harm."""
-    pass_count = job.spec.rounds / len(job.layout.blocks)
-    cohort_rate = math.sqrt(job.spec.clients_per_round / _CLIENTS_PER_PASS / pass_count)
+    spec, cohort_rate = job.spec, 1.0
+    if spec.learning_rate is None:  # The rule was tuned with the default.
+        cohort_rate = math.sqrt(
+            spec.clients_per_round / _CLIENTS_PER_PASS * len(job.layout.blocks) / spec.rounds
+        )
     return 1 / math.hypot(1 / min(max(cohort_rate, _MIN_COHORT_RATE), 1.0), relative_noise)
 
 

@@ -1,0 +1,46 @@
+import itertools
+
+import pytest
+
+from fedlap.aggregation import create_scheme
+from fedlap.aggregation.planning import BLANK_KEY, add_masking, estimate_learning
+from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
+from fedlap.protocol.privacy import DEMO_POLICY, STRIPE_COUNT
+
+PARAMETER_COUNT = 10**8
+
+
+def plan_job(noise_sensitivity=None, **settings):
+    block = BlockLayout("block", PARAMETER_COUNT, (TensorLayout("weight", (1, PARAMETER_COUNT)),))
+    layout = ModelLayout("test", "bfloat16", 0.19, (block,) * 30, noise_sensitivity=noise_sensitivity)
+    spec = JobSpec(**{"rounds": 300, "clients_per_round": 2000} | settings)
+    return add_masking(
+        create_descriptor("job", spec, layout), DEMO_POLICY, BLANK_KEY, 10 * spec.clients_per_round
+    )
+
+
+def compute_block_rate(job):
+    return job.server_learning_rate * job.stripe_count / STRIPE_COUNT
+
+
+def test_less_noise_gives_a_higher_rate_and_estimate_at_a_bounded_upload():
+    cases = [(500, 4), (500, 8), (2000, 4), (2000, 8), (2000, 16), (20_000, 4)]
+    jobs = [plan_job(clients_per_round=count, privacy_epsilon=epsilon) for count, epsilon in cases]
+    for first, second in itertools.pairwise(jobs):
+        assert compute_block_rate(first) < compute_block_rate(second)
+        assert 0 < estimate_learning(first) < estimate_learning(second) < 1
+    for job in jobs:
+        assert create_scheme(job, "0" * 64).compute_update_size(PARAMETER_COUNT, job.stripe_count) < 12e6
+
+
+def test_a_model_that_noise_harms_four_times_more_gets_half_the_rate():
+    first, second = (plan_job(sensitivity, privacy_epsilon=8) for sensitivity in (400, 1600))
+    assert compute_block_rate(first) == pytest.approx(2 * compute_block_rate(second), rel=0.02)
+
+
+def test_a_small_cohort_trains_every_value_at_a_rate_that_falls_with_the_passes():
+    short_job, long_job = (plan_job(clients_per_round=4, rounds=rounds) for rounds in (60, 240))
+    assert short_job.stripe_count == STRIPE_COUNT
+    assert short_job.server_learning_rate == pytest.approx(2 * long_job.server_learning_rate)
+    assert plan_job(clients_per_round=4, learning_rate=0.001).server_learning_rate == 1
