@@ -50,6 +50,16 @@ def test_an_extended_round_seals_when_it_reaches_min_updates():
     assert machine.decide_action(10.6) == "seal"
 
 
+@pytest.mark.parametrize(("lost_count", "expected"), [(0, "wait"), (1, "seal")])
+def test_an_extension_waits_for_slow_uploads_but_not_for_the_last_ones_after_a_loss(lost_count, expected):
+    machine = create_machine(130, 100)
+    report_progress(machine, 40 + lost_count)
+    report_progress(machine, 40, 60)
+    assert machine.decide_action(10.01) == "announce"
+    report_progress(machine, 98, 30, now=10.1)
+    assert machine.decide_action(11.0) == expected
+
+
 @pytest.mark.parametrize(
     ("clients_per_round", "delivered_count", "expected"),
     [(180, 198, "seal"), (180, 197, "wait"), (199, 198, "wait")],

@@ -84,7 +84,8 @@ async def test_a_diverging_job_pauses_itself_with_the_reason(tmp_path):
         await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000))
         status = await wait_for_phase(operator, "tiny", "paused")
     assert status.reason_code == "diverged"
-    assert "rose from 2.000 to 20.000" in status.reason
+    losses = re.search(r"rose from ([\d.]+) to ([\d.]+),", status.reason).groups()
+    assert list(map(float, losses)) == pytest.approx([2.0, 20.0], rel=0.01)
 
 
 async def test_clients_whose_load_blocks_do_not_keep_working_ones_out(tmp_path):

@@ -66,7 +66,7 @@ class FleetEstimator:
             # Repeated attempts are due to a fault, and one long commit may be, so neither predicts the next.
             seconds = [item.commit_seconds - item.step_seconds.get("retries", 0.0) for item in summaries]
             if len(seconds) == 1:
-                seconds.append(summaries[0].train_seconds or 0.0)
+                seconds.append(summaries[0].train_seconds or math.inf)
             self._commit_seconds = max(median_low(seconds), 0.0)
             shares = (
                 item.counted_count / max(item.assigned_count, item.counted_count, 1) for item in summaries

@@ -235,7 +235,10 @@ class RoundMachine:
                 if now < self._min_reached_at + seconds
                 else self._start_seal(now)
             )
-        due_at = min(self._min_reached_at, self.deadline) if self.phase == "extended" else self.deadline
+        due_at = self.deadline
+        # An extension for slow links lets their uploads finish. One for lost updates ends with min_updates.
+        if self.phase == "extended" and (not expected_count or self._last_loss_at > -math.inf):
+            due_at = min(self._min_reached_at, due_at)
         if now < due_at:
             return self._wait_for_deadline(now)
         if now < self._compute_grace_end(self.plan, due_at, expected_count):
