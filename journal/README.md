@@ -46,6 +46,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The client as one state machine](client-state-machine.md) |
 |  | [What a client still says in cleartext, and what it stores](client-cleartext.md) |
 |  | [Clients that idle and still lose steps](idle-clients.md) |
+|  | [Why slow links lost their share, and what their stripes are worth](slow-links.md) |
 |  | [Filling a lossy link](parallel-ranges.md) |
 |  | [Are the documents enough to write a client?](javascript-client.md) |
 | Aggregator | [Moving update bytes through an aggregator](aggregator-ingest.md) |
@@ -58,6 +59,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The roofline of a masked update](masked-roofline.md) |
 | Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
 |  | [Election and the managed etcd members](replication-election.md) |
+|  | [Restarting all servers](cold-start.md) |
 |  | [Moving large blobs between replicas](replication-transfer.md) |
 |  | [A commit whose cost does not depend on history](bounded-record.md) |
 |  | [Deposed leaders, backups and restores](restore.md) |
