@@ -147,6 +147,17 @@ def test_a_deserted_round_gets_other_clients_within_the_cohort_limit(
     assert first.client_ids[0] == old_ids[0]
 
 
+def test_members_that_withdraw_are_replaced_once_the_deadline_has_passed():
+    fleet = ScheduledFleet(40)
+    fleet.advance_time(0)
+    withdrawn_ids = fleet.scheduler.open_rounds[0].client_ids[1:]
+    fleet.send_reports(dict.fromkeys(withdrawn_ids, CheckIn("job", is_available=False)))
+    for _ in range(2):
+        fleet.advance_time(TRAIN_SECONDS, withdrawn_ids)
+    assert not set(wait_for_cohort_change(fleet, withdrawn_ids).cohorts[0].client_ids) & set(withdrawn_ids)
+    assert "invited clients are ready" in fleet.scheduler.reason.message
+
+
 def test_unfinished_uploads_of_absent_clients_do_not_prevent_additions():
     fleet = ScheduledFleet(11)
     fleet.contributions |= {f"later-{index}": 0 for index in range(30)}

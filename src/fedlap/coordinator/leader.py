@@ -68,7 +68,7 @@ class Leader:
         )
         reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job, self.store.state)
         refusals = runner.feedback.summarise_refusals() if runner else ()
-        if refusals and reason_code == "waiting_for_clients":
+        if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
             reason += f"; {sum(item.client_count for item in refusals)} clients cannot take part"
         now = get_time()
         return JobStatus(

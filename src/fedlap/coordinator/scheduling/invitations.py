@@ -53,6 +53,7 @@ class Invitations:
         sizes = [len(cohort.client_ids) for cohort in record.cohorts] or [compute_first_cohort_size(job)]
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
+        self.withdrawn_ids: set[str] = set()
         self.budget = CatchUpBudget(job)
         self.readiness = ClientReadiness()
         self.latest_version = 0
@@ -105,7 +106,9 @@ class Invitations:
             client = self.clients.get(client_id)
             if not check_in.is_available:
                 self.clients.pop(client_id, None)
+                self.withdrawn_ids |= {client_id} & self._member_ids
                 continue
+            self.withdrawn_ids.discard(client_id)
             if client is None and (report.is_inherited or self._try_invite_client(report, required_count)):
                 client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now, now)
                 client.was_assigned = client_id in self._member_ids
@@ -177,6 +180,7 @@ class Invitations:
         """Release `released_ids`, and if others suffice the stalled clients outside `delivered_ids`."""
         self.latest_version = version = job.latest_version
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
+        self.withdrawn_ids &= self._member_ids
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
         if has_new_round:

@@ -77,6 +77,8 @@ class ProgressReported:
 class ClientsClassified:
     active_ids: Set[str]
     """The invited clients that are ready or catching up."""
+    withdrawn_ids: Set[str] = frozenset()
+    """The members that have said that they are unavailable."""
 
 
 @dataclass(frozen=True)
@@ -126,7 +128,7 @@ class RoundMachine:
         self._outage: Reason | None = None
         self._failure: SealFailed | None = None
         self._retry_at, self._retry_seconds = -math.inf, 0.0
-        self._active_ids: Set[str] = frozenset()
+        self._clients = ClientsClassified(frozenset())
         self._uncounted_ids: Set[str] = frozenset()
         self._join_times: dict[str, float] = {}
         self._extension_count = 0
@@ -164,13 +166,15 @@ class RoundMachine:
         def is_replaceable(client_id: str) -> bool:
             if client_id in self.progress.delivered_ids:
                 return client_id in self._uncounted_ids
+            if client_id in self._clients.withdrawn_ids and (self.phase == "extended" or self.plan is None):
+                return True
             waited_seconds = max(self._join_times.get(client_id, -math.inf) - self._oldest_since, 0.0)
             timeout_seconds = max(
                 _REPLACEMENT_PERIODS * self._period_seconds, _REPLACEMENT_WAIT_SHARE * waited_seconds
             )
             return now > self._oldest_since + waited_seconds + timeout_seconds
 
-        return sorted(filter(is_replaceable, self.client_ids), key=self._active_ids.__contains__)
+        return sorted(filter(is_replaceable, self.client_ids), key=self._clients.active_ids.__contains__)
 
     def handle_event(self, event: Event, now: float) -> None:
         match event:
@@ -198,8 +202,8 @@ class RoundMachine:
                 if self._count_updates() < self._job.min_updates:
                     self._min_reached_at = now
                 self.progress = event
-            case ClientsClassified(active_ids):
-                self._active_ids = active_ids
+            case ClientsClassified():
+                self._clients = event
             case OutageReported(outage):
                 self._outage = outage
             case SealFailed():
@@ -265,7 +269,7 @@ class RoundMachine:
         stall_timeout_seconds = compute_stall_timeout(self._period_seconds)
         self._next_refill_at = now + stall_timeout_seconds / 4
         # Uploads in progress do not count, because that of a client which lost its network stays open.
-        viable_ids = self.progress.delivered_ids | (self._active_ids & set(self.client_ids))
+        viable_ids = self.progress.delivered_ids | (self._clients.active_ids & set(self.client_ids))
         viable_count = len(viable_ids - self._uncounted_ids - set(self.list_replaceable_ids(now)))
         if viable_count >= min_updates and self._extension_count <= _CONSTANT_EXTENSIONS:
             self._viable_at = now

@@ -47,7 +47,11 @@ class Scheduler:
     @property
     def reason(self) -> Reason:
         if self.open_rounds:
-            return self.open_rounds[0].reason
+            code, message = self.open_rounds[0].reason
+            is_short = code == "below_min_updates"
+            return Reason(
+                code, f"{message}; {self.invitations.describe_readiness()}" if is_short else message
+            )
         return self._outage or Reason(
             "waiting_for_clients",
             f"{self.invitations.describe_readiness()}; round 1 expects {self.invitations.cohort_size} "
@@ -99,7 +103,7 @@ class Scheduler:
         readiness = invitations.readiness
         active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
         for open_round in self.open_rounds:
-            open_round.handle_event(events.ClientsClassified(active_ids), now)
+            open_round.handle_event(events.ClientsClassified(active_ids, set(invitations.withdrawn_ids)), now)
         return has_changed
 
     def plan_next_cohort(self, now: float) -> CohortChange:
