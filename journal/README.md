@@ -9,6 +9,7 @@ demo and the simulation; the README and the performance page were written after 
 | Area | Entry |
 |---|---|
 | Rounds | [One planner, tuned on a fleet model](planner.md) |
+|  | [A round as one state machine](round-machine.md) |
 |  | [Check-ins on the aggregators](check-in-tier.md) |
 |  | [One long poll at the leader carries announcements, tickets and deadlines](check-in.md) |
 |  | [Deadlines from measured times](pacing.md) |
@@ -55,6 +56,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Which updates are lost, and which refusals are final](lost-updates.md) |
 |  | [When to fold, and how to reduce](aggregator-fold.md) |
 |  | [Finding the aggregator that blocks a round](aggregator-eviction.md) |
+|  | [One channel, and one verdict on links](link-verdict.md) |
 |  | [Keeping single plain updates out of partial sums](partial-sum-privacy.md) |
 |  | [The roofline of a masked update](masked-roofline.md) |
 | Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
@@ -75,6 +77,7 @@ demo and the simulation; the README and the performance page were written after 
 | Scale | [The full-size runs](full-size.md) |
 |  | [What the leader does when aggregators are saturated](saturation.md) |
 |  | [The cost of committing a 200 MB block](commit-cost.md) |
+|  | [The steps of a commit](commit-steps.md) |
 |  | [Small transfers belong on the event loop](small-transfers.md) |
 |  | [What delays a round of 2,200 phones](wide-critical-path.md) |
 |  | [Scaling out the aggregators, and what breaks at ten times the phones](scaling.md) |
