@@ -59,5 +59,5 @@ so it now applies only after a loss.
 
 ## Size
 
-The aim was less code, and was missed: the files that were replaced had 2,792 lines, and their successors have 3,156. The runner fell from 298 to 265 and the sealer from 203
+The aim was less code, and was missed: the files that were replaced had 2,792 lines, and their successors have 3,156. The runner fell from 298 to 277 and the sealer from 203
 to 162. The explicit events, the key holders' links, the stored sums and the step times cost more than one channel saved.
