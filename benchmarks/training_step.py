@@ -106,11 +106,12 @@ def import_model(model: str, directory: Path) -> None:
 
 
 def write_chats(path: Path, token_count: int, chat_count: int) -> None:
-    """Write chats that fill one window of `token_count` tokens each, nearly all of them targets."""
+    """Write chats that nearly fill one window of `token_count` tokens each, nearly all of them targets."""
     generator = random.Random(0)
     with path.open("w") as file:
-        for _ in range(chat_count):
-            reply = " ".join(generator.choices(WORDS, k=token_count - 5))
+        for index in range(chat_count):
+            # Every length needs its own kernels.
+            reply = " ".join(generator.choices(WORDS, k=token_count - 5 - index % (token_count // 16)))
             messages = [{"role": "user", "content": "the"}, {"role": "assistant", "content": reply}]
             print(json.dumps({"messages": messages}), file=file)
 

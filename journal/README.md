@@ -20,6 +20,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Forgetting: the drift figure and the default server rate](forgetting.md) |
 |  | [Cost of a training step](training-step.md) |
 |  | [Training a 3B model in 4 GB](training-memory.md) |
+|  | [Training only the stripes, in 2 GB, on any architecture](trained-values-memory.md) |
 |  | [Targets under any chat template](training-targets.md) |
 |  | [No field of a chat record vanishes](chat-fields.md) |
 |  | [Where the time of real training goes](real-training-time.md) |

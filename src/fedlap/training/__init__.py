@@ -2,7 +2,7 @@
 
 import os
 
-# PyTorch reads these variables at its first allocation or matrix product. See journal/training-memory.md.
+# PyTorch reads these at its first allocation or matrix product. See journal/trained-values-memory.md.
 # oneDNN and its binding each cache 1,024 kernels, one per shape: 640 MB after examples of many lengths.
 os.environ.setdefault("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "64")
 os.environ.setdefault("LRU_CACHE_CAPACITY", "64")

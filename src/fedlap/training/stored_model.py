@@ -44,8 +44,8 @@ MAX_RESIDENT_MODEL_BYTES = 0.6e9
 # noticeable part of their matrix products.
 MAX_RESIDENT_PARAMETER_BYTES = 20e6
 # For the activations of a pass of up to MAX_PASS_TOKENS; longer passes get proportionally more. See
-# journal/training-memory.md.
-ACTIVATION_BUDGET_BYTES = 0.9e9
+# journal/trained-values-memory.md.
+ACTIVATION_BUDGET_BYTES = 0.8e9
 
 _DTYPES = {
     "BOOL": torch.bool,

@@ -1,19 +1,35 @@
 """Mamba-1's recurrence for training on a CPU.
 
 Transformers' own version builds every step's coefficients at once, and its backward pass is quadratic in
-the length: at 512 tokens, one layer of a 3B model needs 2 GB. See journal/training-memory.md.
+the length: at 512 tokens, one layer of a 3B model needs over 1 GB. See journal/trained-values-memory.md.
 """
 
 import contextlib
 import sys
 import threading
 from collections.abc import Iterator
+from functools import partial
 
 import torch
+from torch.utils.checkpoint import checkpoint
 
 _FUNCTION_NAME = "mamba_selective_scan"
+_SEGMENT_LENGTH = 32
 # The function is a global of the model's module, which the trainers of one process share.
 _replacement_lock = threading.Lock()
+
+
+def _run_segment(
+    state: torch.Tensor, decay_rates: torch.Tensor, *sequences: torch.Tensor
+) -> tuple[torch.Tensor, torch.Tensor]:
+    """Return the last state, and the outputs as (batch, channel, time)."""
+    outputs = []
+    for time_step, scaled_input, input_weight, output_weight in zip(
+        *(sequence.permute(2, 0, 1).contiguous()[..., None] for sequence in sequences), strict=True
+    ):
+        state = torch.addcmul((decay_rates * time_step).exp() * state, scaled_input, input_weight.mT)
+        outputs.append(state @ output_weight)
+    return state, torch.cat(outputs, 2)
 
 
 def _run_scan(
@@ -33,11 +49,12 @@ def _run_scan(
     time_steps = torch.nn.functional.softplus(time_steps)
     sequences = (time_steps, time_steps * inputs, input_weights.float(), output_weights.float())
     state, outputs = time_steps.new_zeros(len(inputs), *decay_rates.shape), []
-    for time_step, scaled_input, input_weight, output_weight in zip(
-        *(sequence.permute(2, 0, 1).contiguous()[..., None] for sequence in sequences), strict=True
-    ):
-        state = torch.addcmul((decay_rates * time_step).exp() * state, scaled_input, input_weight.mT)
-        outputs.append(state @ output_weight)
+    needs_gradient = any(tensor.requires_grad for tensor in (decay_rates, *sequences))
+    # Only the reentrant variant records no graph, whose nodes would be a large part of the memory.
+    run_segment = partial(checkpoint, _run_segment, use_reentrant=True) if needs_gradient else _run_segment
+    for segments in zip(*(sequence.split(_SEGMENT_LENGTH, 2) for sequence in sequences), strict=True):
+        state, output = run_segment(state, decay_rates, *segments)
+        outputs.append(output)
     output = (torch.cat(outputs, 2) + inputs * D[:, None]) * torch.nn.functional.silu(z)
     return output.to(inputs.dtype)
 
