@@ -81,7 +81,8 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
     job = ImportedJob(source, tmp_path, policy, clients_per_round=100, learning_rate=0.003)
     if policy:
         job.descriptor = replace(
-            job.descriptor, masking=replace(job.descriptor.masking, min_stripes=8, max_stripes=8)
+            job.descriptor,
+            masking=replace(job.descriptor.masking, min_stripes=8, max_stripes=8, rate_factor=4),
         )
     chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=3)
     chat_path.write_text(chat_path.read_text().replace("01?", "00?").replace("02?", "00?"))
@@ -92,9 +93,10 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
     labels = example.token_ids.clone()
     labels[: example.target_positions[0]] = -100
     parameters = [model.get_parameter(tensor.name) for tensor in job.descriptor.layout.blocks[1].tensors]
+    step_scale = 4 if policy is DEMO_POLICY else 1
     initial, optimiser, losses = (
         parameters_to_vector(parameters).detach(),
-        torch.optim.Adam(parameters, 0.003),
+        torch.optim.Adam(parameters, 0.003 * step_scale),
         [],
     )
     indexes = get_block_values(job.descriptor, 1).list_indices(0, len(initial))
@@ -114,7 +116,7 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
 
     assert (result.example_count, result.train_loss) == (3, pytest.approx(sum(losses).item() / 3, rel=1e-5))
     assert result.is_trained_only and (len(indexes) < len(initial) / 16) == bool(policy)
-    expected = (parameters_to_vector(parameters).detach() - initial).numpy()[indexes]
+    expected = (parameters_to_vector(parameters).detach() - initial).numpy()[indexes] / step_scale
     if masking := job.descriptor.guarantee and job.descriptor.masking:
         factors = [tensor.rate_factor for tensor in job.descriptor.layout.blocks[1].tensors]
         assert min(factors) < 0.5

@@ -19,7 +19,8 @@ _TOLERATED_LOSS_NATS = 0.23
 _TOLERATED_NOISE = 4.0
 # A value may move this many times the mean update, to make up for those that are not trained.
 _PREFERRED_SERVER_RATE = 4.0
-_MAX_SERVER_RATE = 24.0
+# At 24, 1/32 of the values overshoot even without noise.
+_MAX_SERVER_RATE = 14.0
 _MIN_TRAINED_SHARE = 1 / 64
 _MAX_NOISY_SHARE = 1 / 32
 # The cohort's sampling noise adds up over the passes. With fewer clients per pass it limits the rate.

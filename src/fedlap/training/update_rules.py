@@ -19,10 +19,16 @@ class UpdateRule(Protocol):
 
 
 class _AdamPath:
-    """Moves the working copy with Adam. The update is the distance that it has moved."""
+    """Moves the working copy with Adam. The update is the distance that it has moved.
+
+    Where the server multiplies updates, the steps are that much longer and the update is divided by as much.
+    The later steps then correct an overshoot that the server's step would have.
+    """
 
     def __init__(self, job: JobDescriptor, model: StoredModel, working_copy: WorkingCopy) -> None:
-        self._learning_rate, self._model, self._working_copy = job.learning_rate, model, working_copy
+        self._step_scale = max(job.server_learning_rate, 1.0) if job.masking else 1.0
+        self._learning_rate = job.learning_rate * self._step_scale
+        self._model, self._working_copy = model, working_copy
         working_copy.values.grad = working_copy.gradient
         self._optimiser = torch.optim.Adam([working_copy.values], fused=True)
 
@@ -33,7 +39,7 @@ class _AdamPath:
     def compute_update(self) -> torch.Tensor:
         self._optimiser.state.clear()
         self._model.add_stored_values(self._working_copy, -1)
-        return self._working_copy.values
+        return self._working_copy.values.div_(self._step_scale)
 
 
 class _GradientRoot:
