@@ -38,6 +38,7 @@ gradient, which the engine would run last, with all full gradients alive; a spar
 |---|---|---|---|---|
 | Llama 3B, the design above, budget 0.9 GB | 3.20 GB | 1.83 GB | 32.7 s | 33.3 s |
 | The same in float32, with huge pages | 3.20 GB | 1.71 GB | 70.8 s | 69.8 s |
+| Llama 3B, the final code, budget 0.8 GB | 3.22 GB | 1.67 GB | 37.3 s | 35.8 s |
 | Granite 3B-A800M | 7.85 GB | 1.64 GB | 21.8 s | 28.2 s |
 | Its `job validate`, with the comparing trial | 12.9 GB | 1.09 GB | 42 s | 58 s |
 | Mamba-2 2.7B | | 1.84 GB | | 109 s |
