@@ -46,12 +46,12 @@ def write_profiles(cluster_directory: Path, clients_per_round: int = 100) -> Non
 
 
 @app.command("server")
-def run_server(node_directory: Path, record_directory: Path) -> None:
-    """Run one node and watch its disk. After a fault, run the same command again."""
+def run_server(node_directory: Path, record_directory: Path, rounds: int = 20) -> None:
+    """Run one node, pause it inside commits, and watch its disk. After a fault, run the command again."""
     from benchmarks.promise_check import server
 
     with record_errors(record_directory):
-        server.run_server(node_directory, record_directory)
+        server.run_server(node_directory, record_directory, rounds)
 
 
 @app.command("damage")

@@ -8,7 +8,7 @@ from pathlib import Path
 from benchmarks.promise_check.events import BackupCreated, BackupRestored, write_event
 from benchmarks.promise_check.server import list_intact_chains
 
-_COMMAND = (Path(sys.executable).with_name("fedlap"), "cluster")
+_COMMAND = (sys.executable, "-m", "fedlap", "cluster")
 
 
 def create_backup(node_directory: Path, backup_directory: Path, record_directory: Path) -> bool:

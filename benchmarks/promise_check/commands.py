@@ -19,7 +19,8 @@ def check_commands(
     All times must come from one host.
     """
     for command in commands:
-        if command.phase is None and command.status not in _UNANSWERED_STATUSES:
+        is_budget_spent = command.action == "submit" and "also covers" in command.message
+        if command.phase is None and command.status not in _UNANSWERED_STATUSES and not is_budget_spent:
             yield f"{command.action} of {command.job_id} was refused with {command.status}: {command.message}"
     for entry in state.audit_log:
         if entry["actor"]["role"] == "service":

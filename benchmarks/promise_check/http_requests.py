@@ -106,5 +106,6 @@ class Requester:
         if reply["status"] == "received" and reply.get("message"):
             return {"status": "other_received"}  # The aggregator holds another payload of this client.
         identity = (self.client_id, start_time, upload.round, upload.digest)
-        writer.flush_records(UploadAnswered(time.time(), *identity, url, reply["status"], len(body or b"")))
+        answer = "over_budget" if reply.get("reason") == "budget" else reply["status"]
+        writer.flush_records(UploadAnswered(time.time(), *identity, url, answer, len(body or b"")))
         return reply

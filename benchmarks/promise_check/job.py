@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import math
 import random
 import tempfile
 import time
@@ -33,11 +32,13 @@ DEVICE_IDS = tuple(f"device-{index}" for index in range(4))
 RAW_CLIENT_IDS = tuple(f"raw-{index}" for index in range(3))
 STALL_LIMIT_SECONDS = 120.0
 """Without faults, a job that commits nothing for this long is stuck."""
+# Below a factor of 2.2 every client can pay for every round, and no check of a budget could fail.
+_POPULATION_FACTOR = 4
 _FINAL_STATUSES = ("job_ended", "counted", "stale", "round_closed")
 
 
 def _count_population(clients_per_round: int) -> int:
-    return max(math.ceil(1.25 * clients_per_round), len(DEVICE_IDS + RAW_CLIENT_IDS) + 1)
+    return max(_POPULATION_FACTOR * clients_per_round, len(DEVICE_IDS + RAW_CLIENT_IDS) + 1)
 
 
 def write_profiles(cluster_directory: Path, clients_per_round: int) -> None:

@@ -12,7 +12,7 @@ import time
 from benchmarks.promise_check import backups, job
 from benchmarks.promise_check.http_requests import CheckError, Requester, record_errors
 from benchmarks.promise_check.operators import Operator
-from benchmarks.promise_check.server import record_damage, record_restart
+from benchmarks.promise_check.server import choose_triggers, record_damage, record_restart
 from fedlap.operations.changes import create_cluster
 from fedlap.operations.key_holders import PolicyOptions
 from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, get_node_directory, list_topologies
@@ -24,6 +24,7 @@ from fedlap.simulation.faults import disks
 from fedlap.simulation.faults.effects import FaultEffects, get_old_disk_path
 from fedlap.simulation.history import ManifestAccepted
 from fedlap.simulation.history_files import HistoryFollower, HistoryWriter
+from fedlap.simulation.host.launcher import Trigger
 from fedlap.simulation.host.processes import ChildProcess
 from fedlap.simulation.host.servers import Server
 from fedlap.simulation.results import FaultStarted
@@ -32,6 +33,7 @@ from fedlap.simulation.scenario import Fault, Scenario
 from fedlap.simulation.scenario.plan import ServerPlan
 
 _ACTIONS = ("kill", "kill", "pause", "pause", "wipe_disk", "restore_old_disk", "hang_fsync", "depose")
+_STEP_ACTIONS = ("kill", "pause", "pause", "wipe_disk", "restore_old_disk")
 _GROUPS = (
     *("coordinator leader",) * 4,
     *("key-holder leader", "coordinator", "key-holder", "aggregator", "device") * 2,
@@ -68,6 +70,8 @@ class LocalRun:
         self._writer, self._follower = HistoryWriter(records, "faults"), HistoryFollower(records)
         self._version_digests: set[str] = set()
         self._damaged_names: set[str] = set()
+        self._damage_lock = asyncio.Lock()
+        self._fault_tasks: asyncio.TaskGroup | None = None
         policy = scenario.create_policy()
         options = PolicyOptions(
             policy.min_sum_size, 0, policy.allow_plain_updates, policy.job_epsilon, math.inf
@@ -131,7 +135,14 @@ class LocalRun:
             await member.start_module(__package__, member.arguments)
         else:
             await asyncio.to_thread(record_restart, member.name, member.data_directory, self._directories[1])
-            await member.start_server((), (), None, self._tasks)
+            triggers = choose_triggers(member.plan.role, self._scenario.rounds, self._random)
+            await member.start_server(triggers, (), self._inject_step_fault, self._tasks)
+
+    async def _inject_step_fault(self, member: Server, trigger: Trigger) -> None:
+        """A pause lasts long enough for an election, so the deposed leader continues from that step."""
+        if self._fault_tasks is not None and not member.fault_count:
+            member.send_signal(signal.SIGSTOP)
+            self._start_fault(member, self._random.choice(_STEP_ACTIONS), 4.0, trigger.step)
 
     async def _kill_process(self, member: Member) -> None:
         if member.has_exited:
@@ -187,6 +198,7 @@ class LocalRun:
         await self._create_backup(coordinators[0])
         end_time = time.monotonic() + duration_seconds
         async with asyncio.TaskGroup() as tasks:
+            self._fault_tasks = tasks
             while time.monotonic() < end_time:
                 await self._wait_for_versions(self._random.choice((0, 2, 4)))
                 await asyncio.sleep(self._random.uniform(0, 1))
@@ -197,19 +209,23 @@ class LocalRun:
                 if self._random.random() < 0.3:
                     tasks.create_task(self._create_backup(self._random.choice(coordinators)))
                 for member in await self._choose_members(group):
-                    arguments = (
-                        member,
-                        await self._limit_action(member, action),
-                        self._random.uniform(0.2, 4),
-                    )
-                    member.fault_count += 1
-                    tasks.create_task(self._inject_fault(*arguments))
+                    can_hang = action != "hang_fsync" or await self._fetch_replica_role(member)
+                    if not member.fault_count:
+                        self._start_fault(
+                            member, action if can_hang else "pause", self._random.uniform(0.2, 4)
+                        )
+            self._fault_tasks = None
+
+    def _start_fault(self, member: Member, action: str, duration_seconds: float, step: str = "") -> None:
+        member.fault_count += 1
+        self._fault_tasks.create_task(self._inject_fault(member, action, duration_seconds, step))
 
     async def _depose_leader(self, role: str) -> None:
         """Pause a leader and one aggregator until they are behind. Then only they run, as in a partition."""
         if not (leaders := await self._choose_members(f"{role} leader")):
             return
         minority = [leaders[0], *await self._choose_members("aggregator")]
+        fault_tasks, self._fault_tasks = self._fault_tasks, None
         self._writer.flush_records(FaultStarted(time.time(), 0, "depose", (leaders[0].name,)))
         for member in minority:
             member.send_signal(signal.SIGSTOP)
@@ -225,6 +241,7 @@ class LocalRun:
             await self._create_backup(leaders[0])
         for member in majority:
             member.send_signal(signal.SIGCONT)
+        self._fault_tasks = fault_tasks
 
     async def _choose_members(self, group: str) -> list[Member]:
         if group.endswith(" leader"):
@@ -247,8 +264,6 @@ class LocalRun:
 
     async def _limit_action(self, member: Member, action: str) -> str:
         """Keep the damaged replicas of a role a minority, as the fault model requires. Mark a new one."""
-        if action == "hang_fsync" and not await self._fetch_replica_role(member):
-            return "pause"
         if _get_role_name(member) not in _REPLICA_ROLES or not action.endswith("_disk"):
             return action
         replicas = self._list_members(_get_role_name(member))
@@ -266,8 +281,11 @@ class LocalRun:
         self._damaged_names.add(member.name)
         return action
 
-    async def _inject_fault(self, member: Member, action: str, duration_seconds: float) -> None:
-        self._writer.flush_records(FaultStarted(time.time(), 0, action, (member.name,)))
+    async def _inject_fault(self, member: Member, action: str, duration_seconds: float, step: str) -> None:
+        async with self._damage_lock:
+            action = await self._limit_action(member, action)
+        label = f"{action} at {step}" if step else action
+        self._writer.flush_records(FaultStarted(time.time(), 0, label, (member.name,)))
         if is_killed := action not in ("pause", "hang_fsync"):
             await self._kill_process(member)
             if action == "kill":

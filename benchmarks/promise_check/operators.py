@@ -11,16 +11,16 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from benchmarks.promise_check.events import ENDED_PHASES, CommandEnded, read_events, write_event
+from benchmarks.promise_check.events import ENDED_PHASES, CommandEnded, write_event
 from benchmarks.promise_check.http_requests import Requester, record_errors
 from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.operator_messages import JOBS_PATH
 
 SUBMISSION_FILE_NAME = "submission.json"
-_CONTINUATION_SUFFIX = "-next"
 _ACTION_WEIGHTS = {"get": 60, "resume": 25, "pause": 6, "cancel": 1}
 _THREADS_PER_COORDINATOR = 3
 _MAX_OPEN_JOBS = 2
+_NEW_JOB_SHARE = 0.3
 # Longer than any pause of a node, so that a deposed leader finds requests when it continues.
 _TIMEOUT_SECONDS = 30.0
 
@@ -33,9 +33,6 @@ class Operator:
         self._record_directory = record_directory
         self._jobs: list[dict] = []
         self._submission_path = cluster_directory / SUBMISSION_FILE_NAME
-        self._used_ids = {
-            item.job_id for item in read_events(record_directory) if isinstance(item, CommandEnded)
-        }
 
     @contextlib.asynccontextmanager
     async def send_random_commands(self) -> AsyncIterator[None]:
@@ -100,12 +97,10 @@ class Operator:
                     self._jobs = json.loads(data)["jobs"]
 
     def _create_submission(self, origin: dict) -> dict:
-        """Continue `origin` if it has ended and its clients have budget left. Otherwise start anew."""
-        body, job_id = json.loads(self._submission_path.read_bytes()), origin["job_id"] + _CONTINUATION_SUFFIX
-        is_spent = job_id in self._used_ids or origin["job_id"].endswith(_CONTINUATION_SUFFIX)
-        if is_spent or origin["phase"] not in ENDED_PHASES:
-            return body | {"job_id": f"job-{secrets.token_hex(4)}"}
-        self._used_ids.add(job_id)
+        """Continue `origin`, even if it still runs or another job has continued it, or else start anew."""
+        body, job_id = json.loads(self._submission_path.read_bytes()), f"job-{secrets.token_hex(4)}"
+        if random.random() < _NEW_JOB_SHARE:
+            return body | {"job_id": job_id}
         reference = {"job_id": origin["job_id"], "version": random.randint(0, origin["latest_version"])}
         return {"job_id": job_id, "spec": body["spec"] | {"privacy_epsilon": None}, "origin": reference}
 

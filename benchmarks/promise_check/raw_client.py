@@ -21,7 +21,7 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.simulation.audit.sampling import get_upload_order
 from fedlap.simulation.fleet import misbehaviour
 from fedlap.simulation.fleet.evidence import PayloadArchive, describe_update
-from fedlap.simulation.history import JobOpened, ManifestAccepted
+from fedlap.simulation.history import JobOpened, ManifestAccepted, PresenceChanged
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from fedlap.transport.config import load_access_profile
@@ -54,6 +54,11 @@ class RawClient:
         self._rounds: set[int] = set()
 
     def start_threads(self) -> None:
+        # It keeps no privacy ledger, like a client with a new disk, so only the key holders limit it.
+        client_id = self._requester.client_id
+        self._writer.flush_records(
+            PresenceChanged(time.time(), client_id, True, "fault", is_disk_replaced=True)
+        )
         self._start_thread(self._follow_job)
         self._start_thread(self._replay_requests)
 
@@ -193,7 +198,8 @@ class RawClient:
         else:
             reply = self._send_update(update, is_reply_read=behaviour != "unread_reply")
             # A credential whose update failed the range check has no second try in that round.
-            if reply.get("status") == "invalid" and (behaviour, reply["reason"]) != ("invalid", "repeated"):
+            expected_reasons = ("budget", "repeated") if behaviour == "invalid" else ("budget",)
+            if reply.get("status") == "invalid" and reply["reason"] not in expected_reasons:
                 raise CheckError(f"the valid update {update.digest} was answered {reply}")
 
     def _replay_requests(self) -> None:

@@ -1,5 +1,8 @@
 """Runs one node as a simulation does, and records what its disk holds after each crash."""
 
+import os
+import random
+import signal
 import subprocess
 import sys
 import time
@@ -7,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedlap.failpoints import STEPS_BY_PHASE
 from fedlap.runtime.config import load_node_config
 from fedlap.simulation.audit.documents import ManifestDocument
 from fedlap.simulation.audit.replicas import ReplicaObserver, watch_replicas
@@ -14,19 +18,42 @@ from fedlap.simulation.audit.spools import watch_spools
 from fedlap.simulation.history import PresenceChanged, ReplicaDamaged, ReplicaRestarted
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.host import launcher
+from fedlap.simulation.results import FaultStarted
+
+_PHASES_BY_ROLE = {"coordinator": ("seal", "release", "commit"), "key_holder": ("key_holder_release",)}
+_MAX_HALT_SECONDS = 8.0
 
 
-def run_server(node_directory: Path, record_directory: Path) -> None:
+def choose_triggers(role: str, round_count: int, generator: random.Random) -> frozenset[launcher.Trigger]:
+    """Return one step of a commit for each of the next jobs. A fault at a random time rarely meets one."""
+    steps = [step for phase in _PHASES_BY_ROLE.get(role, ()) for step in STEPS_BY_PHASE[phase]]
+    return frozenset(
+        launcher.Trigger(generator.choice(steps), generator.randint(1, round_count), occurrence)
+        for occurrence in range(1, 20 if steps and round_count else 0)
+    )
+
+
+def run_server(node_directory: Path, record_directory: Path, halted_round_count: int) -> None:
+    """The node is paused for some seconds at random steps of the rounds up to `halted_round_count`."""
     config = load_node_config(node_directory)
     replicas = {config.node_id: config.data_directory} if config.role == "coordinator" else {}
     record_restart(config.node_id, config.data_directory, record_directory)
-    options = launcher.LauncherOptions(config.role, str(node_directory), str(record_directory), frozenset())
+    triggers = choose_triggers(config.role, halted_round_count, random.Random())
+    options = launcher.LauncherOptions(config.role, str(node_directory), str(record_directory), triggers)
     command = [sys.executable, "-m", launcher.__name__, msgspec.json.encode(options).decode()]
     with watch_replicas(record_directory, replicas):
-        node = subprocess.Popen(command, stdin=subprocess.PIPE)
+        node = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         with watch_spools(
             record_directory, lambda: {config.node_id: node.pid} if config.role == "aggregator" else {}
         ):
+            writer = HistoryWriter(record_directory, "faults")
+            for line in node.stdout:
+                os.kill(node.pid, signal.SIGSTOP)
+                step = msgspec.json.decode(line, type=launcher.Trigger).step
+                writer.flush_records(FaultStarted(time.time(), 0, f"pause at {step}", (config.node_id,)))
+                time.sleep(random.uniform(0, _MAX_HALT_SECONDS))
+                os.kill(node.pid, signal.SIGCONT)
+                node.stdin.write(msgspec.json.encode(launcher.ContinueStep()) + b"\n")
             raise RuntimeError(f"{config.node_id} exited with status {node.wait()}")
 
 
