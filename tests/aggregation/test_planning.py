@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
-from fedlap.aggregation.budget import Origin
+from fedlap.aggregation.budget import Origin, create_origin
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.aggregation.policy import find_policy_violation
@@ -114,6 +114,14 @@ def test_continued_job_shares_the_budget_of_its_origin():
     spent = MaskedJob(**MAIN_JOB | {"fleet_size": None}).descriptor
     with pytest.raises(InvalidInputError, match="also covers"):
         MaskedJob(**MAIN_JOB, origin=Origin(spent, 300))
+
+
+@pytest.mark.parametrize("phase", ["queued", "running", "paused"])
+def test_continuation_is_planned_with_all_rounds_of_an_origin_that_has_not_ended(phase):
+    first = MaskedJob(**MAIN_JOB | {"fleet_size": None}, job_id="first").descriptor
+    MaskedJob(**MAIN_JOB, origin=create_origin("first", [(first, "cancelled", 10)]))
+    with pytest.raises(InvalidInputError, match="also covers"):
+        MaskedJob(**MAIN_JOB, origin=create_origin("first", [(first, phase, 10)]))
 
 
 def test_no_epsilon_is_claimed_for_a_model_that_was_trained_without_one():

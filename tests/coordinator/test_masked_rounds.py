@@ -15,6 +15,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.key_holder_messages import Release
 from fedlap.protocol.manifest import Manifest
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
@@ -155,3 +156,17 @@ async def test_the_status_names_unreachable_key_holders_and_a_lost_key_pauses_th
         async with run_tasks([run_key_holder(directory)]):
             status = await wait_for_phase(operator, "tiny", "paused")
     assert status.reason_code == "key_lost" and "--from" in status.reason
+
+
+async def test_concurrent_continuations_of_one_job_are_not_both_planned_with_its_remaining_budget(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(
+            operator, tmp_path / "model", JobSpec(rounds=4, clients_per_round=4, privacy_epsilon=1)
+        )
+        spec, origin = JobSpec(rounds=4, clients_per_round=4, privacy_epsilon=8), VersionReference("tiny", 0)
+        results = await asyncio.gather(
+            *(operator.submit_job(JobSubmission(name, spec, origin=origin)) for name in ("left", "right")),
+            return_exceptions=True,
+        )
+        (error,) = (result for result in results if isinstance(result, Exception))
+        assert isinstance(error, InvalidInputError) and "its other continuations" in str(error)

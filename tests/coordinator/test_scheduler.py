@@ -6,14 +6,17 @@ import statistics
 import pytest
 from msgspec.structs import replace
 
+from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.scheduling.selection import count_required_clients
-from fedlap.coordinator.state.service_state import control_job
+from fedlap.coordinator.state.service_state import Cohort, control_job, record_cohorts
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, PaceReport
+from fedlap.protocol.privacy import BudgetReport, PrivacyPolicy
 from tests.coordinator.jobs import create_job
 from tests.coordinator.scheduled_fleet import TRAIN_SECONDS, ScheduledFleet
+from tests.support.masking import MaskedJob
 
 
 def wait_for_cohort_change(fleet, absent_ids):
@@ -252,3 +255,15 @@ def test_a_member_that_misses_a_long_round_stays_invited_if_it_delivered_the_nex
         fleet.advance_time(0)
     fleet.commit_round(failing_ids=[slow_id])
     assert (slow_id in fleet.scheduler.invitations.clients) == has_delivered_next
+
+
+@pytest.mark.parametrize(("is_deserted", "expected_ids"), [(False, []), (True, ["last"])])
+def test_a_round_that_lacks_clients_invites_one_whose_budget_ends_with_it(is_deserted, expected_ids):
+    job = MaskedJob(policy=PrivacyPolicy(min_sum_size=10), rounds=40, clients_per_round=10).descriptor
+    record = record_cohorts(create_job()[1], [Cohort(1, ("member",)), Cohort(2, ("member",))])
+    invitations = Scheduler(job, record, 0.0).invitations
+    reports = [ClientReport(f"client-{index}", CheckIn("job", 0, 0), False) for index in range(10)]
+    invitations.record_reports([] if is_deserted else reports, 0.0)
+    invitations.refresh_readiness(1.0, set(), [], 0.0)
+    check_in = CheckIn("job", 0, 0, budget=BudgetReport(1.5 * compute_round_cost(job, (), 1), ()))
+    assert invitations.record_reports([ClientReport("last", check_in, False)], 0.0) == expected_ids

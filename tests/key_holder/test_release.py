@@ -38,6 +38,15 @@ async def test_release_unmasks_exactly_the_selection(parameter_count):
         np.testing.assert_allclose(await holders.compute_mean(updates[:4]), 1.5 * level, rtol=1e-5)
 
 
+async def test_deposed_leader_does_not_refuse_a_selection_that_its_successor_may_have_released(holders):
+    updates = [*await holders.accept_updates(3), holders.create_update(3)]
+    with pytest.raises(ConflictError, match="not accepted"):
+        await holders.release_round(updates)
+    holders.record.is_failing = True
+    with pytest.raises(UnavailableError):
+        await holders.release_round(updates)
+
+
 async def test_hints_do_the_work_ahead_and_change_no_verdict_or_sum(monkeypatch):
     async with run_key_holders() as holders:
         level = holders.job.masking.scale

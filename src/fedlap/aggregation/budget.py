@@ -4,12 +4,14 @@ See journal/privacy-budget.md.
 """
 
 import math
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from fedlap.aggregation.accounting import compute_max_cost, compute_overlap
 from fedlap.aggregation.tuning import choose_statistics_share, estimate_noise_variance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.operator_messages import JobPhase
 from fedlap.protocol.privacy import FormalGuarantee
 
 # Consecutive rounds that a client can pay for, over the mean that the job needs of each. Cohorts exceed
@@ -25,7 +27,28 @@ class Origin(NamedTuple):
 
     job: JobDescriptor
     round_count: int
-    """Rounds that it has run."""
+    """Rounds that it has run, or all of them if it has not ended."""
+    other_jobs: Sequence[tuple[JobDescriptor, int]] = ()
+    """The service's other jobs, with their `round_count`. Those of the same account share the budget."""
+
+    def compute_spent_cost(self, account: str) -> float:
+        """Return a client's mean cost in the jobs of `account`. The oldest accounts for expired ones."""
+        inherited_costs, cost = [], 0.0
+        for job, round_count in ((self.job, self.round_count), *self.other_jobs):
+            if (guarantee := job.guarantee) and guarantee.account == account:
+                inherited_costs.append(guarantee.inherited_cost)
+                # Clients have also paid for the rounds that were open when the job was cancelled.
+                cost += min(round_count + job.open_round_count, job.spec.rounds) * guarantee.mean_round_cost
+        return min(inherited_costs) + cost
+
+
+def create_origin(origin_id: str, jobs: Iterable[tuple[JobDescriptor, JobPhase, int]]) -> Origin:
+    """`jobs` has the descriptor, the phase and the latest version of each of the service's jobs."""
+    entries = {
+        job.job_id: (job, version if phase == "cancelled" else job.spec.rounds)
+        for job, phase, version in jobs
+    }
+    return Origin(*entries.pop(origin_id), tuple(entries.values()))
 
 
 def _compute_stay_cost(job: JobDescriptor, round_count: int, correlation: float) -> float:
@@ -52,18 +75,15 @@ def plan_guarantee(
     correlation = min(costs, key=lambda key: costs[key] * estimate_noise_variance(job, key))
 
     inherited = origin.job.guarantee if origin else None
-    inherited_cost = 0.0
-    if origin and inherited:
-        # Clients have also paid for the rounds that were open when the job was cancelled.
-        paid_count = min(origin.round_count + origin.job.open_round_count, origin.job.spec.rounds)
-        inherited_cost = inherited.inherited_cost + paid_count * inherited.mean_round_cost
+    inherited_cost = origin.compute_spent_cost(inherited.account) if origin and inherited else 0.0
     remaining_cost = compute_max_cost(epsilon) - inherited_cost
     if inherited and (
         epsilon < inherited.epsilon or remaining_cost < _MIN_REMAINING_SHARE * compute_max_cost(epsilon)
     ):
         raise InvalidInputError(
-            f"privacy_epsilon = {epsilon:g} also covers the job that this one continues, whose clients have "
-            f"spent up to epsilon {inherited.epsilon:g}: raise it, and the key holders' --max-epsilon"
+            f"privacy_epsilon = {epsilon:g} also covers the job that this one continues and its other "
+            f"continuations, whose clients spend up to epsilon {inherited.epsilon:g}: cancel those that are "
+            "no longer needed, or raise it and the key holders' --max-epsilon"
         )
     # Rounded up, so that no platform's arithmetic finds the budget short.
     noise_multiplier = math.sqrt(costs[correlation] / remaining_cost) * (1 + 1e-6)

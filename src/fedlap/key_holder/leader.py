@@ -195,7 +195,12 @@ class KeyHolderLeader:
         async with self._lock:
             job = await self._get_job(request.round)
             if number > job.released_round:
-                job = await self.store.record_release(job, request)
+                try:
+                    job = await self.store.record_release(job, request)
+                except ConflictError:
+                    # A refusal makes the caller discard its sums, and a successor may have released them.
+                    await self._leadership.confirm()
+                    raise
             return (await self.store.load_released_round(job, number)).release
 
     async def read_mask_sum(self, request: api.MaskSumRequest) -> Words:

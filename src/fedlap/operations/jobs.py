@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from fedlap.aggregation.budget import Origin
+from fedlap.aggregation.budget import Origin, create_origin
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.importer import InspectModel
@@ -65,14 +65,17 @@ async def _preview_on_cluster(
 async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
     """Return the job in `path` as it would run if it were submitted with `origin`."""
     status, version = await _resolve_version(client, origin)
+    jobs = []
     with tempfile.TemporaryDirectory(prefix="fedlap-origin-") as directory:
-        await client.download_blob(
-            status.descriptor_digest, store := BlobStore(Path(directory), is_durable=False)
-        )
-        earlier = decode_message(store.read_blob(status.descriptor_digest), JobDescriptor)
+        store = BlobStore(Path(directory), is_durable=False)
+        for item in (await client.list_jobs()).jobs:
+            await client.download_blob(item.descriptor_digest, store)
+            descriptor = decode_message(store.read_blob(item.descriptor_digest), JobDescriptor)
+            jobs.append((descriptor, item.phase, item.latest_version))
+    earlier = create_origin(status.job_id, jobs)
     spec, _ = load_job_file(path)
-    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.layout, f"{status.job_id}@{version}")
-    return await _preview_on_cluster(client, job, Origin(earlier, status.latest_version))
+    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.job.layout, f"{status.job_id}@{version}")
+    return await _preview_on_cluster(client, job, earlier)
 
 
 async def submit_job_file(

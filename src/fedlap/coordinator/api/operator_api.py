@@ -1,6 +1,7 @@
 """The operator API: jobs, blobs, revocations, drains and the audit log."""
 
 import asyncio
+import contextlib
 import re
 from collections.abc import Callable
 
@@ -39,6 +40,7 @@ class OperatorApi:
         self._require_leader = require_leader
         self._retained_job_count = retained_job_count
         self._manifest_key = manifest_key
+        self._continuation_lock = asyncio.Lock()
         self.routes = [
             web.get(api.JOBS_PATH, self._list_jobs, roles=USER_ROLES),
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
@@ -62,11 +64,13 @@ class OperatorApi:
     async def _submit_job(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
         submission = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
-        job = await create_job_record(submission, leader.store.state, leader.blobs, leader.key_holders)
-        actor = _get_actor(request)
-        job = replace(job, submitter=actor.subject)
-        await leader.store.prefetch_blobs(job.permanent_blobs)
-        await leader.store.update_state(lambda state: add_job(state, job, self._retained_job_count), actor)
+        actor, store = _get_actor(request), leader.store
+        # A continuation is planned with the privacy budget that the earlier ones leave.
+        async with self._continuation_lock if submission.origin else contextlib.nullcontext():
+            job = await create_job_record(submission, store.state, leader.blobs, leader.key_holders)
+            job = replace(job, submitter=actor.subject)
+            await store.prefetch_blobs(job.permanent_blobs)
+            await store.update_state(lambda state: add_job(state, job, self._retained_job_count), actor)
         return create_response(leader.describe_job(leader.store.state.get_job(job.job_id)))
 
     async def _get_policy(self, request: web.Request) -> web.Response:

@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 
-from fedlap.aggregation.budget import Origin
+from fedlap.aggregation.budget import create_origin
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.aggregation.statistics import estimate_loss_error
 from fedlap.codec.grid import add_grid
@@ -30,7 +30,8 @@ async def create_job_record(
     if origin is not None and submission.model is None:
         chain = await blobs.load_chain(state.get_job(origin.job_id))
         model = await _rebuild_model(chain, origin.version, blobs)
-        continued = Origin(chain.descriptor, chain.latest_version)
+        jobs = [(await _load_descriptor(job, blobs), job.phase, job.latest_version) for job in state.jobs]
+        continued = create_origin(origin.job_id, jobs)
     elif origin is None and submission.model is not None:
         model = submission.model
     else:
@@ -43,7 +44,7 @@ async def create_job_record(
     descriptor = create_descriptor(submission.job_id, submission.spec, model.layout, origin_name)
     if existing := next((job for job in state.jobs if job.job_id == submission.job_id), None):
         # A repeated submission must not create a key, which may be that of a job that has ended.
-        recorded = decode_message(await blobs.read_blob(existing.descriptor_digest), JobDescriptor)
+        recorded = await _load_descriptor(existing, blobs)
         if (recorded.spec, recorded.layout, recorded.origin) != (
             descriptor.spec,
             descriptor.layout,
@@ -71,6 +72,10 @@ async def create_job_record(
         manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
         permanent_blobs=BlobLog([descriptor_digest, *model_digests]),
     )
+
+
+async def _load_descriptor(job: JobRecord, blobs: LocalBlobs) -> JobDescriptor:
+    return decode_message(await blobs.read_blob(job.descriptor_digest), JobDescriptor)
 
 
 def _check_staged_blobs(model: ImportedModel, blobs: LocalBlobs) -> list[str]:

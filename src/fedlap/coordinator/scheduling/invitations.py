@@ -197,7 +197,10 @@ class Invitations:
             self.clients.pop(client_id, None)
 
     def _try_invite_client(self, report: ClientReport, required_count: int) -> bool:
-        last_round = min(self.latest_version + self._job.open_round_count + 1, self._job.spec.rounds)
+        # A round that lacks clients takes even one whose budget ends with it.
+        is_short = self._member_ids and len(self.readiness.ready) < self._job.min_updates
+        round_count = 1 if is_short else self._job.open_round_count + 1
+        last_round = min(self.latest_version + round_count, self._job.spec.rounds)
         if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
             self._exhausted_ids.add(report.client_id)
             return False
