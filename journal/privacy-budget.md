@@ -38,6 +38,21 @@ All at a margin of 2 unless stated.
 | Returning clients may catch up for 1 or 1.5 times the cohort's patches, instead of 0.25 | 1.051-1.057 | 222-236 | 0.75, which keeps the download within its goal |
 | Slow processors count up to 8 times instead of twice, at a margin of 2.2 | 1.035 | 219 | No. Where the budget does not bind, the slowest quarter then does 7% of the steps |
 
+## After the first real runs
+
+Sixty rounds of the main job on separate machines counted 0.94 of the work, where the model had 0.96, and 40 of the 2,600 assignments went to absent members for lack of
+ready clients. The model again, with 2,000 clients and 200 a round:
+
+| Change | Ratio | Counted work | Slowest quarter's share; in `realistic` | Kept |
+|---|---|---|---|---|
+| None | 1.045 | 0.961 | 0.19; 0.158 | |
+| 3% more standby clients | 1.043 | 0.963 | 0.18; 0.157 | Yes |
+| That, and slow processors count up to 2.5 times, by the cube of their slowness | 1.033 | 0.963 | 0.175; 0.148 | Yes |
+| Up to 3 times, by the fourth power | 1.032 | 0.964 | 0.17; 0.134 | No |
+| The period's exponent doubles below 96% work, not 93% | 1.065 | 0.974 | 0.19; 0.172 | No |
+
+These all lie on one trade-off between the ratio and the slow processors' share. The choice favours the main job, and puts `realistic` at the edge of its goal of 0.15.
+
 ## Not built: smaller repeats
 
 A client could send a repeat at a fraction w of the norm, and pay w^2 + 2 rho w. No client would ever run out, so the ratio would be that of no limit. By calculation the noise at

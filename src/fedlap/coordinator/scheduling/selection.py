@@ -22,11 +22,11 @@ _JUMP_EXPONENT = 0.3
 _MIN_TENURE_ROUNDS = 7
 _SATURATED_BUDGET_CUT = 0.8
 # Ready clients beyond the cohort, which replace dropouts at once.
-_STANDBY_SHARE = 0.02
+_STANDBY_SHARE = 0.05
 # A client that trains r times as long as the median one is released after 1 / r ** this of its rounds.
-_SLOWNESS_EXPONENT = 2.0
-# So even the slowest client contributes to half as many rounds as a fast one.
-_MAX_SLOWNESS_PENALTY = 2.0
+_SLOWNESS_EXPONENT = 3.0
+# So even the slowest client contributes to 40% as many rounds as a fast one.
+_MAX_SLOWNESS_PENALTY = 2.5
 
 
 class CatchUpBudget:
