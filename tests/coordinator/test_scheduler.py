@@ -79,6 +79,7 @@ def test_planning_changes_nothing_before_its_commit():
     scheduler, now = fleet.scheduler, fleet.now
     state = pickle.dumps(copy.deepcopy(scheduler))
     assert scheduler.plan_next_cohort(now).cohorts
+    assert scheduler._plan_refill(now).cohorts
     assert scheduler.list_reasons()
     assert pickle.dumps(copy.deepcopy(scheduler)) == state
 

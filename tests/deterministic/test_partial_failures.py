@@ -64,8 +64,9 @@ def test_job_continues_through_a_partial_failure(fault, find_target, problem_cod
     ).checker.violations
 
 
-def test_leader_whose_link_carries_heartbeats_but_no_seal_is_replaced():
-    schedule = create_schedule(faults.slow_to_aggregators, find_leader, {"no_aggregator_reachable"})
+@pytest.mark.parametrize("fault", [faults.slow_link, faults.slow_to_aggregators])
+def test_leader_whose_link_carries_heartbeats_but_no_seal_is_replaced(fault):
+    schedule = create_schedule(fault, find_leader, {"no_aggregator_reachable"})
     assert not run_simulation(schedule, 0, Settings(rounds=5, parameter_count=2**18)).checker.violations
 
 
