@@ -72,12 +72,12 @@ def run_device(profile: Path, directory: Path, record_directory: Path) -> None:
 
 
 @app.command("synthetic-clients")
-def run_synthetic_clients(cluster_directory: Path, record_directory: Path) -> None:
-    """Run the uneven clients that fill the cohort, until killed."""
+def run_synthetic_clients(cluster_directory: Path, shard: int, record_directory: Path) -> None:
+    """Run SHARD 0, 1 or 2 of the uneven clients that fill the cohort, until killed."""
     from benchmarks.promise_check import device
 
     with record_errors(record_directory):
-        device.run_synthetic_clients(cluster_directory, record_directory)
+        device.run_synthetic_clients(cluster_directory, shard, record_directory)
 
 
 @app.command("raw-clients")

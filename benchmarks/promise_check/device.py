@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.promise_check.job import SYNTHETIC_SHARD_COUNT
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.runtime.node import run_until_signalled
@@ -75,9 +76,9 @@ def run_device(profile_path: Path, directory: Path, record_directory: Path) -> N
     run_until_signalled(Phone(worker, phone, device, write_record).run_phone())
 
 
-def run_synthetic_clients(cluster_directory: Path, record_directory: Path) -> None:
-    generator, phones = random.Random(0), []
-    for path in sorted(cluster_directory.glob("synthetic-*.toml")):
+def run_synthetic_clients(cluster_directory: Path, shard: int, record_directory: Path) -> None:
+    generator, phones = random.Random(shard), []
+    for path in sorted(cluster_directory.glob("synthetic-*.toml"))[shard::SYNTHETIC_SHARD_COUNT]:
         profile = load_access_profile(path)
         phones.append(
             PhoneSpec(

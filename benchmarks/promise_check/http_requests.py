@@ -98,6 +98,8 @@ class Requester:
             return {}
         if status == 403 and b"ended" in reply_bytes:
             return {"status": "job_ended"}
+        if status == 403 and b"not in the cohort" in reply_bytes:
+            return {"status": "replaced"}
         if status != 200:
             raise CheckError(
                 f"{method} of a round {upload.round} update at {url}: {status} {reply_bytes[:200]!r}"

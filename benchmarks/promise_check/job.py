@@ -30,6 +30,7 @@ from fedlap.transport.config import load_access_profile, write_access_profile
 JOB_ID = "promises"
 DEVICE_IDS = tuple(f"device-{index}" for index in range(4))
 RAW_CLIENT_IDS = tuple(f"raw-{index}" for index in range(3))
+SYNTHETIC_SHARD_COUNT = 3
 STALL_LIMIT_SECONDS = 120.0
 """Without faults, a job that commits nothing for this long is stuck."""
 # Below a factor of 2.2 every client can pay for every round, and no check of a budget could fail.
@@ -38,7 +39,9 @@ _FINAL_STATUSES = ("job_ended", "counted", "stale", "round_closed")
 
 
 def _count_population(clients_per_round: int) -> int:
-    return max(_POPULATION_FACTOR * clients_per_round, len(DEVICE_IDS + RAW_CLIENT_IDS) + 1)
+    return max(
+        _POPULATION_FACTOR * clients_per_round, len(DEVICE_IDS + RAW_CLIENT_IDS) + SYNTHETIC_SHARD_COUNT
+    )
 
 
 def write_profiles(cluster_directory: Path, clients_per_round: int) -> None:

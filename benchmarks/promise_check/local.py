@@ -94,11 +94,14 @@ class LocalRun:
             arguments = ("device", cluster / f"{name}.toml", run.scratch_directory / name)
             self._members.append(ClientProcess(name, run, *arguments))
         self._raw_clients = ClientProcess("raw-clients", run, "raw-clients", cluster)
-        self._synthetic_clients = ClientProcess("synthetic-clients", run, "synthetic-clients", cluster)
+        self._synthetic_clients = [
+            ClientProcess(f"synthetic-{shard}", run, "synthetic-clients", cluster, shard)
+            for shard in range(job.SYNTHETIC_SHARD_COUNT)
+        ]
 
     async def run_jobs(self, fault_seconds: float) -> None:
         processes, records = (
-            [*self._members, self._raw_clients, self._synthetic_clients],
+            [*self._members, self._raw_clients, *self._synthetic_clients],
             self._directories[1],
         )
         replicas = {member.name: member.data_directory for member in self._list_members("coordinator")}

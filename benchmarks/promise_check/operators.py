@@ -17,7 +17,7 @@ from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.operator_messages import JOBS_PATH
 
 SUBMISSION_FILE_NAME = "submission.json"
-_ACTION_WEIGHTS = {"get": 60, "resume": 25, "pause": 6, "cancel": 1}
+_ACTION_WEIGHTS = {"get": 60, "resume": 35, "pause": 2, "cancel": 0.5}
 _THREADS_PER_COORDINATOR = 3
 _MAX_OPEN_JOBS = 2
 _NEW_JOB_SHARE = 0.3

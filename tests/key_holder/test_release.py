@@ -47,6 +47,13 @@ async def test_deposed_leader_does_not_refuse_a_selection_that_its_successor_may
         await holders.release_round(updates)
 
 
+async def test_keys_of_refused_submissions_do_not_displace_that_of_a_queued_job(holders, monkeypatch):
+    monkeypatch.setattr("fedlap.key_holder.state.MAX_JOBS", 3)
+    for index in range(5):
+        await holders.leader.create_key(api.KeyRequest(f"refused-{index}"))
+    assert list(holders.leader.store.state.jobs) == ["job", "refused-3", "refused-4"]
+
+
 async def test_hints_do_the_work_ahead_and_change_no_verdict_or_sum(monkeypatch):
     async with run_key_holders() as holders:
         level = holders.job.masking.scale

@@ -72,13 +72,15 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
         return next((job for job in self.jobs.values() if job.descriptor_digest == descriptor_digest), None)
 
     def put_job(self, job: JobKeyRecord) -> "KeyHolderState":
-        """Add or replace `job`. Beyond MAX_JOBS, the oldest job that never received an update is deleted."""
+        """Add or replace `job`. Beyond MAX_JOBS, the oldest job that never received an update is deleted.
+
+        The keys of refused submissions, which have no descriptor, go before those of queued jobs.
+        """
         jobs = self.jobs | {job.job_id: job}
         if len(jobs) > MAX_JOBS:
-            oldest_id = next((job_id for job_id, old in self.jobs.items() if not old.rounds), None)
-            if oldest_id is None:
+            if not (unused_jobs := [old for old in self.jobs.values() if not old.rounds]):
                 raise ConflictError(f"the key holders have the keys of {MAX_JOBS} jobs that have not ended")
-            del jobs[oldest_id]
+            del jobs[min(unused_jobs, key=lambda old: old.descriptor_digest is not None).job_id]
         return replace(self, jobs=jobs)
 
     def list_tag_keys(self) -> set[bytes]:
