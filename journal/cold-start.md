@@ -12,6 +12,7 @@ Seconds from the restart, on a shared 32-core machine at a load average of about
 | A leader | 3.6 | 2.6 |
 | The aggregators have the manifests | 4.6 | 2.9 |
 
+The whole round then took 10.6 s at a load average of 35, 1.6 periods late, and 14.6 s at 57.
 So the time is CPU time, of ten Python processes and three etcd members at once. Each change by itself:
 
 | Change | Gain |

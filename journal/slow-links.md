@@ -34,10 +34,14 @@ excluded for most of the job, unless too few others happened to be ready at that
 |---|---|---|---|---|
 | Before, two runs | 860, 944 | 64%, 78% | 0.182, 0.215 | 100, 100 |
 | Suspension and running rate | 652 | 81% | 0.191 | 114 |
-| Also no exclusion, and `max_stripes` | 875 | 79% | 0.209 | 114 |
+| Also no exclusion, and `max_stripes`, two runs | 875, 927 | 79%, 80% | 0.209, 0.214 | 114, 118 |
+| Seed 24, before and after, side by side | 732, 960 | 80%, 82% | 0.194, 0.214 | 102, 113 |
 
 The first two changes were not run separately. The count of round 2 is the running rate's gain. The run with 64% had overloaded aggregators,
 which deferred uploads by 1 to 2 s, and the one with 0.215 had the longest periods, 5.1 s.
+
+Suspension has a cost in round 1, which needs 100 of 120 full updates and so waits for exactly the suspended ones. Five rounds took 39.1 and 40.5 s
+(seeds 24 and 25), against 35.3 and 32.5 s side by side if only a measured rate, and not the running one, can cause a suspension.
 
 ## Most stripes are not released
 
