@@ -1,5 +1,6 @@
 """Audits each job of a run, and checks the commands, the backups and the order of jobs."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -18,6 +19,8 @@ from fedlap.simulation.audit import budget
 from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.history_files import History
 from fedlap.simulation.results import FaultStarted, HostFinished
+
+_DELETION_SECONDS = 2.0
 
 
 def check_records(
@@ -39,6 +42,7 @@ def check_records(
         rounds += audit.ledger.list_rounds() if audit.ledger else []
     findings += [f"P1: {detail}" for detail in _check_backups(events)]
     findings += [f"P3: {detail}" for detail in _check_job_order(history, list(histories))]
+    findings += [f"P5: {detail}" for detail in _check_spools(history, events)]
     findings += [f"operator: {detail}" for detail in _check_operators(events, histories)]
     commands = [event for event in events if isinstance(event, CommandEnded)]
     return findings if rounds else [*findings, "error: the records hold no committed round"], {
@@ -73,6 +77,18 @@ def _check_backups(events: list[Event]) -> Iterator[str]:
                     if final_chains.get(chain[0], [])[:stop] != chain:
                         yield f"the service differs from a backup in version {len(chain) - 1} of a job"
             unchecked.clear()
+
+
+def _check_spools(history: History, events: list[Event]) -> Iterator[str]:
+    """No update outlives its round. No round is open from a collected state until the next event."""
+    for event, end_time in zip(events, [*(event.time for event in events[1:]), math.inf], strict=False):
+        if isinstance(event, StateCollected):
+            for node_id in {
+                sample.node_id
+                for sample in history.get_records(records.SpoolSampled)
+                if event.time + _DELETION_SECONDS < sample.time < end_time
+            }:
+                yield f"{node_id} holds an update after every job has ended"
 
 
 def _check_job_order(history: History, job_ids: list[str]) -> Iterator[str]:

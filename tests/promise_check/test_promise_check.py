@@ -102,6 +102,10 @@ def lose_release_records(history):
     history.get_records(records.MaskSumServed).clear()
 
 
+def keep_update_after_the_job(history):
+    history.get_records(records.SpoolSampled).append(records.SpoolSampled(1e12, "aggregator-1", 255.0))
+
+
 def return_to_the_first_job(history):
     last_job_id = list(split_history(history))[-1]
     openings = [records.JobOpened(1e12, "device-0", last_job_id), records.JobOpened(2e12, "device-0", JOB_ID)]
@@ -126,6 +130,7 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
         (install_version_again, "installed version"),
         (train_on_wrong_tensors, "on another model"),
         (return_to_the_first_job, "returned to the earlier job"),
+        (keep_update_after_the_job, "holds an update after"),
         (lose_release_records, "evidence: no key holder recorded"),
     ]:
         falsify_history(history := History(record_directory))
