@@ -60,7 +60,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The key holders refuse over 10% of the updates."
-          runbook: docs/runbook.md#the-key-holders-refuse-updates
+          runbook: docs/runbook.md#uploads-are-refused
       - alert: FedlapFirstRoundStalled
         # The series of FedlapRoundStalled start with the first commit. Allow for the model's download.
         expr: max(fedlap_job_version) == 0 and on () sum(fedlap_jobs{phase="running"}) > 0

@@ -50,6 +50,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Clients that idle and still lose steps](idle-clients.md) |
 |  | [Why slow links lost their share, and what their stripes are worth](slow-links.md) |
 |  | [Filling a lossy link](parallel-ranges.md) |
+|  | [The client library's own time](client-costs.md) |
+|  | [What iOS and Android allow a client](mobile-platforms.md) |
 |  | [Are the documents enough to write a client?](javascript-client.md) |
 | Aggregator | [Moving update bytes through an aggregator](aggregator-ingest.md) |
 |  | [The aggregator grants connections](connection-grants.md) |
@@ -62,6 +64,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The roofline of a masked update](masked-roofline.md) |
 | Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
 |  | [Election and the managed etcd members](replication-election.md) |
+|  | [Timings of commits and failovers](replication-timings.md) |
 |  | [Restarting all servers](cold-start.md) |
 |  | [Moving large blobs between replicas](replication-transfer.md) |
 |  | [A commit whose cost does not depend on history](bounded-record.md) |
@@ -73,6 +76,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Separate roles for nodes, and what a bearer token gives away](node-roles.md) |
 |  | [The audit log, and signing exports instead of versions](accountability.md) |
 |  | [A load balancer that follows DNS](load-balancer.md) |
+|  | [How the deployment files were checked](deployment-checks.md) |
 |  | [A dashboard that is right during failures](dashboard.md) |
 |  | [Restore and key rotation must not break a promise](backup-and-rotation.md) |
 | Scale | [The full-size runs](full-size.md) |

@@ -56,3 +56,18 @@ On 44 rounds of SmolLM2 with three clients that train every round, and a killed 
 - The third rule said "Yes" to a loss that fell from 2.3 to 1.6 and then jumped to 4.0: the mean of the latest 20 values hid three
   bad ones. The service's own verdict now comes first and survives a cancellation, and then the last three values are compared with
   the best level. The noise is the median of successive differences, because the jump inflates their mean.
+
+## The resulting rules
+
+| Question | Basis |
+|---|---|
+| How far is it? | Committed rounds, and the time since the job left the queue, pauses included |
+| When does it end? | The remaining rounds x the period. Unknown while the job is halted, or after three periods and 5 s without a commit |
+| Is it getting better? | No if the job diverged, or the last 3 [losses](../docs/jobs.md#did-it-get-better) exceed their best level by 10% and by three times their noise. Otherwise the first 3 against the latest half, at most 20; a change counts above three standard errors. Held-out loss decides if its change counts or it has 20 values |
+| Are transfers hidden? | Yes if the period is at most 1.2 times the median client's training time. A ratio below 1 means that the deadline stops that client before its last step, or that different clients train in consecutive rounds |
+| How private is it? | The job's [masking, noise and guarantee](../docs/privacy.md), as in `fedlap job status` |
+
+The period is the time between two commits. It and the training time are means of the last 20 rounds without the
+highest and the lowest tenth, so one outage changes no answer. Rounds that were open during a pause are left out, and are a gap in the chart.
+
+Above 250 rounds, each point of a chart is the mean of several. A refused update is charted under the oldest open round.

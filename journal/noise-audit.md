@@ -59,3 +59,8 @@ and `FaultEffects`. The random choice of overlapping faults stays its own: a sce
 Its first full run found a stall. A job was cancelled at version 0 and continued. The plan counted no inherited cost, but the clients had
 paid for the two open rounds, so only 31 of 125 could afford the continuation's last round. The plan now counts open rounds. Two jobs that continue the
 *same* origin would overdraw in the same way, and the check does not submit them.
+
+## Cost
+
+Rounds are summed on all cores. One masked update costs 1.1 ms at 1M parameters and 2.7 ms at 100M
+(`journal/experiments/audit_speed.py`, one core of a busy AMD EPYC).

@@ -41,3 +41,21 @@ not built. Instead, any start or failure of a member raises a generation number,
 each other and use as the cluster token of a new, empty etcd cluster. One path covers wiped, old, corrupt
 and full disks, replaced machines and a lost quorum. The price is that one restart restarts all members. The
 leader does not notice, and an election in that moment waits at most 0.8 s.
+
+## The resulting timeouts
+
+| Event | Reaction |
+|---|---|
+| The leader shuts down or resigns | It tells the followers, which campaign at once. It abstains for 1 s. |
+| No heartbeat (sent every 0.2 s) for 0.4 s | Followers probe the leader, and give it up if its process is gone. |
+| No heartbeat for 1.5 s, or if longer, a sixth of a round or 0.5 ms per invited client, up to 5 s | Followers give the leader up. |
+| A majority has no leader | A candidate takes the lease in etcd, replacing the silent leader's, and starts an epoch. |
+| etcd does not answer for 0.8 s, or is still starting | Candidates proceed without a lease, in the order of `coordinators`, 0.1 s apart. |
+| The leader sees a higher epoch, cannot write, or hears from no majority for 3 s | Its epoch ends. |
+| A write to the leader's disk hangs for 2 s, or if longer, four of those timeouts | It resigns, if the followers form a majority with working disks. Every replica probes its disk twice a second. |
+| For 1 s, too few followers can send the leader a request or download from it | It resigns. Each follower sends one request a second. |
+| [Links](../docs/aggregator.md#failed-and-slow-links) to the leader fail, unlike a follower's | It resigns. |
+| A coordinator resigned for one of these causes in the last 5 minutes | It campaigns 1 s after the others, and `cluster status` shows the cause. |
+
+These timeouts count timer ticks, so they stretch when the counting process is starved of CPU. The lease
+only keeps candidates from competing: a leader that cannot renew it goes on leading.

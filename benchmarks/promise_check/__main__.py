@@ -1,4 +1,4 @@
-"""Usage: python -m benchmarks.promise_check COMMAND. docs/guarantees.md describes the commands."""
+"""Usage: python -m benchmarks.promise_check COMMAND. README.md in this directory describes the commands."""
 
 import asyncio
 import json

@@ -10,7 +10,8 @@ from fedlap.cli.main import app
 from fedlap.protocol.job import JobSpec
 
 ROOT = Path(__file__).parents[2]
-MANUAL_PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md")), ROOT / "examples/javascript/README.md"]
+README_DIRECTORIES = [".", "examples/javascript", "tests", "benchmarks/promise_check"]
+MANUAL_PAGES = [*(ROOT / name / "README.md" for name in README_DIRECTORIES), *sorted(ROOT.glob("docs/*.md"))]
 ALL_PAGES = [*MANUAL_PAGES, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md")]
 CODE_BLOCK = re.compile(r"^```.*?^```", re.MULTILINE | re.DOTALL)
 
@@ -53,7 +54,7 @@ def test_repository_paths_exist():
 
 
 def test_named_tests_exist():
-    text = (ROOT / "docs/testing.md").read_text()
+    text = (ROOT / "tests/README.md").read_text()
     references = re.findall(r"`(\w+/test_\w+\.py)`((?:[:,] `\w+`)*)", text)
     assert references
     for path, names in references:

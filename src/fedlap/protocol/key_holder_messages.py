@@ -14,9 +14,9 @@ KEY_PATH = "/key-holder/v1/keys"  # KeyRequest -> EnvelopeKey
 REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> empty
 END_PATH = "/key-holder/v1/jobs/end"  # EndRequest -> empty
 RECORDED_RELEASE_PATH = "/key-holder/v1/releases/recorded"  # RoundReference -> RecordedRelease
-RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> Release
+RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> Release; 409 if the selection is refused
 MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian words
-# For aggregators.
+# For aggregators. An envelope's first verdict is durable before it is sent, and final.
 CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
 # For whoever runs the key holders.
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty

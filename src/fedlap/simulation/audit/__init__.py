@@ -1,1 +1,1 @@
-"""Independent check of promises P1 to P5. It shares no logic with the servers or the codec."""
+"""Independent check of promises P1 to P6. It shares no logic with the servers or the codec."""

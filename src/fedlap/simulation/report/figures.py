@@ -1,4 +1,4 @@
-"""The figures of report.json. docs/simulation.md defines each key."""
+"""The figures of report.json. glossary.py and docs/simulation.md define the keys."""
 
 import math
 import statistics

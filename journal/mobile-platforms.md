@@ -1,24 +1,8 @@
-# Porting the client
+# What iOS and Android allow a client
 
-How to write a client in another language. [examples/javascript](../examples/javascript/README.md) is a working one that
-shares no code with fedlap.
-
-| Step | Defined in | Check it with |
-|---|---|---|
-| Check in, and verify manifests | [Protocol](protocol.md#check-in), [OpenAPI](openapi.yaml) | [manifest.json](vectors/manifest.json) |
-| Enforce the policy and the budget | [Privacy policy](protocol.md#privacy-policy) | [privacy.json](vectors/privacy.json) |
-| Download raw blocks | [Downloads](protocol.md#downloads) | The manifest's checksums |
-| Mask and upload an update | [Formats](formats.md#masked-update), [uploads](protocol.md#uploads) | [masked.json](vectors/masked.json) |
-| For speed: decode patches | [Formats](formats.md#patch), [patch coding](patch-coding.md) | [patch.json](vectors/patch.json) |
-| For speed: train during transfers | [Deadlines](protocol.md#deadlines), [overlap](protocol.md#overlap) | The period in `fedlap job status` |
-
-[The client](client.md#what-a-client-needs) lists the disk, memory and traffic to plan for.
-
-## iOS and Android
-
-fedlap has no native SDK, and nothing here was measured on a phone. **The client must run as a system service**, or
+The limits come from the linked pages. fedlap has no native SDK, and nothing here was measured on a phone. **The client must run as a system service**, or
 otherwise get windows of many rounds. An ordinary app's background job gets about 10 minutes. With rounds of 160 s,
-the [fleet model](algorithm.md#the-fleet-model) then gives an `effective_ratio` of 1.9 instead of 1.01, even with gaps of only
+the [fleet model](planner.md) then gives an `effective_ratio` of 1.9 instead of 1.01, even with gaps of only
 16 minutes (`realistic.toml` with `fleet.online_rounds=3.75` and `fleet.offline_rounds=6`). With gaps of nine hours, no round commits.
 
 | System | Limit | What a port does |
@@ -34,7 +18,3 @@ the [fleet model](algorithm.md#the-fleet-model) then gives an `effective_ratio` 
 | Android | A job needs a foreground service to run for more than 10 minutes, and from Android 12 a background job [may not start one](https://developer.android.com/about/versions/12/foreground-services) without an exemption | Runs as a system service, or starts the service while the app is visible |
 | Android | From Android 15, `dataSync` [foreground services](https://developer.android.com/develop/background-work/services/fgs/timeout) get 6 hours in 24, and a few seconds to stop after `onTimeout` | Gives up its invitation in `onTimeout`. A window must hold the catch-up and several rounds |
 | Android | Modified pages stay in RAM, while unmodified mapped files can be paged out (the overview of memory management) | Maps frozen blocks read-only |
-
-On both, a port needs a token that it can renew unattended, and a service with a
-[public certificate](deployment.md#a-public-certificate-and-a-load-balancer). It should exclude its directory from
-backups, because a restored `record.json` would undo spending of the privacy budget.
