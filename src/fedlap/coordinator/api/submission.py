@@ -58,7 +58,8 @@ async def create_job_record(
         lambda block: np.memmap(blobs.store.get_path(model.block_digests[block]), np.uint16, "r"),
     )
     descriptor = await register_job(descriptor, key_holders, continued)
-    descriptor_digest = await blobs.write_blob(encode_message(descriptor))
+    # The record is written only once a majority holds the model, which can take many minutes.
+    descriptor_digest = await blobs.write_blob(encode_message(descriptor), STAGING_PIN_SECONDS)
     manifest = Manifest(
         job_id=submission.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests
     )
@@ -69,7 +70,7 @@ async def create_job_record(
         privacy=describe_privacy(descriptor),
         loss_error=estimate_loss_error(descriptor),
         descriptor_digest=descriptor_digest,
-        manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
+        manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest), STAGING_PIN_SECONDS)]),
         permanent_blobs=BlobLog([descriptor_digest, *model_digests]),
     )
 
