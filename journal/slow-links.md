@@ -42,6 +42,7 @@ which deferred uploads by 1 to 2 s, and the one with 0.215 had the longest perio
 
 Suspension has a cost in round 1, which needs 100 of 120 full updates and so waits for exactly the suspended ones. Five rounds took 39.1 and 40.5 s
 (seeds 24 and 25), against 35.3 and 32.5 s side by side if only a measured rate, and not the running one, can cause a suspension.
+That variant ships. The table's runs preceded it.
 
 ## Most stripes are not released
 

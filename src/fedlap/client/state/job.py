@@ -132,8 +132,8 @@ class JobState:
         if self._restoration is not None or self.privacy.violation is not None:
             return
         now, was_resyncing = snapshot.now, self.sync.is_resyncing
-        rate, get_deadline = self.pacer.upload_rate, self.assignments.get_deadline
-        advance_uploads(self._uploads, self.announced_version, servers, now, rate, get_deadline)
+        usual_rate, get_deadline = self.pacer.upload_rate.bytes_per_second, self.assignments.get_deadline
+        advance_uploads(self._uploads, self.announced_version, servers, now, usual_rate, get_deadline)
         has_foreign_updates = self.sync.installed_version < 0 and self._uploads
         if has_foreign_updates or self.chain.latest_version < max(self.announced_version, 0):
             return

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SendUpdate, Sleep
-from fedlap.client.state.pacing import RateEstimator
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import AggregatorAddress, Assignment, UploadReply
 from fedlap.protocol.errors import FedlapError, ForbiddenError, UnavailableError
@@ -174,7 +173,7 @@ def advance_uploads(
     committed_version: int,
     servers: ServerDirectory,
     now: float,
-    rate: RateEstimator,
+    usual_rate: float | None,
     get_deadline: Callable[[int], float],
 ) -> None:
     """Send one update at a time, the oldest first, unless it is late and would make the next one late too."""
@@ -184,9 +183,10 @@ def advance_uploads(
         for upload in queue
         if upload.delivery and not (upload.receipt or upload.local_operation)
     ]
-    if (expected_rate := rate.expected_rate) and len(deliveries) == 2:
+    # A first upload is never suspended: the first round may be waiting for its slow clients.
+    if usual_rate and len(deliveries) == 2:
         older_seconds, newer_seconds = (
-            item.estimate_remaining_seconds(now, expected_rate) for item in deliveries
+            item.estimate_remaining_seconds(now, usual_rate) for item in deliveries
         )
         older_limit, newer_limit = (get_deadline(item.update.round) - now for item in deliveries)
         if older_seconds > older_limit and newer_seconds <= newer_limit < older_seconds + newer_seconds:
@@ -194,5 +194,5 @@ def advance_uploads(
             queue.reverse()
     may_send = True
     for upload in queue:
-        upload.advance(committed_version, servers, now, rate.bytes_per_second, may_send)
+        upload.advance(committed_version, servers, now, usual_rate, may_send)
         may_send &= not isinstance(upload.operation, SendUpdate)
