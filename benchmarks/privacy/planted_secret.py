@@ -34,7 +34,7 @@ from fedlap.aggregation.range_check import SAMPLE_COUNT, draw_samples
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobSpec
-from fedlap.training.update_rules import create_update_rule
+from fedlap.training.update_rules import GradientRoot
 
 # Every candidate is the code of one trial, and trial i has the other chats of target i mod TARGET_COUNT.
 CANDIDATE_COUNT, TARGET_COUNT, BACKGROUND_COUNT = 96, 16, 8
@@ -57,10 +57,10 @@ def iterate_affordable_rounds(job):
 
 
 def compute_updates(job, block, gradients):
-    """Return the shipped trainer's update for each summed gradient."""
+    """Return the update for each summed gradient, by the shipped trainer's rule for heavy noise."""
     working_copy, updates = create_working_copy(job, block), []
     for gradient in gradients:
-        rule = create_update_rule(job, block, None, working_copy)
+        rule = GradientRoot(job, block, working_copy)
         working_copy.gradient.copy_(torch.from_numpy(gradient))
         rule.apply_gradient(1.0)
         updates.append(rule.compute_update().numpy())

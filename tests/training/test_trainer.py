@@ -71,9 +71,13 @@ def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
 
 
 @pytest.mark.parametrize("resident_bytes", [0, 1e9], ids=["streamed", "resident"])
-@pytest.mark.parametrize("policy", [None, DEMO_POLICY, PrivacyPolicy()], ids=["dense", "sparse", "private"])
+@pytest.mark.parametrize(
+    ("policy", "rate", "is_adam"),
+    [(None, 1, True), (DEMO_POLICY, 4, True), (PrivacyPolicy(), 4, False), (PrivacyPolicy(), 12, True)],
+    ids=["dense", "sparse", "heavy noise", "light noise"],
+)
 def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels(
-    tmp_path, monkeypatch, policy, resident_bytes
+    tmp_path, monkeypatch, policy, rate, is_adam, resident_bytes
 ):
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", resident_bytes)
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
@@ -82,7 +86,7 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
     if policy:
         job.descriptor = replace(
             job.descriptor,
-            masking=replace(job.descriptor.masking, min_stripes=8, max_stripes=8, rate_factor=4),
+            masking=replace(job.descriptor.masking, min_stripes=8, max_stripes=8, rate_factor=rate),
         )
     chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=3)
     chat_path.write_text(chat_path.read_text().replace("01?", "00?").replace("02?", "00?"))
@@ -93,10 +97,9 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
     labels = example.token_ids.clone()
     labels[: example.target_positions[0]] = -100
     parameters = [model.get_parameter(tensor.name) for tensor in job.descriptor.layout.blocks[1].tensors]
-    step_scale = 4 if policy is DEMO_POLICY else 1
     initial, optimiser, losses = (
         parameters_to_vector(parameters).detach(),
-        torch.optim.Adam(parameters, 0.003 * step_scale),
+        torch.optim.Adam(parameters, 0.003 * rate),
         [],
     )
     indexes = get_block_values(job.descriptor, 1).list_indices(0, len(initial))
@@ -109,15 +112,16 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
             parameters, masks.split([item.numel() for item in parameters]), strict=True
         ):
             parameter.grad *= mask.view_as(parameter)
-        if not job.descriptor.guarantee:
+        if is_adam:
             optimiser.step()
 
     result = train_round(trainer, 1)
 
     assert (result.example_count, result.train_loss) == (3, pytest.approx(sum(losses).item() / 3, rel=1e-5))
     assert result.is_trained_only and (len(indexes) < len(initial) / 16) == bool(policy)
-    expected = (parameters_to_vector(parameters).detach() - initial).numpy()[indexes] / step_scale
-    if masking := job.descriptor.guarantee and job.descriptor.masking:
+    expected = (parameters_to_vector(parameters).detach() - initial).numpy()[indexes] / rate
+    if not is_adam:
+        masking = job.descriptor.masking
         factors = [tensor.rate_factor for tensor in job.descriptor.layout.blocks[1].tensors]
         assert min(factors) < 0.5
         gradients = [item.grad * factor for item, factor in zip(parameters, factors, strict=True)]

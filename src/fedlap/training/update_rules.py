@@ -6,8 +6,12 @@ from typing import Protocol
 import torch
 
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.training.stored_model import StoredModel
 from fedlap.training.working_copy import WorkingCopy
+
+# Above this server rate times trained share, a step overshoots unless local steps correct it.
+_MAX_ROOT_BLOCK_RATE = 0.25
 
 
 class UpdateRule(Protocol):
@@ -18,7 +22,7 @@ class UpdateRule(Protocol):
         """Return the change of the trained values. This ends the round."""
 
 
-class _AdamPath:
+class AdamPath:
     """Moves the working copy with Adam. The update is the distance that it has moved.
 
     Where the server multiplies updates, the steps are that much longer and the update is divided by as much.
@@ -42,7 +46,7 @@ class _AdamPath:
         return self._working_copy.values.div_(self._step_scale)
 
 
-class _GradientRoot:
+class GradientRoot:
     """Sums the gradients g at the stored values. The update is -sign(g) sqrt(|g| x its rate factor).
 
     Noise makes the update's norm scarce. Adam's path spends it on all values alike, and on its first steps.
@@ -71,4 +75,6 @@ class _GradientRoot:
 def create_update_rule(
     job: JobDescriptor, block: int, model: StoredModel, working_copy: WorkingCopy
 ) -> UpdateRule:
-    return _GradientRoot(job, block, working_copy) if job.guarantee else _AdamPath(job, model, working_copy)
+    if job.guarantee and job.server_learning_rate * job.stripe_count / STRIPE_COUNT <= _MAX_ROOT_BLOCK_RATE:
+        return GradientRoot(job, block, working_copy)
+    return AdamPath(job, model, working_copy)
