@@ -33,6 +33,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Who holds the keys, and who counts the clients](key-custody.md) |
 |  | [Losses inside the masked sum](private-losses.md) |
 |  | [Quality under noise](noisy-quality.md) |
+|  | [The client's update under noise](update-rule.md) |
+|  | [A server rate per matrix, from its sensitivity to noise](noise-sensitivity.md) |
 |  | [The range check of a masked update](range-check.md) |
 |  | [Measuring what a planted secret leaks](planted-secret.md) |
 |  | [Model review of the privacy protocol](privacy-review.md) |
