@@ -6,6 +6,8 @@ import dataclasses
 import json
 import re
 import threading
+import time
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -18,6 +20,8 @@ from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, RefusalSummary, VersionReference
+from fedlap.replication.leadership import Leadership
+from fedlap.replication.storage import garbage
 from fedlap.runtime.config import load_node_config
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.http_client import HttpClient
@@ -69,6 +73,30 @@ async def test_a_submission_without_its_blobs_is_refused(tmp_path):
         model = create_tiny_model(BlobStore(tmp_path / "model"))
         with pytest.raises(InvalidInputError, match="is not staged"):
             await operator.submit_job(JobSubmission("job", create_spec(2), model))
+
+
+async def test_a_submission_outlasts_a_replication_that_takes_longer_than_a_commit_may(tmp_path, monkeypatch):
+    collectors, pin_blob, prefetch_blobs = set(), garbage.GarbageCollector.pin_blob, Leadership.prefetch_blobs
+
+    def record_pin(collector, digest, seconds):
+        collectors.add(collector)
+        pin_blob(collector, digest, seconds)
+
+    async def prefetch_for_ten_minutes(leadership, digests):
+        await prefetch_blobs(leadership, digests)
+        clock = SimpleNamespace(time=lambda: time.time() + 600, monotonic=lambda: time.monotonic() + 600)
+        with monkeypatch.context() as patch:
+            patch.setattr(garbage, "time", clock)
+            for collector in [*collectors, *collectors]:  # The first scan may continue an older listing.
+                await collector.collect_garbage()
+        collected.append(digests)
+
+    collected = []
+    monkeypatch.setattr(garbage.GarbageCollector, "pin_blob", record_pin)
+    monkeypatch.setattr(Leadership, "prefetch_blobs", prefetch_for_ten_minutes)
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(2), "job")
+    assert len(collected) == 1
 
 
 class DivergingTrainer(TinyTrainer):
