@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from benchmarks.replication import CLONE_NEWNET, wait_until_settled
+from benchmarks.replication.__main__ import CLONE_NEWNET, wait_until_settled
 from benchmarks.replication.process_cluster import run_replicas
 
 
