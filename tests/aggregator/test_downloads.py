@@ -108,7 +108,7 @@ async def test_corrupt_cache_entry_is_replaced_when_a_build_detects_it(leader, t
 
 
 async def test_cache_size_is_bounded_and_evicted_files_are_rebuilt(leader, tmp_path, monkeypatch):
-    monkeypatch.setattr(downloads, "_CACHE_MODEL_COUNT", 1)
+    monkeypatch.setattr("fedlap.aggregator.disk._CACHE_MODEL_COUNT", 1)
     history = await commit_rounds(leader, 24)
     for digest, bits in history * 2:
         assert await leader.download_path(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()

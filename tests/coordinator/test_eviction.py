@@ -9,7 +9,14 @@ import random
 import pytest
 
 from fedlap.aggregator.upload.rounds import OpenRound
-from fedlap.coordinator.links.verdict import LEADER_ID, Probe, choose_evictions, is_aggregator_lost
+from fedlap.coordinator.links.verdict import (
+    LEADER_ID,
+    Probe,
+    choose_evictions,
+    count_optional_evictions,
+    find_loaded_ids,
+    is_aggregator_lost,
+)
 from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.drain import drain_aggregator
 from fedlap.operations.provisioning import get_node_directory
@@ -71,6 +78,25 @@ def test_a_failed_link_counts_only_beside_a_healthy_one(other_result, is_faulty)
 def test_a_leader_hands_over_only_to_a_replica_with_better_links(from_a, from_b, expected):
     results = {("a", "k"): FAILED, ("b", "k"): FAST, ("a", "follower"): from_a, ("b", "follower"): from_b}
     assert Probe(results, 1.0).find_better_replica("k") == expected
+
+
+@pytest.mark.parametrize(
+    ("megabytes", "expected_ids"),
+    [((4000, 3000, 1500), set()), ((4000, 3000, 200), {"c"}), ((2, 2, 2), {"b", "c"})],
+    ids=["all_loaded", "one_slow_link", "no_client_traffic"],
+)
+def test_an_aggregator_that_moves_client_traffic_at_full_rate_is_not_evicted(megabytes, expected_ids):
+    loaded_ids = find_loaded_ids(
+        {node_id: size * 10**6 for node_id, size in zip("abc", megabytes, strict=True)}
+    )
+    results = {("b", "a"): FAILED, (LEADER_ID, "c"): FAILED, (LEADER_ID, "a"): FAST}
+    failed_links = Probe(results, 1.0, loaded_ids).find_faulty_links()
+    assert choose_evictions(failed_links, UPDATE_COUNTS).keys() == expected_ids
+
+
+def test_evictions_that_no_seal_needs_leave_five_sixths_of_the_aggregators():
+    assert [count_optional_evictions(12 - count, count) for count in range(4)] == [2, 1, 0, 0]
+    assert count_optional_evictions(2, 0) == 1
 
 
 def test_an_aggregator_that_is_slow_like_all_others_is_not_lost():

@@ -3,7 +3,8 @@ import dataclasses
 import numpy as np
 import pytest
 
-from fedlap.coordinator.scheduling.planner import FleetEstimate, plan_round
+from fedlap.aggregation import create_scheme
+from fedlap.coordinator.scheduling.planner import FleetEstimate, count_storable_stripes, plan_round
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.jobs import create_job
@@ -65,3 +66,10 @@ def test_stripes_are_limited_to_those_that_the_minimum_sum_size_can_send(clients
     assert plan_round(job, fleet).max_stripes is None
     plan = plan_round(job, dataclasses.replace(fleet, rates=LinkRates(1, 1)))
     assert plan.max_stripes == (pytest.approx(job.stripe_count / 2, abs=1) if is_limited else None)
+
+
+def test_updates_narrow_to_what_the_spools_hold():
+    job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=100, upload_bits=4).descriptor
+    size_bytes = create_scheme(job, "0" * 64).compute_update_size(job.count_parameters(1), job.stripe_count)
+    limits = [count_storable_stripes(job, 1, 100, count * size_bytes) for count in (100, 50, 0)]
+    assert limits == [None, job.stripe_count // 2, job.masking.min_stripes]

@@ -15,6 +15,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.transport.access import PUBLIC
 from fedlap.transport.file_response import send_file
 from fedlap.transport.request_body import receive_body
+from fedlap.transport.tls import transfers
 from tests.support.cluster import wait_until
 from tests.transport import raw_peer
 from tests.transport.raw_peer import hash_body
@@ -134,6 +135,31 @@ async def test_a_small_download_enlarges_the_send_buffer_without_fixing_its_size
     assert await read_reply(reader) == body
     buffer_bytes, lock_flags = await buffer_options
     assert buffer_bytes >= len(body) and lock_flags == 0
+
+
+async def test_downloads_share_the_socket_memory_and_release_their_limit(servers, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedlap.transport.tls.socket_memory._BUDGET_PAGE_COUNT", 1)
+    body = os.urandom(2**23)
+    (tmp_path / "file").write_bytes(body)
+    buffer_options = asyncio.Future()
+
+    async def send_download(request):
+        connection = request.transport.get_extra_info("socket")
+        buffer_sizes, read_file = [], transfers.FileTransmission._read_file
+
+        def record_buffer_size(transfer, buffer):
+            buffer_sizes.append(connection.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF))
+            return read_file(transfer, buffer)
+
+        monkeypatch.setattr(transfers.FileTransmission, "_read_file", record_buffer_size)
+        response = await send_file(request, tmp_path / "file", "etag")
+        buffer_options.set_result((max(buffer_sizes), connection.getsockopt(socket.SOL_SOCKET, 72)))
+        return response
+
+    node = await servers.start_node([web.get("/v1/file", send_download)])
+    reader, _ = await servers.send_header(node, "GET /v1/file", "")
+    assert await read_reply(reader) == body
+    assert await buffer_options == (2**17, 0)
 
 
 async def test_connection_is_reusable_after_the_consumer_refuses_a_body(servers):

@@ -31,6 +31,8 @@ class LoadMeter:
         self._measured_at = time.monotonic()
         self._busy_seconds = self._read_busy_seconds()
         self._host_share = self._busy_share = self._backlog_share = 0.0
+        self.received_bytes = 0
+        """Of all uploads. Transfer threads add to it without a lock, so it may miss a few."""
 
     def measure_busy_share(self) -> float:
         """Return the recent busy share of the host or of this process, whichever is higher."""

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.aggregator.disk import limit_disk_continuously
 from fedlap.aggregator.download.cache import FileCache
 from fedlap.aggregator.download.revisions import RevisionBuilder
 from fedlap.aggregator.download.service import DownloadService
@@ -64,4 +65,5 @@ async def run_aggregator(directory: Path) -> None:
         async with serve_routes(node, routes, lambda: state.view is not None), asyncio.TaskGroup() as tasks:
             tasks.create_task(coordinators.register_continuously(address))
             tasks.create_task(state.watch_round_tasks())
+            tasks.create_task(limit_disk_continuously(state, cache, node.config.spool_limit_bytes))
             tasks.create_task(downloads.prefetch_continuously())

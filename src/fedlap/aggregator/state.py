@@ -10,6 +10,7 @@ from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.load import LoadMeter
 from fedlap.aggregator.seal.fence import SealFence
+from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.range_checks import check_continuously
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import Spool
@@ -18,6 +19,7 @@ from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.transport.tls.transfers import FileTransmission
 
 VIEW_WAIT_SECONDS = 2.0
 """The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
@@ -37,6 +39,7 @@ class AggregatorState:
         self.fence = SealFence()
         self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes)
         self.load = LoadMeter()
+        self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
         """Notified when the view changes or a seal ends."""
         self._logs = LogLoader(coordinators.read_blob)
@@ -60,11 +63,17 @@ class AggregatorState:
 
     def get_status(self, cursors: Mapping[int, int]) -> AggregatorStatus:
         rounds = tuple(
-            open_round.get_progress(cursors.get(number, 0))
+            open_round.get_progress(cursors.get(number, 0), self.upload_queue.count_waiting(number))
             for number, open_round in sorted(self.rounds.items())
         )
-        busy_share = self.load.measure_busy_share()
-        return AggregatorStatus(self.incarnation, rounds, self.spool.reserved_bytes, busy_share)
+        return AggregatorStatus(
+            self.incarnation,
+            rounds,
+            self.spool.reserved_bytes,
+            self.load.measure_busy_share(),
+            self.load.received_bytes + FileTransmission.total_sent_bytes,
+            self.spool.limit_bytes,
+        )
 
     async def apply_view(self, view: ClusterView) -> None:
         """Fetch what `view` names, then adopt it in one step. Calls must not overlap."""

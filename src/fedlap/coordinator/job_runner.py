@@ -16,6 +16,7 @@ from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS, find_divergence
+from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state import service_state as transitions
@@ -116,7 +117,7 @@ class JobRunner:
                     item.client_ids,
                     item.deadline and item.deadline - now,
                     item.transfer_seconds,
-                    item.plan.max_stripes if item.plan else None,
+                    self._limit_stripes(item),
                 )
                 for item in self.scheduler.open_rounds
                 if self._job_state != "ended"
@@ -126,6 +127,14 @@ class JobRunner:
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
         )
+
+    def _limit_stripes(self, open_round: RoundMachine) -> int | None:
+        job, member_count = self.chain.descriptor, len(open_round.client_ids)
+        limits = (
+            open_round.plan.max_stripes if open_round.plan else None,
+            count_storable_stripes(job, open_round.number, member_count, self._pool.sum_spool_limits()),
+        )
+        return min(filter(None, limits), default=None)
 
     def _announce_record(self) -> None:
         """Announce the committed record, which the chain and the scheduler must have reached."""

@@ -22,6 +22,8 @@ UPLOAD_OFFSET_HEADER = "Upload-Offset"
 CONNECTION_LIMIT_HEADER = "Fedlap-Connections"
 """In an aggregator's reply to an upload or a download: the connections that a client's transfer may use."""
 MAX_TRANSFER_CONNECTIONS = 8
+MAX_UNQUEUED_UPLOAD_BYTES = 2**20
+"""A larger upload starts with a GET, which a busy aggregator holds until it admits the upload."""
 
 MAX_WAIT_SECONDS = 25.0
 """Longest hold of a check-in, below the idle timeout of common proxies."""
@@ -106,7 +108,7 @@ class Assignment(Message, frozen=True):
     transfer_seconds: float | None = None
     """A patch download and an upload that take this long together cost the client no training time."""
     max_stripes: int | None = None
-    """Further stripes would be sent in vain: too few members' links carry them for the minimum sum size."""
+    """Further stripes exceed the aggregators' disks, or too few links carry them for the minimum sum size."""
 
 
 class AggregatorAddress(Message, frozen=True):
@@ -209,4 +211,4 @@ class UploadReply(Message, frozen=True):
     """For "invalid": base, size, digest, weight, values, format, envelope, repeated or budget."""
     message: str | None = None
     retry_after_seconds: Seconds = 0.0
-    """For "partial": above 0 while an older round has priority. The client then repeats its GET after it."""
+    """For "partial": above 0 while other uploads have priority. The client then repeats its GET after it."""

@@ -39,7 +39,7 @@ class RoundProgress(Message, frozen=True):
     new_client_ids: tuple[str, ...]
     """Clients with a complete and valid update, in arrival order, from the request's cursor."""
     active_upload_count: int
-    """Uploads whose body is arriving now, or that await their range check."""
+    """Uploads whose body is arriving now, or that await their admission or their range check."""
     refusal_counts: dict[str, int] = msgspec.field(default_factory=dict)
     """Refusals by reason while this was the oldest open round."""
     sum_size_bytes: int = 0
@@ -55,6 +55,9 @@ class AggregatorStatus(Message, frozen=True):
     spool_bytes: int = 0
     busy_share: float = 0.0
     """Busy share of the host's CPUs or of the event loop since the previous status, whichever is higher."""
+    transferred_bytes: int = 0
+    """Uploads and downloads since the start of this incarnation."""
+    spool_limit_bytes: int | None = None
 
 
 class ExchangeRequest(Message, frozen=True, kw_only=True):

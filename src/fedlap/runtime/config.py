@@ -74,7 +74,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     retained_job_count: Annotated[int, msgspec.Meta(ge=1)] = 10
     """Ended jobs that stay exportable. Each costs one model plus its patches on every coordinator."""
     spool_limit_bytes: Annotated[int, msgspec.Meta(ge=1)] = 256 * 2**30
-    """An aggregator sheds uploads above this many spooled bytes."""
+    """An aggregator sheds uploads above this many spooled bytes, or earlier if its disk is smaller."""
     thread_limit: Annotated[int, msgspec.Meta(ge=0)] = 0
     """Worker threads for hashing, folding and encoding. 0 is one per available core."""
     coordinators: Annotated[tuple[PeerConfig, ...], msgspec.Meta(min_length=1)]

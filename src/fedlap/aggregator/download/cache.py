@@ -40,6 +40,10 @@ class FileCache:
         self._productions: dict[str, asyncio.Task[None]] = {}
         self._user_counts: collections.Counter[str] = collections.Counter()
 
+    def set_limit(self, limit_bytes: int) -> None:
+        self.limit_bytes = limit_bytes
+        self._evict_entries(limit_bytes)
+
     def has_entry(self, key: str) -> bool:
         return key in self._entries
 

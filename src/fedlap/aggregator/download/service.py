@@ -16,11 +16,6 @@ from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import get_identity
 
-# The cache holds a multiple of the model's size, leaves most of the disk to the spool, and fits a build.
-_CACHE_MODEL_COUNT = 8
-_CACHE_DISK_SHARE = 0.3
-_CACHE_MIN_BLOCK_COUNT = 8
-
 
 class DownloadService:
     def __init__(
@@ -42,7 +37,6 @@ class DownloadService:
                 await self._state.changed.wait_for_change()
                 continue
             prefetched_digest = catalog.chain.head_digest
-            self._cache.limit_bytes = _compute_cache_limit(catalog, self._cache.initial_free_bytes)
             manifest = catalog.chain.manifests[-1]
             if manifest.change is None:
                 continue
@@ -107,13 +101,3 @@ class DownloadService:
         self._metrics.downloads.labels(kind).inc()
         async with entry as file:
             return await send_file(request, file.path, file.digest, self._admission.create_grant_header())
-
-
-def _compute_cache_limit(catalog: JobCatalog, free_bytes: int) -> int:
-    layout = catalog.job.layout
-    block_sizes = [block.size_bytes for block in layout.blocks]
-    model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.assets)
-    return max(
-        min(_CACHE_MODEL_COUNT * model_bytes, int(_CACHE_DISK_SHARE * free_bytes)),
-        _CACHE_MIN_BLOCK_COUNT * max(block_sizes),
-    )

@@ -14,6 +14,7 @@ from fedlap.aggregation import create_scheme
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import UploadSet, create_segments, plan_fold
+from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, Spool, SpooledUpload
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.errors import UnavailableError
@@ -48,6 +49,9 @@ class OpenRound:
         self.reference = RoundReference(chain.descriptor_digest, number)
         self._scheme = create_scheme(self.job, chain.descriptor_digest)
         self.sum_count = self._scheme.count_sums(self.job.count_parameters(number))
+        self.max_update_size_bytes = self._scheme.compute_update_size(
+            self.job.count_parameters(number), self._scheme.widths[0]
+        )
         self.uploads: dict[str, SpooledUpload] = {}
         self.unchecked: dict[SpooledUpload, float] = {}
         """Complete masked uploads that await the key holders' verdict, with the time of their completion."""
@@ -71,19 +75,20 @@ class OpenRound:
         self._discarded: list[SpooledUpload] = []
         self._selection: tuple[Collection[str], UploadSet] = ((), frozenset())
 
-    def get_progress(self, cursor: int) -> RoundProgress:
+    def get_progress(self, cursor: int, waiting_count: int) -> RoundProgress:
         now = time.monotonic()
+        arriving_count = len(self.transfers.keys() - self.contributions.keys())
         return RoundProgress(
             round=self.number,
             new_client_ids=tuple(self.contributions)[cursor:],
-            active_upload_count=len(self.transfers.keys() - self.contributions.keys()) + len(self.unchecked),
+            active_upload_count=waiting_count + arriving_count + len(self.unchecked),
             refusal_counts=dict(self.refusal_counts),
             sum_size_bytes=self.sum_count * self._scheme.sum_dtype.itemsize,
             selection_size=self.selection_size,
             check_delay_seconds=now - next(iter(self.unchecked.values()), now),
         )
 
-    def start_upload(self, client_id: str, digest: str, size_bytes: int) -> SpooledUpload:
+    def start_upload(self, client_id: str, digest: str, size_bytes: int, queue: UploadQueue) -> SpooledUpload:
         """Replace the client's incomplete upload, if any, with an empty one."""
         terms = UpdateTerms(round=self.number, base_digest=self.base_digest)
         validator = self._scheme.create_validator(terms, size_bytes)
@@ -92,9 +97,9 @@ class OpenRound:
         if sum(upload.client_id == client_id for upload in self._discarded) > 1:
             raise UnavailableError("this client's earlier uploads are being deleted", RETRY_AFTER_SECONDS)
         if not self._spool.has_capacity(size_bytes):
-            self._discard_interrupted_upload()
+            self._discard_interrupted_upload(queue)
             raise UnavailableError(f"the spool has no capacity for {size_bytes} bytes", RETRY_AFTER_SECONDS)
-        self._spool.reserved_bytes += size_bytes
+        self._spool.reserve_bytes(size_bytes)
         sampler = None if self.job.masking is None else RangeSampler(self._sample_key)
         upload = SpooledUpload(self._spool, client_id, digest, size_bytes, validator, sampler)
         self.uploads[client_id] = upload
@@ -212,12 +217,14 @@ class OpenRound:
         self._discarded.append(self.uploads.pop(upload.client_id))
         self.changed.notify()
 
-    def _discard_interrupted_upload(self) -> None:
-        """Free the reservation of the least advanced upload that no connection is continuing."""
+    def _discard_interrupted_upload(self, queue: UploadQueue) -> None:
+        """Free the reservation of the least advanced upload that has neither a connection nor a slot."""
         interrupted = [
             upload
             for client_id, upload in self.uploads.items()
-            if upload.contribution is None and client_id not in self.transfers
+            if upload.contribution is None
+            and client_id not in self.transfers
+            and not queue.is_admitted(self.number, client_id)
         ]
         if interrupted:
             self._discard_upload(min(interrupted, key=lambda upload: upload.received_bytes))

@@ -1,5 +1,6 @@
 """The upload endpoint: admission, resumption and the reply."""
 
+import asyncio
 import contextlib
 import logging
 
@@ -17,6 +18,7 @@ from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, SpooledUpload, U
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.failpoints import reach_step
 from fedlap.protocol.device_messages import (
+    MAX_UNQUEUED_UPLOAD_BYTES,
     MAX_WAIT_SECONDS,
     TICKET_HEADER,
     UPLOAD_LENGTH_HEADER,
@@ -32,6 +34,8 @@ from fedlap.transport.server import create_response, get_identity
 
 # Without a verdict by then the reply is "received", so that a key holders' failover moves no upload.
 _VERDICT_WAIT_SECONDS = 0.5
+# A queued client repeats its GET at once, because the GET itself waits.
+_QUEUE_RETRY_AFTER_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +80,7 @@ class UploadService:
         open_round = state.get_round(ticket.job_id, ticket.round)
         if open_round is not None and ticket.round > catalog.chain.latest_version:
             try:
-                reply = await self._ingest_upload(request, open_round, ticket, digest)
+                reply = await self._admit_upload(request, open_round, ticket, digest)
             except InvalidUpdateError as error:
                 reply = UploadReply("invalid", state.incarnation, reason=error.reason, message=str(error))
             # A seal may commit without this update, so "received" waits for its outcome.
@@ -112,6 +116,28 @@ class UploadService:
         elif not catalog.has_outcome(ticket.round):
             raise self._create_unknown_outcome_error(ticket)
         return "stale" if was_stale else "round_closed"
+
+    async def _admit_upload(
+        self, request: web.Request, open_round: OpenRound, ticket: Ticket, digest: str
+    ) -> UploadReply:
+        """Ingest the upload once it has a slot. A queued GET is held for half of the client's timeout."""
+        if open_round.max_update_size_bytes <= MAX_UNQUEUED_UPLOAD_BYTES:
+            return await self._ingest_upload(request, open_round, ticket, digest)
+        state, key, keeps_entry = self._state, (ticket.round, ticket.client_id), False
+        with state.upload_queue.track_request(key, ticket.client_id in open_round.uploads) as entry:
+            if request.method == "GET" and not entry.admitted.is_set():
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(entry.admitted.wait(), self._check_ins.stall_timeout_seconds / 2)
+            is_open = state.get_round(ticket.job_id, ticket.round) is open_round
+            reply = UploadReply("partial", state.incarnation, retry_after_seconds=_QUEUE_RETRY_AFTER_SECONDS)
+            try:
+                if is_open and entry.admitted.is_set():
+                    reply = await self._ingest_upload(request, open_round, ticket, digest)
+                keeps_entry = is_open and reply.status == "partial"
+                return reply
+            finally:
+                if not keeps_entry:
+                    state.upload_queue.remove_upload(key)
 
     async def _ingest_upload(
         self, request: web.Request, open_round: OpenRound, ticket: Ticket, digest: str
@@ -154,7 +180,7 @@ class UploadService:
         self, open_round: OpenRound, ticket: Ticket, digest: str, size_bytes: int
     ) -> SpooledUpload:
         try:
-            return open_round.start_upload(ticket.client_id, digest, size_bytes)
+            return open_round.start_upload(ticket.client_id, digest, size_bytes, self._state.upload_queue)
         except UnavailableError:
             self._count_refusal("overloaded")
             raise
@@ -170,6 +196,7 @@ class UploadService:
                 raise InvalidInputError(f"the body exceeds the remaining {len(extent)} bytes")
             upload.write(offset, data)
             offset += len(data)
+            self._state.load.received_bytes += len(data)
 
         if (transport := request.transport) is None:
             return
@@ -186,6 +213,8 @@ class UploadService:
         if upload.error is not None:
             raise upload.error
         if upload.contribution is not None:
+            # The range check needs no slot.
+            self._state.upload_queue.remove_upload((open_round.number, upload.client_id))
             await reach_step("upload.validated", open_round.number)
 
     def _count_refusal(self, reason: str) -> None:

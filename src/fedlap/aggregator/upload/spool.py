@@ -31,6 +31,8 @@ class Spool:
     def __init__(self, directory: Path, limit_bytes: int) -> None:
         self.limit_bytes = limit_bytes
         self.reserved_bytes = 0
+        self.peak_bytes = 0
+        """The highest reserved_bytes of this job. Idle files keep that much of the disk."""
         self._directory = directory
         self._idle_files: dict[int, list[BinaryIO]] = {}
         """By size. No list is empty."""
@@ -39,6 +41,10 @@ class Spool:
 
     def has_capacity(self, size_bytes: int) -> bool:
         return self.reserved_bytes + size_bytes <= self.limit_bytes
+
+    def reserve_bytes(self, size_bytes: int) -> None:
+        self.reserved_bytes += size_bytes
+        self.peak_bytes = max(self.peak_bytes, self.reserved_bytes)
 
     def acquire_file(self, size_bytes: int) -> BinaryIO:
         """Return a file of `size_bytes`. New files replace idle ones, which therefore take no extra space."""
@@ -74,6 +80,7 @@ class Spool:
             if is_retaining:
                 return []
             idle_files, self._idle_files = self._idle_files, {}
+            self.peak_bytes = self.reserved_bytes
         return [file for files in idle_files.values() for file in files]
 
     def _pop_idle_file(self, size_bytes: int) -> BinaryIO:

@@ -63,6 +63,10 @@ class SendUpdate(Operation):
     timeout_seconds: float
     usual_rate: float | None = None
     """As in FetchBlob."""
+    queued_seconds: float = 0.0
+    """How long the aggregator took to admit the upload. It is part of the measured rate."""
+    needs_admission: bool = False
+    """Send `ranges` only after a status request that the aggregator does not defer."""
 
 
 class CloseConnections(Operation):

@@ -7,7 +7,12 @@ from dataclasses import dataclass
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SendUpdate, Sleep
 from fedlap.client.state.servers import ServerDirectory
-from fedlap.protocol.device_messages import AggregatorAddress, Assignment, UploadReply
+from fedlap.protocol.device_messages import (
+    MAX_UNQUEUED_UPLOAD_BYTES,
+    AggregatorAddress,
+    Assignment,
+    UploadReply,
+)
 from fedlap.protocol.errors import FedlapError, ForbiddenError, UnavailableError
 from fedlap.runtime.retry import Backoff
 
@@ -28,7 +33,8 @@ class Delivery:
         self._aggregator: AggregatorAddress | None = None
         self._attempt_count = self._held_bytes = self._move_count = self._restart_count = 0
         self._backoff: Backoff | None = None
-        self._started_at = 0.0
+        self._started_at = self._queued_seconds = 0.0
+        self._needs_admission = is_new and update.payload.size_bytes > MAX_UNQUEUED_UPLOAD_BYTES
 
     def estimate_remaining_seconds(self, now: float, bytes_per_second: float) -> float:
         seconds = (self.update.payload.size_bytes - self._held_bytes) / bytes_per_second
@@ -52,8 +58,11 @@ class Delivery:
             # If the next aggregator is slow too, the cause is the link.
             if self._move_count or not servers.has_alternative(aggregator.url, now):
                 usual_rate = None
-            timeout_seconds = servers.stall_timeout_seconds
-            self.operation = SendUpdate(self.update, aggregator, self._ranges, timeout_seconds, usual_rate)
+            self.operation = SendUpdate(
+                *(self.update, aggregator, self._ranges, servers.stall_timeout_seconds, usual_rate),
+                *(self._queued_seconds, self._needs_admission),
+            )
+            self._needs_admission = False
 
     def handle(self, ended: Ended, servers: ServerDirectory, now: float) -> UploadReply | Exception | None:
         """Return the outcome, if it is final."""
@@ -74,7 +83,9 @@ class Delivery:
         if reply.retry_after_seconds:
             self._ranges, self._attempt_count = (), 0
             self.operation = Sleep(Backoff().compute_delay(reply.retry_after_seconds))
+            self._queued_seconds += now - self._started_at + self.operation.seconds
             return None
+        self._queued_seconds = 0.0 if self._ranges else self._queued_seconds + now - self._started_at
         size_bytes = self.update.payload.size_bytes
         self._ranges = _list_missing_ranges(reply, size_bytes)
         held_bytes = size_bytes - sum(stop - start for start, stop in self._ranges)
@@ -98,7 +109,7 @@ class Delivery:
         if self._move_count > 1 or servers.choose_aggregator(now) == self._aggregator:
             self._backoff = self._backoff or Backoff(0.05, servers.stall_timeout_seconds)
             self.operation = Sleep(self._backoff.compute_delay(getattr(error, "retry_after_seconds", None)))
-        self._aggregator, self._ranges = None, ()
+        self._aggregator, self._ranges, self._queued_seconds = None, (), 0.0
         self._attempt_count = self._held_bytes = 0
 
 

@@ -27,6 +27,7 @@ class UploadAttempt:
         self._requests: list[UploadRequest] = []
         self._first_parallel_index: int | None = None
         self._reply: UploadReply | None = None
+        self._queued_seconds = send.queued_seconds
 
     async def run(
         self, report_event: Observer, report_rate: Callable[[TransferMeasured], None]
@@ -36,10 +37,9 @@ class UploadAttempt:
         report_event(UploadStarted(update, node_id, ranges[0][0] if ranges else None))
         if ranges:
             self._tuner.start_transfer(self._send.timeout_seconds)
-        sending = transfer_parts(ranges, self._send_part, self._tuner) if ranges else self._send_request(None)
         reply = None
         try:
-            await run_until_first_exit(sending, self._watch_progress(report_rate))
+            await run_until_first_exit(self._send_ranges(), self._watch_progress(report_rate))
             reply = self._reply
             assert reply is not None
             return reply
@@ -47,12 +47,27 @@ class UploadAttempt:
             report_rate(self._measure_rate())
             report_event(UploadEnded(update, node_id, self._count_delivered_bytes(), reply))
 
+    async def _send_ranges(self) -> None:
+        ranges = self._send.ranges
+        if self._send.needs_admission or not ranges:
+            await self._send_request(None)
+            if not (ranges and self._should_continue()):
+                return
+            self._queued_seconds += time.monotonic() - self._requests.pop().started_at
+        await transfer_parts(ranges, self._send_part, self._tuner)
+
+    def _should_continue(self) -> bool:
+        assert self._reply is not None
+        return self._reply.status == "partial" and not self._reply.retry_after_seconds
+
     def _measure_rate(self) -> TransferMeasured:
         """Leave out the parts before a successful probe: the next upload starts with all connections."""
         requests = self._requests[self._first_parallel_index if self._tuner.proven_count > 1 else None :]
         size_bytes = sum(item.delivered_bytes for item in requests)
         seconds = max(item.progressed_at for item in requests) - requests[0].started_at if size_bytes else 0.0
-        return TransferMeasured(True, size_bytes, seconds, size_bytes == self._send.update.payload.size_bytes)
+        payload_bytes = self._send.update.payload.size_bytes
+        seconds += self._queued_seconds * size_bytes / payload_bytes
+        return TransferMeasured(True, size_bytes, seconds, size_bytes == payload_bytes)
 
     def _count_delivered_bytes(self) -> int:
         return sum(request.delivered_bytes for request in self._requests)
@@ -61,8 +76,7 @@ class UploadAttempt:
         if self._first_parallel_index is None and self._tuner.connection_count > 1:
             self._first_parallel_index = len(self._requests)
         await self._send_request((start, stop))
-        assert self._reply is not None
-        return self._reply.status == "partial" and not self._reply.retry_after_seconds
+        return self._should_continue()
 
     async def _send_request(self, byte_range: tuple[int, int] | None) -> None:
         self._requests.append(request := UploadRequest(self._send.update, byte_range))
@@ -80,9 +94,11 @@ class UploadAttempt:
             await asyncio.sleep(min(poll_seconds, send.timeout_seconds / 4))
             if any(request.is_stalled(send.timeout_seconds) for request in self._requests):
                 raise UnavailableError(f"the upload made no progress for {send.timeout_seconds:.1f} s")
+            if not (delivered_bytes := self._count_delivered_bytes()):
+                # The wait for admission says nothing about the aggregator's rate.
+                monitor = RateMonitor(send.usual_rate, send.timeout_seconds / 2, time.monotonic())
             if send.usual_rate is None:
                 report_rate(self._measure_rate()._replace(is_running=True))
-            delivered_bytes = self._count_delivered_bytes()
             remaining_bytes = missing_bytes - delivered_bytes
             lost_bytes = send.update.payload.size_bytes - remaining_bytes
             if monitor.is_too_slow(delivered_bytes, remaining_bytes, lost_bytes, time.monotonic()):

@@ -98,6 +98,12 @@ class AggregatorPool:
         """Return the live aggregators whose uploads await the key holders for over a stall timeout."""
         return [key for key, item in self.live.items() if item.check_delay_seconds > self.timeout_seconds]
 
+    def sum_spool_limits(self) -> int | None:
+        """Return the spool capacity of the aggregators that take uploads, or None if it is unknown."""
+        draining_ids = self.draining_ids
+        limits = [item.status.spool_limit_bytes for key, item in self.live.items() if key not in draining_ids]
+        return None if None in limits or not limits else sum(filter(None, limits))
+
     def get_progress(self, job_id: str, round_number: int) -> ProgressReported:
         entries = [
             (item, entry) for _, item, entry in self._list_rounds(job_id) if entry.round == round_number

@@ -12,7 +12,14 @@ from collections.abc import Collection, Mapping
 from fedlap.coordinator.aggregators.load import BUSY_SHARE_RANGE
 from fedlap.coordinator.aggregators.pool import AggregatorPool, LiveAggregator
 from fedlap.coordinator.links.prober import Prober
-from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe, choose_evictions
+from fedlap.coordinator.links.verdict import (
+    LEADER_ID,
+    MAX_UPLOAD_SAMPLE_BYTES,
+    Link,
+    Probe,
+    choose_evictions,
+    count_optional_evictions,
+)
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.protocol.probe_messages import ProbeRequest
 from fedlap.replication.service import Leadership
@@ -23,7 +30,6 @@ from fedlap.runtime.tasks import run_until_first_exit
 # A link passes if it moves this share of a seal's bytes, and of a round's uploads, in one stall timeout.
 _SEAL_SHARE = 1 / 2
 _UPLOAD_SHARE = 1 / 8
-_MAX_UPLOAD_SAMPLE_BYTES = 16 * 2**20
 _CHECK_SAMPLE_BYTES_PER_UPDATE = 512
 _CONNECTION_TIMEOUT_SECONDS = 1.0
 _POLL_SECONDS = 0.25
@@ -37,7 +43,7 @@ class LinkMonitor:
         self._key_holders = node.key_holders
         self._leadership = leadership
         self._pool = pool
-        self._prober = Prober(node, leadership)
+        self._prober = Prober(node, leadership, pool)
         self._requested = ChangeSignal()
         self._is_probe_requested = False
         self._seal_failures: dict[Link, str] = {}
@@ -84,13 +90,21 @@ class LinkMonitor:
             probed &= lagging
             if not (self._is_probe_requested or (lagging & previous) - probed):
                 continue
-            probed, seal_failures = set(lagging), self._seal_failures
+            probed, seal_failures, is_seal_blocked = (
+                set(lagging),
+                self._seal_failures,
+                self._is_probe_requested,
+            )
             self._is_probe_requested, self._seal_failures = False, {}
             if members and (probe := await self._probe_aggregators(members, members)).healthy_links:
                 failed_links = probe.find_faulty_links()
                 # An immediate probe would readmit an aggregator that has just passed one.
                 min_timeouts = 0 if failed_links else _SEAL_FAILURE_TIMEOUTS
-                self._evict_aggregators(failed_links or seal_failures, members, min_timeouts)
+                failed_links = failed_links or {
+                    link: error for link, error in seal_failures.items() if probe.loaded_ids.isdisjoint(link)
+                }
+                is_optional = not (is_seal_blocked or self._is_probe_requested)
+                self._evict_aggregators(failed_links, members, min_timeouts, is_optional)
 
     async def _watch_key_holders(self) -> None:
         pool = self._pool
@@ -147,7 +161,7 @@ class LinkMonitor:
         """Measure the links of `members` that have one of `subject_ids` at an end."""
         statuses, urls = [member.status for member in members.values()], _get_urls(members)
         upload_bytes = min(
-            _UPLOAD_SHARE * max(item.spool_bytes for item in statuses), _MAX_UPLOAD_SAMPLE_BYTES
+            _UPLOAD_SHARE * max(item.spool_bytes for item in statuses), MAX_UPLOAD_SAMPLE_BYTES
         )
         size_bytes = int(max(_compute_seal_sample_size(members), upload_bytes) / len(members))
         # The eviction of a busy aggregator would overload the others, so it gets twice the time.
@@ -197,7 +211,11 @@ class LinkMonitor:
         return Probe({}, own_request.timeout_seconds)
 
     def _evict_aggregators(
-        self, failed_links: Mapping[Link, str], members: Mapping[str, LiveAggregator], min_timeouts: int = 0
+        self,
+        failed_links: Mapping[Link, str],
+        members: Mapping[str, LiveAggregator],
+        min_timeouts: int = 0,
+        is_optional: bool = False,
     ) -> None:
         # A member that was lost meanwhile still counts, or one on a congested link would never be evicted.
         pool = self._pool
@@ -205,7 +223,9 @@ class LinkMonitor:
         links = {
             link: error for link, error in failed_links.items() if pool.evictions.keys().isdisjoint(link)
         }
-        for node_id, reason in choose_evictions(links, update_counts, pool.draining_ids).items():
+        evictions = list(choose_evictions(links, update_counts, pool.draining_ids).items())
+        max_count = count_optional_evictions(len(update_counts), len(pool.evictions)) if is_optional else None
+        for node_id, reason in evictions[:max_count]:
             self._schedule_readmission(node_id, min_timeouts)
             pool.evict_aggregator(members[node_id].address, reason)
             # What failed during the probe had the cause that is now removed.

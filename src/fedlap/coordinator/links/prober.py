@@ -6,7 +6,8 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe
+from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe, find_loaded_ids
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import REGISTER_PATH
@@ -21,7 +22,8 @@ _REPLY_TIMEOUT_FACTOR = 1.5
 
 
 class Prober:
-    def __init__(self, node: NodeContext, leadership: Leadership) -> None:
+    def __init__(self, node: NodeContext, leadership: Leadership, pool: AggregatorPool) -> None:
+        self._pool = pool
         self._node = node
         self._leadership = leadership
 
@@ -30,6 +32,7 @@ class Prober:
     ) -> Probe:
         """Measure all links at once. `requests` and `urls` are by aggregator."""
         results: dict[Link, LinkResult] = {}
+        initial_bytes = {key: item.status.transferred_bytes for key, item in self._pool.connected.items()}
 
         async def probe_from_leader() -> None:
             for target_id, result in (await measure_links(self._node, own_request)).items():
@@ -45,7 +48,12 @@ class Prober:
                 results.update({(source_id, target_id): item for target_id, item in reply.results.items()})
 
         await asyncio.gather(probe_from_leader(), *map(probe_from, requests))
-        return Probe(results, own_request.timeout_seconds)
+        transferred_bytes = {
+            node_id: item.status.transferred_bytes - initial_bytes[node_id]
+            for node_id, item in self._pool.connected.items()
+            if node_id in initial_bytes
+        }
+        return Probe(results, own_request.timeout_seconds, find_loaded_ids(transferred_bytes))
 
     async def find_better_follower(self, failed_request: ProbeRequest) -> str | None:
         """Return a follower that passes some link of a probe in which the leader passed none."""

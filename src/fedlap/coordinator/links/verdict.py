@@ -5,7 +5,7 @@ does much better at the same time. A cluster that is slow or down as a whole los
 """
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 
 from fedlap.protocol.probe_messages import LinkResult
 
@@ -18,6 +18,22 @@ _HEALTHY_TIMEOUT_SHARE = 0.25
 # The first failure may be a closed idle connection, or a stall of the leader's own process.
 _MIN_LOSS_FAILURES = 2
 _MAX_LOSS_FAILURES = 4
+MAX_UPLOAD_SAMPLE_BYTES = 16 * 2**20
+# Evictions that no seal needs leave each remaining aggregator at most a fifth more clients.
+_AGGREGATORS_PER_OPTIONAL_EVICTION = 6
+
+
+def find_loaded_ids(transferred_bytes: Mapping[str, int]) -> set[str]:
+    """Return the aggregators whose client traffic in a probe exceeds its sample, and is near the highest."""
+    min_bytes = max(
+        MAX_UPLOAD_SAMPLE_BYTES, _HEALTHY_TIMEOUT_SHARE * max(transferred_bytes.values(), default=0)
+    )
+    return {node_id for node_id, size_bytes in transferred_bytes.items() if size_bytes >= min_bytes}
+
+
+def count_optional_evictions(live_count: int, evicted_count: int) -> int:
+    """Return how many more aggregators may be evicted while no seal is blocked."""
+    return max(max((live_count + evicted_count) // _AGGREGATORS_PER_OPTIONAL_EVICTION, 1) - evicted_count, 0)
 
 
 def is_aggregator_lost(failure_count: int, is_timeout: bool, has_other_answered: bool) -> bool:
@@ -30,9 +46,17 @@ def is_aggregator_lost(failure_count: int, is_timeout: bool, has_other_answered:
 class Probe:
     """The results of links that were measured at the same time."""
 
-    def __init__(self, results: Mapping[Link, LinkResult], timeout_seconds: float) -> None:
+    def __init__(
+        self, results: Mapping[Link, LinkResult], timeout_seconds: float, loaded_ids: Set[str] = frozenset()
+    ) -> None:
+        """A link with one of `loaded_ids` at an end competed with clients, so its failure proves nothing."""
         self._links = results.keys()
-        self.failed_links = {link: item.error for link, item in results.items() if item.error is not None}
+        self.loaded_ids = loaded_ids
+        self.failed_links = {
+            link: item.error
+            for link, item in results.items()
+            if item.error is not None and loaded_ids.isdisjoint(link)
+        }
         self.healthy_links = {
             link
             for link, item in results.items()

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedlap.aggregation import create_scheme
 from fedlap.aggregation.upload_margin import LARGER_WIDTH_FACTOR
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import JobDescriptor
@@ -166,6 +167,19 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
             f"counted, so {work:.0%} of the steps of clients_per_round = {required_count} are expected",
         ),
     )
+
+
+def count_storable_stripes(
+    job: JobDescriptor, round_number: int, member_count: int, spool_bytes: int | None
+) -> int | None:
+    """Return the most stripes per member that `spool_bytes` hold, or None if that is all."""
+    if (masking := job.masking) is None or spool_bytes is None:
+        return None
+    scheme, parameter_count = create_scheme(job, "0" * 64), job.count_parameters(round_number)
+    share = spool_bytes / (
+        max(member_count, 1) * scheme.compute_update_size(parameter_count, masking.max_stripes)
+    )
+    return max(int(share * masking.max_stripes), masking.min_stripes) if share < 1 else None
 
 
 def _count_releasable_stripes(

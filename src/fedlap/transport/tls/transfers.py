@@ -6,11 +6,11 @@ import os
 import socket
 import threading
 from collections.abc import Callable
-from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 from fedlap.protocol.errors import IntegrityError
 from fedlap.transport.tls.connection import RECORD_SIZE_BYTES, WOULD_BLOCK_ERRORS, TlsConnection, cork_socket
+from fedlap.transport.tls.socket_memory import compute_buffer_share, has_tcp_memory
 from fedlap.transport.tls.workers import BUFFER_SIZE_BYTES, TransferWorkers
 
 STALL_TIMEOUT_SECONDS = 60.0
@@ -31,18 +31,10 @@ _FIRST_MARK_BYTES = RECORD_SIZE_BYTES + 512
 _TAIL_BYTES = 2**17
 _FILE_READ_BYTES = 2**18
 _SO_BUF_LOCK = 72
-# By default, net.ipv4.tcp_mem puts the pressure threshold at about 6% of the memory.
-_MAX_TCP_MEMORY_SHARE = 0.03
 
 # Every TLS record releases and takes the interpreter lock, which costs a context switch if another
 # thread does the same. Under this lock a thread moves a whole buffer of records without that contention.
 _record_lock = threading.Lock()
-
-
-def _has_tcp_memory() -> bool:
-    """Return whether the TCP buffers of the host are well below the size at which Linux drops data."""
-    page_count = int(Path("/proc/net/sockstat").read_bytes().partition(b" mem ")[2].split()[0])
-    return page_count < _MAX_TCP_MEMORY_SHARE * os.sysconf("SC_PHYS_PAGES")
 
 
 class _Transfer:
@@ -142,8 +134,9 @@ class Reception(_Transfer):
 
     def _update_low_water_mark(self) -> None:
         if self.remaining_bytes > _TAIL_BYTES and not self._is_small_range:
+            share_bytes = compute_buffer_share(self._connection.owner.receivers.transfer_count)
             # Halving leaves little work for the moment when all uploads of a round end.
-            self._set_low_water_mark(min(self.remaining_bytes // 2, _MAX_LOW_WATER_BYTES))
+            self._set_low_water_mark(min(self.remaining_bytes // 2, _MAX_LOW_WATER_BYTES, share_bytes))
         else:
             # OpenSSL may already hold most of one record.
             self._set_low_water_mark(max(self.remaining_bytes - RECORD_SIZE_BYTES, 1))
@@ -159,30 +152,44 @@ class Reception(_Transfer):
 class FileTransmission(_Transfer):
     """Sends bytes [start, stop) of the file `descriptor`."""
 
+    total_sent_bytes: ClassVar[int] = 0
+    """Of all files that this process has sent."""
+
     def __init__(self, connection: TlsConnection, descriptor: int, start: int, stop: int) -> None:
         super().__init__(connection, stop - start, os.fstat(descriptor).st_size)
         self._descriptor = descriptor
         self._stop = stop
+        self._is_buffer_limited = False
 
     async def run(self) -> None:
         self._enlarge_send_buffer(min(self.remaining_bytes, BUFFER_SIZE_BYTES))
         owner = self._connection.owner
-        await self._run_in_workers(owner.inline_senders if self.is_inline else owner.senders)
+        try:
+            await self._run_in_workers(owner.inline_senders if self.is_inline else owner.senders)
+        finally:
+            if self._is_buffer_limited:
+                with contextlib.suppress(OSError):
+                    self._socket.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, 0)
+
+    def _limit_send_buffer(self) -> None:
+        """The kernel's own tuning gives each of thousands of downloads megabytes."""
+        share_bytes = compute_buffer_share(self._connection.owner.senders.transfer_count)
+        if share_bytes < BUFFER_SIZE_BYTES or self._is_buffer_limited:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, share_bytes)
+            self._is_buffer_limited = True
 
     def _enlarge_send_buffer(self, size_bytes: int) -> None:
         """Let the kernel take `size_bytes` in one step, where a slow link would need a dozen."""
         # Linux before 5.14 cannot resume its own tuning of the size, which larger bodies need.
         with contextlib.suppress(OSError):
-            if (
-                self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < size_bytes
-                and _has_tcp_memory()
-            ):
+            if self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < size_bytes and has_tcp_memory():
                 lock_flags = self._socket.getsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK)
                 self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, size_bytes)
                 self._socket.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, lock_flags)
 
     def _run_step(self, buffer: memoryview) -> bool:
         write = self._socket.write
+        self._limit_send_buffer()
         try:
             with cork_socket(self._socket):
                 for _ in range(_BUFFERS_PER_STEP):
@@ -194,6 +201,7 @@ class FileTransmission(_Transfer):
                         while data:
                             sent_bytes = write(data)
                             self.remaining_bytes -= sent_bytes
+                            FileTransmission.total_sent_bytes += sent_bytes
                             data = data[sent_bytes:]
         except WOULD_BLOCK_ERRORS:
             return False

@@ -55,6 +55,10 @@ class TransferWorkers:
             buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
             self._loop.add_reader(self._epoll.fileno(), self._run_ready_steps, buffer)
 
+    @property
+    def transfer_count(self) -> int:
+        return len(self._transfers)
+
     def start_transfer(self, descriptor: int, step: Step) -> asyncio.Future[BaseException | None]:
         """Return a future of the exception that ended `step`, if any. `descriptor` stays open until then."""
         transfer = self._transfers[descriptor] = _RegisteredStep(step, self._loop.create_future())
