@@ -42,3 +42,11 @@ def test_node_is_not_dumpable_before_it_reads_a_key():
         "show(None); node.run_node(None)"
     )
     assert subprocess.check_output([sys.executable, "-c", program]).split() == [b"1", b"0"]
+
+
+def test_hub_downloads_show_no_progress_bar_without_a_terminal():
+    program = (
+        "from fedlap.cli import main; main.app = lambda: None; main.main();"
+        "from huggingface_hub import utils; print(utils.are_progress_bars_disabled())"
+    )
+    assert subprocess.check_output([sys.executable, "-c", program], stderr=subprocess.DEVNULL) == b"True\n"

@@ -264,3 +264,13 @@ async def test_damaged_record_leaves_no_budget(tmp_path: Path) -> None:
     with DiskStore(tmp_path) as store:
         driver.record = await store.load_record()
     assert offer_every_round(driver) == [] and "record.json" in get_request(driver).refusal.message
+
+
+def test_client_that_spent_its_budget_reports_no_refusal_of_a_completed_job() -> None:
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT)
+    offer_every_round(driver)
+    driver.history = []
+    driver.start().announce(40, position=(1000, 0), is_finished=True)
+    driver.wake()
+    driver.announce(40, position=(1000, 0), is_finished=True)
+    assert driver.list_actions(events.JobCompleted) and not driver.list_actions(events.JobRefused)

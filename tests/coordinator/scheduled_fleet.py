@@ -57,13 +57,14 @@ class ScheduledFleet:
             self.job = record_cohorts(self.job, change.cohorts)
             self.scheduler.apply_record(self.job, self.now, change.released_ids)
 
-    def commit_round(self, absent_ids=(), failing_ids=()):
+    def commit_round(self, absent_ids=(), failing_ids=(), is_immediate=False):
         open_round = self.scheduler.open_rounds[0]
         counted_ids = set(open_round.client_ids) - {*absent_ids, *failing_ids}
         self.scheduler.record_progress(open_round, ProgressReported(counted_ids), self.now)
         for client_id in counted_ids:
             self.contributions[client_id] = self.contributions.get(client_id, 0) + 1
-        self.advance_time(TRAIN_SECONDS - 1, absent_ids)
+        if not is_immediate:
+            self.advance_time(TRAIN_SECONDS - 1, absent_ids)
         summary = create_summary(
             open_round.number,
             committed_unix_seconds=self.now,

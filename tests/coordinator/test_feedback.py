@@ -1,3 +1,5 @@
+from msgspec.structs import replace
+
 from fedlap.cli.display import format_status
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.protocol.announcements import ClientReport
@@ -43,3 +45,5 @@ def test_the_status_shows_refusals_as_plain_text_and_explains_unreleased_stripes
     assert "3 clients cannot load the model. Most say: no \\x1b[2Jmodel" in format_status(status)
     assert "release only 25% of the trained values" in format_status(status)
     assert format_status(status).endswith(" 25%")
+    assert "privacy noise" not in format_status(status)
+    assert "standard deviation of about 0.37" in format_status(replace(status, loss_error=0.371))

@@ -268,3 +268,12 @@ def test_a_round_that_lacks_clients_invites_one_whose_budget_ends_with_it(is_des
     invitations.refresh_readiness(1.0, set(), [], 0.0)
     check_in = CheckIn("job", 0, 0, budget=BudgetReport(1.5 * compute_round_cost(job, (), 1), ()))
     assert invitations.record_reports([ClientReport("last", check_in, False)], 0.0) == expected_ids
+
+
+def test_members_whose_deliveries_close_each_round_are_not_stalled():
+    fleet = ScheduledFleet(11)
+    for _ in range(8):
+        fleet.advance_time(TRAIN_SECONDS - 1)
+        fleet.commit_round(is_immediate=True)
+    fleet.advance_time(0)
+    assert len(fleet.scheduler.invitations.readiness.ready) == 11

@@ -6,7 +6,10 @@ from safetensors.torch import load_file, save_file
 
 from fedlap.codec.master import advance_master
 from fedlap.codec.stripes import get_block_values
+from fedlap.model.importer import import_checkpoint
+from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
+from fedlap.training.inspection import inspect_model
 from tests.support.checkpoints import create_checkpoint
 from tests.support.imported_job import ImportedJob
 
@@ -56,3 +59,14 @@ def test_under_heavy_noise_the_step_does_not_depend_on_the_learning_rate(tmp_pat
     steps = [job.server_learning_rate * job.masking.clip_level * job.masking.scale for job in jobs]
 
     assert steps[0] == pytest.approx(steps[1], rel=0.02)
+
+
+@pytest.mark.parametrize(("is_set", "expected_count"), [(False, 8), (True, 64)])
+def test_thread_count_is_limited_unless_omp_num_threads_is_set(tmp_path, monkeypatch, is_set, expected_count):
+    thread_counts = [64]
+    monkeypatch.setattr(torch, "get_num_threads", lambda: thread_counts[-1])
+    monkeypatch.setattr(torch, "set_num_threads", thread_counts.append)
+    if not is_set:
+        monkeypatch.delenv("OMP_NUM_THREADS")
+    import_checkpoint(create_checkpoint(tmp_path), compute_chunks_digest, inspect_model)
+    assert thread_counts[-1] == expected_count

@@ -11,7 +11,7 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
 
-ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB  released"
+_ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB  released"
 _RECENT_ROUND_COUNT = 10
 # A held-out loss is measured after its version is installed, so a round's line is complete this much later.
 _LOSS_DELAY_ROUNDS = 2
@@ -59,6 +59,15 @@ def format_descriptor(job: JobDescriptor) -> str:
     )
 
 
+def _format_round_header(status: JobStatus) -> str:
+    if not status.loss_error:
+        return _ROUND_HEADER
+    return (
+        f"Each loss has privacy noise with a standard deviation of about {status.loss_error:.2f}. "
+        f"`fedlap eval` measures a version exactly.\n{_ROUND_HEADER}"
+    )
+
+
 def format_round(summary: RoundSummary) -> str:
     train_loss, held_out_loss = (
         "-" if loss is None else f"{loss:.3f}" for loss in (summary.train_loss, summary.held_out_loss)
@@ -103,7 +112,7 @@ def format_status(status: JobStatus) -> str:
             "needs the minimum sum size. Raise clients_per_round, or lower upload_bits."
         )
     if status.history:
-        lines += ["", ROUND_HEADER, *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
+        lines += ["", _format_round_header(status), *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
     return "\n".join(lines)
 
 
@@ -143,7 +152,7 @@ class ProgressDisplay:
         for summary in status.history:
             if self._printed_round < summary.round <= last_round:
                 if not self._printed_round:
-                    print(ROUND_HEADER)
+                    print(_format_round_header(status))
                 print(format_round(summary), flush=True)
                 self._printed_round = summary.round
 

@@ -117,6 +117,7 @@ def set_policy(
 
     options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
     typer.echo(f"{describe_policy(change_policy(directory, options))}\n{_REDEPLOY_INSTRUCTION}")
+    typer.echo("Clients keep the previous policy until `fedlap key-holder enrol` enrols them again.")
 
 
 @app.command("status")

@@ -1,6 +1,7 @@
 """Entry point of the `fedlap` command."""
 
 import io
+import os
 import sys
 from typing import Annotated
 
@@ -50,6 +51,8 @@ def main() -> None:
     # Names and chats can hold characters that the terminal's encoding lacks. stderr escapes them already.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
+    if not sys.stderr.isatty():
+        os.environ.setdefault("HF_HUB_DISABLE_PROGRESS_BARS", "1")
     try:
         app()
     except (FedlapError, OSError) as error:

@@ -75,6 +75,7 @@ class Leader:
             job_id=job.job_id,
             spec=job.spec,
             privacy=job.privacy,
+            loss_error=job.loss_error,
             phase=job.phase,
             reason_code=reason_code,
             reason=reason,

@@ -108,6 +108,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     client_refusals: tuple[RefusalSummary, ...] = ()
     history: tuple[RoundSummary, ...] = ()
     privacy: str = ""
+    loss_error: float = 0.0
+    """The standard deviation of the privacy noise on each loss of `history`, in nats."""
 
 
 class JobList(Message, frozen=True):

@@ -20,8 +20,6 @@ from fedlap.training.loss import compute_total_loss
 from fedlap.training.templates import UnsupportedReplyError
 
 _DEFAULT_MAX_LENGTH = 512
-# One chat is too small for more threads, and on a busy machine they all wait for the slowest.
-_MAX_THREAD_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -87,7 +85,6 @@ def _generate_samples(
 
 def _load_model(model_directory: Path, max_length: int) -> tuple[ExampleEncoder, Any]:
     """Load in float32, so that results do not depend on the CPU's 16-bit support."""
-    torch.set_num_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT))
     return load_encoder(model_directory, max_length), load_causal_model(model_directory, torch.float32)
 
 

@@ -261,6 +261,7 @@ class ClientMachine:
             and job.is_announced
             and refusal is not None
             and job_id == job.chain.descriptor.job_id
+            and job.chain.descriptor_digest != self._completed_digest
         ):
             self._report_event(events.JobRefused(job_id, refusal))
             is_failure = job.privacy.violation is not None or refusal.reason == "load_error"

@@ -76,6 +76,9 @@ class Scheduler:
         for client_id in progress.delivered_ids - open_round.progress.delivered_ids:
             if client := self.invitations.clients.get(client_id):
                 client.record_delivery(open_round.number, now - open_round.opened_at)
+                # The last deliveries close the round before refresh_plans can see them.
+                if open_round is self.open_rounds[0]:
+                    client.progress_at = now
         open_round.handle_event(progress, now)
 
     def record_outage(self, outage: Reason | None, now: float) -> None:
