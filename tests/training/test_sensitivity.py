@@ -1,3 +1,8 @@
+import os
+import re
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 import torch
@@ -70,3 +75,12 @@ def test_thread_count_is_limited_unless_omp_num_threads_is_set(tmp_path, monkeyp
         monkeypatch.delenv("OMP_NUM_THREADS")
     import_checkpoint(create_checkpoint(tmp_path), compute_chunks_digest, inspect_model)
     assert thread_counts[-1] == expected_count
+
+
+def test_openmp_threads_do_not_spin():
+    environment = {name: value for name, value in os.environ.items() if name != "OMP_WAIT_POLICY"}
+    command = [sys.executable, "-c", "import fedlap.training.working_copy"]
+    output = subprocess.check_output(
+        command, env=environment | {"OMP_DISPLAY_ENV": "VERBOSE"}, stderr=subprocess.STDOUT, text=True
+    )
+    assert set(re.findall(r"GOMP_SPINCOUNT = '(\w+)'", output)) == {"0"}
