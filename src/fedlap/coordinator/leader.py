@@ -134,7 +134,10 @@ class Leader:
 
 def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     if job.phase == "paused" and job.divergence_reason:
-        advice = "cancel the job, lower learning_rate, and submit again --from the last good version"
+        advice = (
+            "cancel the job, lower learning_rate (with noise, server_learning_rate), "
+            "and submit again --from the last good version"
+        )
         return "diverged", f"{job.divergence_reason}; {advice}"
     if job.is_key_lost:
         return (
