@@ -38,7 +38,7 @@ The benchmark now runs a job at epsilon 8 for as many rounds as a client can pay
 The first trial run, of one round and two other chats, gave the key holders an AUC of 0.578 ± 0.013, and the operator 0.503.
 The key holders see 32 random sums of an update, with blinding of B = 1.5 times a sum's deviation. For a secret that holds the share s of the squared norm, the
 squared separation per upload is 32 s / (1 + B^2), or 10 s. The operator's is s / z^2, or 0.018 s. Both add over rounds. The earlier 0.519 was the same
-leak, seen in one round with a weaker filter. For 66 rounds the formula predicts 0.65 with eight other chats, and over 0.95 with two.
+leak, seen in one round with a weaker filter. For 66 rounds the formula predicts 0.69 with eight other chats, and 0.94 with two.
 
 | Option | Verdict |
 |---|---|
