@@ -17,6 +17,7 @@ def test_cuda_wheels_are_installed_only_on_request(tmp_path, cuda, is_installed)
     (pip_path := tmp_path / "bin" / "pip").parent.mkdir()
     pip_path.write_text(PIP_SCRIPT)
     pip_path.chmod(0o755)
+    pip_path.with_name("python").symlink_to("/bin/true")
 
     command = ["make", f"VENV={tmp_path}", f"CUDA={cuda}", tmp_path / "installed"]
     result = subprocess.run(command, cwd=REPOSITORY_DIRECTORY, capture_output=True, text=True)
