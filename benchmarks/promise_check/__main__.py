@@ -21,6 +21,7 @@ def run_locally(
     seed: int = 1,
     rounds: int = 20,
     clients_per_round: int = 100,
+    block_parameters: int = 20_001,
     overlap: bool = True,
     secure_aggregation: bool = True,
     fault_seconds: float = 120.0,
@@ -32,7 +33,9 @@ def run_locally(
 
     run = RunDirectory(directory.absolute())
     settings = {"overlap": overlap, "secure_aggregation": secure_aggregation}
-    scenario = job.create_scenario(rounds, clients_per_round, coordinators, seed, **settings)
+    scenario = job.create_scenario(
+        rounds, clients_per_round, coordinators, seed, block_parameters, **settings
+    )
     asyncio.run(local.LocalRun(run, scenario, base_port).run_jobs(fault_seconds))
     check_run(run.results_directory)
 

@@ -58,7 +58,12 @@ def write_profiles(cluster_directory: Path, clients_per_round: int) -> None:
 
 
 def create_scenario(
-    round_count: int, clients_per_round: int, coordinator_count: int = 3, seed: int = 1, **settings: object
+    round_count: int,
+    clients_per_round: int,
+    coordinator_count: int = 3,
+    seed: int = 1,
+    block_parameters: int = 20_001,
+    **settings: object,
 ) -> Scenario:
     """A job has half of the policy's epsilon, which leaves the rest for one that continues it."""
     if settings.get("secure_aggregation", True):
@@ -66,7 +71,7 @@ def create_scenario(
     return Scenario(
         seed=seed,
         rounds=round_count,
-        model=ModelTable(block_count=3, block_parameters=20_001),
+        model=ModelTable(block_count=3, block_parameters=block_parameters),
         cluster=ClusterTable(coordinators=coordinator_count),
         fleet=FleetTable(
             population=_count_population(clients_per_round), clients_per_round=clients_per_round
