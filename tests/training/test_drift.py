@@ -140,3 +140,14 @@ def test_a_bad_prompt_file_is_refused(tmp_path, name, content, message):
 
     with pytest.raises(InvalidInputError, match=message):
         read_prompts(tmp_path / name)
+
+
+def test_evaluation_applies_the_biases_of_linear_layers(tmp_path):
+    source, other = create_checkpoint(tmp_path / "source"), create_checkpoint(tmp_path / "other")
+    model = transformers.AutoModelForCausalLM.from_pretrained(source, mlp_bias=True)
+    torch.nn.init.normal_(model.model.layers[0].mlp.down_proj.bias)
+    model.save_pretrained(other)
+    chats = read_chats(write_chats(tmp_path / "chats.jsonl", chats_per_client=1))
+    expected_drift = compute_exact_divergences(source, other, PROMPTS[0]).mean().item()
+    drift = evaluate_model(other, chats, 64, 0, create_baseline(source, PROMPTS[:1])).drift
+    assert drift == pytest.approx(expected_drift, rel=1e-3)

@@ -1,8 +1,3 @@
-import os
-import re
-import subprocess
-import sys
-
 import numpy as np
 import pytest
 import torch
@@ -66,21 +61,16 @@ def test_under_heavy_noise_the_step_does_not_depend_on_the_learning_rate(tmp_pat
     assert steps[0] == pytest.approx(steps[1], rel=0.02)
 
 
-@pytest.mark.parametrize(("is_set", "expected_count"), [(False, 8), (True, 64)])
-def test_thread_count_is_limited_unless_omp_num_threads_is_set(tmp_path, monkeypatch, is_set, expected_count):
-    thread_counts = [64]
-    monkeypatch.setattr(torch, "get_num_threads", lambda: thread_counts[-1])
+@pytest.mark.parametrize(
+    ("idle_count", "has_override", "expected_counts"),
+    [(32, False, [8]), (3, False, [3]), (0, False, [1]), (0, True, [])],
+)
+def test_the_trial_uses_only_idle_cores(tmp_path, monkeypatch, idle_count, has_override, expected_counts):
+    thread_counts, percents = [], [0] * idle_count + [100] * (32 - idle_count)
+    monkeypatch.setattr("fedlap.training.threads._MAX_THREAD_COUNT", 8)
+    monkeypatch.setattr("psutil.cpu_percent", lambda *_, **__: percents)
     monkeypatch.setattr(torch, "set_num_threads", thread_counts.append)
-    if not is_set:
+    if not has_override:
         monkeypatch.delenv("OMP_NUM_THREADS")
     import_checkpoint(create_checkpoint(tmp_path), compute_chunks_digest, inspect_model)
-    assert thread_counts[-1] == expected_count
-
-
-def test_openmp_threads_do_not_spin():
-    environment = {name: value for name, value in os.environ.items() if name != "OMP_WAIT_POLICY"}
-    command = [sys.executable, "-c", "import fedlap.training.working_copy"]
-    output = subprocess.check_output(
-        command, env=environment | {"OMP_DISPLAY_ENV": "VERBOSE"}, stderr=subprocess.STDOUT, text=True
-    )
-    assert set(re.findall(r"GOMP_SPINCOUNT = '(\w+)'", output)) == {"0"}
+    assert thread_counts == expected_counts

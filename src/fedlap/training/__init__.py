@@ -8,6 +8,3 @@ os.environ.setdefault("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "64")
 os.environ.setdefault("LRU_CACHE_CAPACITY", "64")
 # Large tensors get huge pages, which saves most page faults.
 os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")
-# On a busy machine, threads that spin between operations keep the others from running: a trial step took
-# ten times as long. See journal/real-input.md.
-os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")

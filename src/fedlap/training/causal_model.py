@@ -20,9 +20,6 @@ from fedlap.training.templates import ChatTemplate
 # from_pretrained patches shared classes while it runs: concurrent calls lose the tied weights.
 loading_lock = threading.Lock()
 
-# One chat is too small for more threads, and on a busy machine each operation waits for the slowest of them.
-# OMP_NUM_THREADS overrides this limit. See journal/real-input.md.
-_MAX_THREAD_COUNT = 8
 _BFLOAT16_CAPABILITIES = ("avx512_bf16", "amx_bf16", "bf16", "sve_bf16")
 """x86's, then Arm's."""
 _CONTEXT_LENGTH_NAMES = ("max_position_embeddings", "max_seq_len", "max_target_positions")
@@ -140,8 +137,6 @@ def load_causal_model(
     directory: Path, dtype: torch.dtype, tensors: dict[str, torch.Tensor] | None = None
 ) -> Any:
     """Return the frozen model in `directory`, without dropout. `tensors` replaces its weight files."""
-    if "OMP_NUM_THREADS" not in os.environ:
-        torch.set_num_threads(min(torch.get_num_threads(), _MAX_THREAD_COUNT))
     transformers.utils.logging.disable_progress_bar()
     config = load_config(directory)
     model_class = get_model_class(config)

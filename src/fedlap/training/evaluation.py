@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -17,7 +18,9 @@ from fedlap.training.drift import Baseline, compute_divergences, record_baseline
 from fedlap.training.examples import ExampleEncoder
 from fedlap.training.generation import decode_reply, generate_replies
 from fedlap.training.loss import compute_total_loss
+from fedlap.training.streaming.weights import apply_weight
 from fedlap.training.templates import UnsupportedReplyError
+from fedlap.training.threads import limit_threads_to_idle_cores
 
 _DEFAULT_MAX_LENGTH = 512
 
@@ -83,9 +86,21 @@ def _generate_samples(
     ]
 
 
+def _apply_linear(weight: torch.Tensor, bias: torch.Tensor | None, inputs: torch.Tensor) -> torch.Tensor:
+    """Replace a frozen Linear's forward pass, which takes twice as long on some processors."""
+    outputs = apply_weight(inputs, weight)
+    return outputs if bias is None else outputs + bias
+
+
 def _load_model(model_directory: Path, max_length: int) -> tuple[ExampleEncoder, Any]:
     """Load in float32, so that results do not depend on the CPU's 16-bit support."""
-    return load_encoder(model_directory, max_length), load_causal_model(model_directory, torch.float32)
+    limit_threads_to_idle_cores()
+    encoder = load_encoder(model_directory, max_length)
+    model = load_causal_model(model_directory, torch.float32)
+    for module in model.modules():
+        if type(module) is torch.nn.Linear:
+            module.__dict__["forward"] = partial(_apply_linear, module.weight, module.bias)
+    return encoder, model
 
 
 def create_baseline(model_directory: Path, prompts: Sequence[str]) -> Baseline:

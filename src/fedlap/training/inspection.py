@@ -26,6 +26,7 @@ from fedlap.training.sensitivity import measure_sensitivity
 from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
 from fedlap.training.streaming.weights import StreamedWeight
 from fedlap.training.tensor_names import TensorNames, resolve_tensor_names
+from fedlap.training.threads import limit_threads_to_idle_cores
 from fedlap.training.working_copy import WorkingCopy
 
 _TRIAL_LENGTH = 16
@@ -42,6 +43,7 @@ _TRIAL_CHAT = Chat(
 
 def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) -> Inspection:
     """Return what to train and the assets to publish, or raise InvalidInputError with the cause."""
+    limit_threads_to_idle_cores()
     with tempfile.TemporaryDirectory(prefix="fedlap-inspect-") as name:
         directory = Path(name)
         for file_name, content in assets.items():

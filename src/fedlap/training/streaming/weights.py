@@ -199,11 +199,11 @@ def _multiply_groups(inputs: torch.Tensor, weights: Any, row_stops: torch.Tensor
             rows = torch.nn.functional.pad(
                 inputs[start:stop], (0, 0, 0, (start - stop) % _EXPERT_ROW_MULTIPLE)
             )
-            output[start:stop] = _apply_weight(rows, weights[index].copy_values().T)[: stop - start]
+            output[start:stop] = apply_weight(rows, weights[index].copy_values().T)[: stop - start]
     return output
 
 
-def _apply_weight(inputs: torch.Tensor, weight: torch.Tensor) -> torch.Tensor:
+def apply_weight(inputs: torch.Tensor, weight: torch.Tensor) -> torch.Tensor:
     """Return inputs @ weight.T, by the fastest call. See journal/training-memory.md."""
     if weight.dtype == torch.bfloat16 and (weight.is_contiguous() or len(inputs) >= _MIN_TRANSPOSED_TOKENS):
         return (weight @ inputs.T).T  # oneDNN repacks the second operand at every call.
@@ -228,7 +228,7 @@ class _StreamedLinear(torch.autograd.Function):
                 return output
         output = inputs.new_empty(*inputs.shape[:-1], len(weight))
         for tile, values in weight.iterate_tiles("replay" if cache and cache.is_replaying else "forward"):
-            output.view(-1, len(weight))[:, tile.rows] = _apply_weight(flat_inputs, values)
+            output.view(-1, len(weight))[:, tile.rows] = apply_weight(flat_inputs, values)
         if cache and not cache.is_replaying:
             cache.outputs.append((output.detach(), output._version))
         return output
@@ -238,7 +238,7 @@ class _StreamedLinear(torch.autograd.Function):
         weight, total, weight_gradient = context.weight, None, None
         gradient = output_gradient.reshape(-1, len(weight))
         for tile, values in weight.iterate_tiles("backward") if context.needs_input_grad[0] else ():
-            product = _apply_weight(gradient[:, tile.rows].contiguous(), values.T)
+            product = apply_weight(gradient[:, tile.rows].contiguous(), values.T)
             total = product.float() if total is None else total.add_(product)
         if total is not None:
             total = total.to(gradient.dtype).contiguous().view(*output_gradient.shape[:-1], weight.shape[1])
