@@ -3,7 +3,8 @@ import itertools
 import pytest
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.planning import BLANK_KEY, add_masking, estimate_learning
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.tuning import estimate_gain_share
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.privacy import DEMO_POLICY, STRIPE_COUNT
@@ -29,7 +30,7 @@ def test_less_noise_gives_a_higher_rate_and_estimate_at_a_bounded_upload():
     jobs = [plan_job(clients_per_round=count, privacy_epsilon=epsilon) for count, epsilon in cases]
     for first, second in itertools.pairwise(jobs):
         assert compute_block_rate(first) < compute_block_rate(second)
-        assert 0 < estimate_learning(first) < estimate_learning(second) < 1
+        assert 0 < estimate_gain_share(first) < estimate_gain_share(second) < 1
     for job in jobs:
         assert create_scheme(job, "0" * 64).compute_update_size(PARAMETER_COUNT, job.stripe_count) < 12e6
 

@@ -6,7 +6,7 @@ import torch
 import transformers
 from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
-from torch.nn.utils import parameters_to_vector
+from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import InvalidInputError
@@ -72,12 +72,17 @@ def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
 
 @pytest.mark.parametrize("resident_bytes", [0, 1e9], ids=["streamed", "resident"])
 @pytest.mark.parametrize(
-    ("policy", "rate", "is_adam"),
-    [(None, 1, True), (DEMO_POLICY, 4, True), (PrivacyPolicy(), 4, False), (PrivacyPolicy(), 12, True)],
+    ("policy", "rate", "rule"),
+    [
+        (None, 1, "adam"),
+        (DEMO_POLICY, 4, "adam"),
+        (PrivacyPolicy(), 4, "root"),
+        (PrivacyPolicy(), 12, "moving root"),
+    ],
     ids=["dense", "sparse", "heavy noise", "light noise"],
 )
 def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels(
-    tmp_path, monkeypatch, policy, rate, is_adam, resident_bytes
+    tmp_path, monkeypatch, policy, rate, rule, resident_bytes
 ):
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", resident_bytes)
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
@@ -104,6 +109,29 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
     )
     indexes = get_block_values(job.descriptor, 1).list_indices(0, len(initial))
     masks = torch.zeros_like(initial).index_fill(0, torch.from_numpy(indexes), 1)
+    descriptor, total = job.descriptor, torch.zeros_like(initial)
+    factors, rates = (
+        torch.cat(
+            [
+                torch.full((math.prod(item.shape),), get_value(item))
+                for item in descriptor.layout.blocks[1].tensors
+            ]
+        )
+        for get_value in (
+            lambda item: item.rate_factor,
+            lambda item: float(descriptor.compute_tensor_rate(item)),
+        )
+    )
+
+    def compute_root(gradient):
+        magnitudes, masking = gradient.abs() * factors, descriptor.masking
+        return (
+            -gradient.sign()
+            * (magnitudes / magnitudes[indexes].mean()).sqrt()
+            * masking.clip_level
+            * masking.scale
+        )
+
     for _ in range(3):
         optimiser.zero_grad()
         losses.append(model(example.token_ids[None], labels=labels[None]).loss)
@@ -112,22 +140,24 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
             parameters, masks.split([item.numel() for item in parameters]), strict=True
         ):
             parameter.grad *= mask.view_as(parameter)
-        if is_adam:
+        total += (gradient := parameters_to_vector(item.grad for item in parameters))
+        if rule == "adam":
             optimiser.step()
+        elif rule == "moving root":
+            step = compute_root(gradient) * rates * 2 / descriptor.spec.local_steps
+            vector_to_parameters(parameters_to_vector(parameters).detach() + step, parameters)
 
     result = train_round(trainer, 1)
 
     assert (result.example_count, result.train_loss) == (3, pytest.approx(sum(losses).item() / 3, rel=1e-5))
     assert result.is_trained_only and (len(indexes) < len(initial) / 16) == bool(policy)
-    expected = (parameters_to_vector(parameters).detach() - initial).numpy()[indexes] / rate
-    if not is_adam:
-        masking = job.descriptor.masking
-        factors = [tensor.rate_factor for tensor in job.descriptor.layout.blocks[1].tensors]
-        assert min(factors) < 0.5
-        gradients = [item.grad * factor for item, factor in zip(parameters, factors, strict=True)]
-        gradient = parameters_to_vector(gradients).numpy()[indexes]
-        expected = -np.sign(gradient) * np.sqrt(abs(gradient) / abs(gradient).mean())
-        expected *= masking.clip_level * masking.scale
+    assert factors.min() < 0.5
+    expected = (
+        (parameters_to_vector(parameters).detach() - initial) / rate
+        if rule == "adam"
+        else compute_root(total)
+    )
+    expected = expected.numpy()[indexes]
     assert np.linalg.norm(result.delta - expected) < 0.001 * np.linalg.norm(expected)
 
 

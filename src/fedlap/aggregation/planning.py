@@ -119,16 +119,6 @@ def _plan_ring(
     return replace(unit, scale=unit.scale / level, max_level=int(_VALUE_LIMIT * level), clip_level=level)
 
 
-def estimate_learning(job: JobDescriptor) -> float:
-    """Return the share of a noise-free job's loss improvement that `job` can expect."""
-    if (guarantee := job.guarantee) is None:
-        return 1.0
-    noise_multiplier = job.get_masking().noise_multiplier
-    return tuning.estimate_gain_share(
-        job, tuning.estimate_relative_noise(job, noise_multiplier, guarantee.noise_correlation)
-    )
-
-
 def describe_privacy(job: JobDescriptor) -> str:
     """Return one paragraph on what `job` protects, what it does not, and what that costs."""
     if (masking := job.masking) is None:
@@ -161,6 +151,6 @@ def describe_privacy(job: JobDescriptor) -> str:
     if job.guarantee:
         sentences.append(
             f"With {job.guarantee.fleet_size:,} clients, {job.spec.clients_per_round:,} a round, "
-            f"expect about {estimate_learning(job):.0%} of the learning without noise."
+            f"expect about {tuning.estimate_gain_share(job):.0%} of the learning without noise."
         )
     return " ".join(sentences)

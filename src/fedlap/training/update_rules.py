@@ -11,7 +11,7 @@ from fedlap.training.stored_model import StoredModel
 from fedlap.training.working_copy import WorkingCopy
 
 # Above this server rate times trained share, a step overshoots unless local steps correct it.
-_MAX_ROOT_BLOCK_RATE = 0.25
+_MAX_STATIC_BLOCK_RATE = 0.25
 
 
 class UpdateRule(Protocol):
@@ -47,34 +47,43 @@ class AdamPath:
 
 
 class GradientRoot:
-    """Sums the gradients g at the stored values. The update is -sign(g) sqrt(|g| x its rate factor).
+    """Sums the round's gradients g. The update is -sign(g) sqrt(|g| x its rate factor).
 
     Noise makes the update's norm scarce. Adam's path spends it on all values alike, and on its first steps.
+    At a high rate the working copy moves, so that on average the gradients are those after the server's step.
     """
 
     def __init__(self, job: JobDescriptor, block: int, working_copy: WorkingCopy) -> None:
-        self._masking, self._tensors = job.get_masking(), job.layout.blocks[block].tensors
-        self._working_copy = working_copy
+        self._job, self._working_copy = job, working_copy
+        self._ranges = [
+            (tensor, working_copy.locate_range(tensor.name, 0, math.prod(tensor.shape)))
+            for tensor in job.layout.blocks[block].tensors
+        ]
         self._total = torch.zeros_like(working_copy.gradient)
 
     def apply_gradient(self, step_factor: float) -> None:
-        self._total.sub_(self._working_copy.gradient, alpha=step_factor)
+        job, working_copy = self._job, self._working_copy
+        self._total.sub_(working_copy.gradient, alpha=step_factor)
+        if job.server_learning_rate * job.stripe_count / STRIPE_COUNT > _MAX_STATIC_BLOCK_RATE:
+            step = self._convert_to_update(-working_copy.gradient).mul_(
+                2 * step_factor / job.spec.local_steps
+            )
+            for tensor, positions in self._ranges:
+                working_copy.values[positions].add_(step[positions], alpha=job.compute_tensor_rate(tensor))
 
     def compute_update(self) -> torch.Tensor:
-        total = self._total
-        for tensor in self._tensors:
-            total[self._working_copy.locate_range(tensor.name, 0, math.prod(tensor.shape))] *= (
-                tensor.rate_factor
-            )
-        magnitudes = total.abs()
-        # The update gets the clipping RMS. Zeros stay zeros.
-        magnitudes /= magnitudes.mean().clamp(min=torch.finfo(total.dtype).tiny)
-        return magnitudes.sqrt_().copysign_(total).mul_(self._masking.clip_level * self._masking.scale)
+        return self._convert_to_update(self._total)
+
+    def _convert_to_update(self, direction: torch.Tensor) -> torch.Tensor:
+        """The result has the clipping RMS, unless `direction`, which is overwritten, is zero."""
+        for tensor, positions in self._ranges:
+            direction[positions] *= tensor.rate_factor
+        magnitudes, masking = direction.abs(), self._job.get_masking()
+        magnitudes /= magnitudes.mean().clamp(min=torch.finfo(direction.dtype).tiny)
+        return magnitudes.sqrt_().copysign_(direction).mul_(masking.clip_level * masking.scale)
 
 
 def create_update_rule(
     job: JobDescriptor, block: int, model: StoredModel, working_copy: WorkingCopy
 ) -> UpdateRule:
-    if job.guarantee and job.server_learning_rate * job.stripe_count / STRIPE_COUNT <= _MAX_ROOT_BLOCK_RATE:
-        return GradientRoot(job, block, working_copy)
-    return AdamPath(job, model, working_copy)
+    return GradientRoot(job, block, working_copy) if job.guarantee else AdamPath(job, model, working_copy)
