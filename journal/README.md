@@ -83,6 +83,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Restore and key rotation must not break a promise](backup-and-rotation.md) |
 | Scale | [The full-size runs](full-size.md) |
 |  | [What the leader does when aggregators are saturated](saturation.md) |
+|  | [Ten times the fleet: a queue for uploads](tenfold-real-scale.md) |
 |  | [The cost of committing a 200 MB block](commit-cost.md) |
 |  | [The steps of a commit](commit-steps.md) |
 |  | [Small transfers belong on the event loop](small-transfers.md) |
