@@ -207,10 +207,68 @@ changelog's steps and the fix above, that release's `examples/custom_trainer.py`
 new masked one. The finished job's export had the same bytes, the old export verified, and the old backup was updated in
 place. The old `client.md` snippet finished a masked job, the 13 old scenario files load, and a short `run_simulation` passed.
 
+## The private scheme
+
+A model that had written none of the product read the check, the key holders, the sealer and the scheduler, and then ran
+the check under the production policy.
+
+### What the check could not find
+
+| Gap | Why | Change |
+|---|---|---|
+| No budget could be exceeded | With 125 clients for a cohort of 100, the planner lets every client pay for every round. The key holders never refused one | 400 clients, who can pay for 5 of 8 rounds. The raw clients keep no ledger, so only the key holders stop them: 385 to 802 such answers a run |
+| Faults missed the release | From the stored sums to the commit is about 0.1 s of a round of seconds | Each replica stops at one random step per job, and is then killed, deposed, wiped or rolled back. On separate machines it is paused there |
+| Operators avoided a known stall | They continued only ended jobs, and each once | They continue any job |
+| "No single update outlives its round" | Nothing looked | No aggregator may hold a payload after the jobs |
+| Queued uploads | Updates of 20 kB skip the queue | `--block-parameters` |
+
+| Planted bug | Result |
+|---|---|
+| The key holders allow 100 times the budget | 23 violations of P6, by raw clients, in a job and over an account |
+| The leader does not store the sums before the release | The service paused a job at version 4 after a failover, and did so again at each resumption: 289 findings |
+
+With 400 clients in one process and the old rate of pauses, a run committed only 30 versions. The synthetic clients now
+have three processes, and operators pause a third as often.
+
+### Findings
+
+No run violated P1 to P6. Each finding stops a job, and each has a test that failed before its fix.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A continuation was planned with its origin's cost alone. One that followed four others of its account stopped at round 5, with 282 of 400 clients out of budget | Reading, then seed 12 | The plan counts every job of the account, and concurrent continuations are planned in turn |
+| A continuation of a running or paused job counted only the rounds so far, although the origin runs first and spends the rest | Reading | A job that has not ended counts with all its rounds |
+| A deposed leader of the key holders refused a selection whose envelopes only its successor knew, and denied that the round was released. The coordinator then discarded its stored sums. If the successor had released them, the next selection differed and the job paused with `key_lost` | Reading. No run met it | A refusal of a release needs a confirmed leadership |
+| Each refused submission left a key. After 256, the oldest unused key was deleted, which was that of a queued job | Reading | Keys without a descriptor go first |
+| A round that lacked clients invited only those who could pay for three rounds | Reading | It takes those who can pay for that round |
+
+One report was the checker's own: a member that was replaced gets 403 for its update, which is right.
+
+A wrong guess: 29 s without a version and without a fault looked like a stall. The whole first cohort had run out of budget
+in one round, and operators paused the job four times while its replacements loaded.
+
+### The fault tests that the scheme changed
+
+Each changed test in `tests/deterministic` and `tests/coordinator` was compared with that of 0.2.0, and the old workloads ran on the new code.
+
+| Test | Verdict |
+|---|---|
+| A leader with a slow link | Narrowed to the links to the aggregators. The old workload passes, and is back beside the new one |
+| Planning changes nothing | Had lost the refill. It is back |
+| Clients that never load | Had been given their true `fleet_size`. Without it, 20% pass, and 60% give a ratio of 1.50 against the limit of 1.05. The old workload is back for 20%, and without noise for 60% |
+| The key holders' leader hangs or is cut off | 4 rounds for 5, with eight more faults. The old workloads pass |
+| Each client's part of a version | 0.2 of a part, where 0.04 of the mean was 0.16 to 0.24 of one. It subtracts the product's own noise; the audit checks that independently |
+| Released updates that are lost | Stricter: the round must count them, where it used to count nobody |
+
+### Runs
+
+RUNS
+
 ## Not covered
 
 - Uploads that are answered after a restore, for jobs from before it: their contributor lists may be lost.
 - Pairwise and one-way cuts and slow links, which are faults of `fedlap simulate` and of the deterministic simulation.
 - Job expiry, revocations and drains under random faults. They have directed tests only.
-- Large blocks and noise: the runs have 1,000 parameters per block, and cohorts too small for the default noise.
+- Large blocks with a large cohort: no run fills an aggregator's upload queue or exhausts its connection grants.
+- A continuation is planned with the clients' mean remaining budget. If that is very uneven, the job can still wait, and says why.
 - Half of a cohort, or one client when `clients_per_round` is at most 3, can still set long deadlines.
