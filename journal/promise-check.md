@@ -216,8 +216,8 @@ the check under the production policy.
 
 | Gap | Why | Change |
 |---|---|---|
-| No budget could be exceeded | With 125 clients for a cohort of 100, the planner lets every client pay for every round. The key holders never refused one | 400 clients, who can pay for 5 of 8 rounds. The raw clients keep no ledger, so only the key holders stop them: 385 to 802 such answers a run |
-| Faults missed the release | From the stored sums to the commit is about 0.1 s of a round of seconds | Each replica stops at one random step per job, and is then killed, deposed, wiped or rolled back. On separate machines it is paused there |
+| No budget could be exceeded | With 125 clients for a cohort of 100, the planner lets every client pay for every round. The key holders never refused one | 400 clients, who can pay for 5 of 8 rounds. The raw clients keep no ledger, so only the key holders stop them: 360 to 802 such answers a run |
+| Faults missed the release | From the stored sums to the commit is 0.1 to 0.2 s of a round of seconds | Each replica stops at one random step per job, and is then killed, deposed, wiped or rolled back. On separate machines it is paused there |
 | Operators avoided a known stall | They continued only ended jobs, and each once | They continue any job |
 | "No single update outlives its round" | Nothing looked | No aggregator may hold a payload after the jobs |
 | Queued uploads | Updates of 20 kB skip the queue | `--block-parameters` |
@@ -236,7 +236,7 @@ No run violated P1 to P6. Each finding stops a job, and each has a test that fai
 
 | Finding | Found by | Fix |
 |---|---|---|
-| A continuation was planned with its origin's cost alone. One that followed four others of its account stopped at round 5, with 282 of 400 clients out of budget | Reading, then seed 12 | The plan counts every job of the account, and concurrent continuations are planned in turn |
+| A continuation was planned with its origin's cost alone. One that followed four other continuations in its account stopped at round 5, with 282 of 400 clients out of budget | Reading, then seed 12 | The plan counts every job of the account, and concurrent continuations are planned in turn |
 | A continuation of a running or paused job counted only the rounds so far, although the origin runs first and spends the rest | Reading | A job that has not ended counts with all its rounds |
 | A deposed leader of the key holders refused a selection whose envelopes only its successor knew, and denied that the round was released. The coordinator then discarded its stored sums. If the successor had released them, the next selection differed and the job paused with `key_lost` | Reading. No run met it | A refusal of a release needs a confirmed leadership |
 | Each refused submission left a key. After 256, the oldest unused key was deleted, which was that of a queued job | Reading | Keys without a descriptor go first |
@@ -244,8 +244,8 @@ No run violated P1 to P6. Each finding stops a job, and each has a test that fai
 
 One report was the checker's own: a member that was replaced gets 403 for its update, which is right.
 
-A wrong guess: 29 s without a version and without a fault looked like a stall. The whole first cohort had run out of budget
-in one round, and operators paused the job four times while its replacements loaded.
+A wrong guess: 29 s without a version and without a fault looked like a stall. It was round 6, for which the first cohort
+had no budget, and operators paused the job four times while its replacements loaded.
 
 ### The fault tests that the scheme changed
 
@@ -262,7 +262,36 @@ Each changed test in `tests/deterministic` and `tests/coordinator` was compared 
 
 ### Runs
 
-RUNS
+All but the first of each table ran after the fixes, on successive commits. The one machine had a load of 40 to 100 on 32 cores.
+
+| One machine | Jobs | Versions | Counted updates | Faults; at a step | Findings |
+|---|---|---|---|---|---|
+| Seed 12 | 9 | 30 | 3,283 | 35; 8 | The stalled continuation, and the checker's own |
+| Seed 13, 5 coordinators | 11 | 87 | 9,615 | 86; 22 | 0 |
+| Seed 14 | 12 | 93 | 10,578 | 99; 20 | 0 |
+| Seed 15 | 16 | 120 | 13,530 | 101; 22 | 0 |
+| Seed 16, 5 coordinators | 16 | 109 | 12,315 | 90; 16 | 0 |
+| Seed 17 | 17 | 115 | 13,084 | 159; 35 | 0 |
+| 10 a round, 1.3M parameters a block | 14 | 104 | 1,143 | 106; 29 | 0 |
+| 10 a round, plain | 15 | 119 | 1,262 | 60; 7 | 0 |
+| 10 a round, one coordinator, no overlap | 8 | 64 | 684 | 25; 9 | 0 |
+
+Twelve seeds of the deterministic simulation with `--production` passed too.
+
+| Nine virtual machines | Jobs | Versions | Counted updates | Power losses | Pauses at a step | Longest gap | Findings |
+|---|---|---|---|---|---|---|---|
+| First | 15 | 55 | 6,041 | 22 | 16 | 29 s | The checker's own |
+| Second | 33 | 192 | 22,285 | 19 | 55 | 24 s | 0 |
+| Third | 26 | 186 | 21,756 | 19 | 52 | 21 s | 15 from the clocks |
+
+Each run cut the power of all coordinators, of all key holders and of all servers, with the processes frozen in between. Six replicas came
+back with an old or empty disk, and there were six partitions, one of them one-way. The last two runs had disks of 400 operations per second.
+
+The third run reported 15 versions as announced 54 to 69 ms before a majority held them, against a tolerance of 50 ms. The lead grew
+during the run, which suggested drift. A round-trip measurement afterwards put the coordinators' clocks +48, +105 and -23 ms from the
+clients'. The audit log's times, between each command's start and end, gave the same offsets, growing linearly from boot. The
+tolerance was not raised: with that drift subtracted, the last two runs pass at a tolerance of 0, and the closest announcement
+follows the majority by 17 ms. The check itself does not measure offsets.
 
 ## Not covered
 
