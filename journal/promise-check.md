@@ -266,7 +266,7 @@ All but the first of each table ran after the fixes, on successive commits. The 
 
 | One machine | Jobs | Versions | Counted updates | Faults; at a step | Findings |
 |---|---|---|---|---|---|
-| Seed 12 | 9 | 30 | 3,283 | 35; 8 | The stalled continuation, and the checker's own |
+| Seed 12 | 9 | 30 | 3,283 | 36; 8 | The stalled continuation, and the checker's own |
 | Seed 13, 5 coordinators | 11 | 87 | 9,615 | 86; 22 | 0 |
 | Seed 14 | 12 | 93 | 10,578 | 99; 20 | 0 |
 | Seed 15 | 16 | 120 | 13,530 | 101; 22 | 0 |
