@@ -42,3 +42,10 @@ After these fixes, 240 seeds with 2,295 faults violated nothing.
 
 The planted bug "a client ignores the order of replies" first went unnoticed. An aggregator stops answering
 soon after it loses its leader, so the schedule has to send the clients to it before it resumes.
+
+## A planted bug that one seed stopped finding
+
+After the upload queue changed the timing of a run, `client_ignores_the_order` went unnoticed at seed 0, and was still found at seeds 1 to 5. The schedule
+needs a client to meet the deposed leader in the moment before it withdraws. Cutting that leader from its aggregator, or resuming the aggregator 30 s earlier, found the bug in none of 8 and 10
+seeds, since an aggregator without a leader invites nobody. Pausing the aggregator 0.3 s before the leader found it in 9 of 10, which is no better. So the schedule is unchanged. The
+shipped code must now pass three seeds instead of one, and the bug must be found in one of those.

@@ -120,9 +120,16 @@ async def send_clients_to_a_deposed_leader(cluster):
     await cluster.wait_until(lambda: cluster.checker.get_announced_version("next") >= 2, 60.0)
 
 
-def test_clients_ignore_the_job_of_a_deposed_leader():
-    checker = run_simulation(send_clients_to_a_deposed_leader, 0, PLAIN).checker
-    assert not checker.violations and checker.get_announced_version("next") >= 2
+def test_clients_ignore_the_job_of_a_deposed_leader_and_would_follow_it_without_the_check():
+    """A client meets the deposed leader before it withdraws in about five of six executions."""
+    violations = []
+    for seed in range(3):
+        checker = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker
+        assert not checker.violations and checker.get_announced_version("next") >= 2
+        if not violations:
+            with apply_mutation(MUTATIONS["client_ignores_the_order"]):
+                violations = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker.violations
+    assert violations and violations[0][0] == "P3", violations
 
 
 def create_release_schedule(fault):
@@ -169,7 +176,6 @@ def test_round_has_one_release_when_all_who_know_of_it_fail(fault):
         ("commit_without_majority", "P1", run_without_faults, PLAIN),
         ("sum_omits_a_contributor", "P2", run_without_faults, PLAIN),
         ("client_skips_a_manifest", "P3", run_without_faults, PLAIN),
-        ("client_ignores_the_order", "P3", send_clients_to_a_deposed_leader, PLAIN),
         ("contributors_name_another_base", "P4", run_without_faults, PLAIN),
         ("second_release", "P5", run_without_faults, MASKED),
         ("release_below_the_minimum", "P5", run_without_faults, MASKED),
