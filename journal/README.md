@@ -33,6 +33,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Who holds the keys, and who counts the clients](key-custody.md) |
 |  | [Losses inside the masked sum](private-losses.md) |
 |  | [Quality under noise](noisy-quality.md) |
+|  | [What a real cohort learns, and the rules for share and rate](cohort-quality.md) |
 |  | [The client's update under noise](update-rule.md) |
 |  | [A server rate per matrix, from its sensitivity to noise](noise-sensitivity.md) |
 |  | [The range check of a masked update](range-check.md) |

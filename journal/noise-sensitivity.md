@@ -56,6 +56,9 @@ The constant in `tuning.py` is 0.23, because plain text overstates F by 1.6 and 
 This matters more than the 6 points. A rate that is fitted to SmolLM2 says nothing about a model of 3B parameters, whose harm has 28 times
 as many terms. A model of a custom trainer has no measurement, and gets SmolLM2's rate without factors.
 
+Only one other model was tried. For distilgpt2 the rule gave three times SmolLM2's rate, and noise was then not the limit:
+the steps [overshot](cohort-quality.md#overshoot). The sensitivity predicts the noise's harm, but not the largest stable step.
+
 ## Lost: a factor per value
 
 A row's F times a column's should gain another 1.57 if the signal grew with the root of F. It does not, within a matrix: the final loss was

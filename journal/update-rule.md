@@ -10,8 +10,8 @@ first gradient 15 times as much as the last, so the 8 examples count as about 5.
 
 `experiments/update_rules/screen.py` trains 8 clients in one batch, with a NumPy stand-in for the scheme: SmolLM2-135M, 8 steps of 128 tokens,
 300 rounds with overlap, 11 of 256 stripes, and the noise per value of 2,000 clients, 100M parameters, a multiplier of 5.06 and a correlation of 0.8.
-All runs share one seed for the chats and the noise, so a difference of 0.005 is real for that seed. The loss starts at 2.854, and 0.011 nats are one
-point of the reference's gain. A run takes 2.3 core-hours, three quarters of it in bfloat16 matrix products at the processor's peak. The shipped trainer takes 2.7,
+All runs share one seed for the chats and the noise, so small differences are not sampling noise. The loss starts at 2.854, and 0.011 nats are one
+point of the reference's gain. A run takes 2.3 core-hours, four fifths of it in bfloat16 matrix products. The shipped trainer takes about 2.7,
 so batching the clients saved little. Clear losers were stopped at round 150.
 
 ## One server rate for all matrices
@@ -62,7 +62,5 @@ variance by a fifth, but raises that of the versions that clients train on by tw
 ## Costs
 
 - The rule needs one buffer instead of Adam's two. Custom trainers and the JavaScript client may keep any optimiser.
-- The weights do not move within a round, so nothing corrects an overshoot. With a tenth of the noise, 8 stripes and a server rate of 19, the root ends at
-  1.942 with a drift of 0.67, and Adam without momentum at 1.911 with 0.45. Jobs with so little noise would gain about 3 points from Adam. I kept one rule for all
-  jobs under a guarantee, and limited the rate.
+- Unless the weights move within the round, nothing corrects an overshoot. [cohort-quality.md](cohort-quality.md#overshoot) has what that cost, and the fix.
 - A client with few chats puts more of its norm on each, which [planted-secret.md](planted-secret.md) measures.

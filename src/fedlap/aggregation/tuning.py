@@ -31,8 +31,8 @@ _MIN_COHORT_RATE = 0.25
 _SMALL_COHORT_SIZE = 8
 # Noise on a vector's values, each of which scales a whole column, counts this many times.
 _VECTOR_NOISE_FACTOR = 10.0
-# The gain grows with log(1 + passes x block rate / this).
-_FIRST_GAIN_PASSES = 0.05
+# The gain grows with log(1 + passes x local_steps x block rate / this).
+_FIRST_GAIN_STEPS = 0.4
 # Of the angle that encodes a loss: about 0.06 nats.
 _TARGET_STATISTICS_ERROR = 0.025
 _STATISTICS_SHARE_RANGE = (0.01, 0.3)
@@ -99,6 +99,6 @@ def choose_statistics_share(job: JobDescriptor, noise_multiplier: float) -> floa
 
 def estimate_gain_share(job: JobDescriptor) -> float:
     """Return the expected share of the loss improvement that the masked `job` would reach without noise."""
-    distance = job.spec.rounds / len(job.layout.blocks) / _FIRST_GAIN_PASSES
+    distance = job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps / _FIRST_GAIN_STEPS
     block_rate = job.get_masking().rate_factor * job.stripe_count / STRIPE_COUNT
     return min(math.log1p(distance * block_rate) / math.log1p(distance * choose_block_rate(job, 0.0)), 1.0)
