@@ -97,6 +97,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Shaping thousands of links](link-shaping.md) |
 |  | [What an emulated client costs](fleet-cost.md) |
 |  | [Comparing with Flower](flower-baseline.md) |
+|  | [Release 0.3.0 beside 0.2.0 and Flower, on idle machines](release-benchmarks.md) |
 | Checks | [An audit that fits on disk](audit.md) |
 |  | [The promise check](promise-check.md) |
 |  | [The known faults of release 0.1.0, and the test of each](known-faults.md) |

@@ -1,0 +1,46 @@
+# Release 0.3.0 beside 0.2.0 and Flower, on idle machines
+
+**Problem.** The published figures of `wide`, `large_blocks` and the Flower comparison came from shared machines, at load averages
+of up to 182, and from jobs without noise. Every run of the repetition is listed here.
+
+## Flower
+
+Commit 1c2d017 and Flower 1.42.0, by [benchmarks/peers](../benchmarks/peers/README.md). Two idle virtual machines with 8 AMD EPYC cores and
+32 GB each: one ran `compare.py --only period` three times, and the other `--only cost`. Within each, the five systems alternate.
+Every audit passed. A cell lists the runs in order.
+
+### Period and bytes, 4 MB blocks
+
+| System | Period / T | MB up per update | MB down |
+|---|---|---|---|
+| Flower | 3.054, 3.055, 3.054 | 4.27 | 4.28 |
+| fedlap, plain, `upload_bits = 4` | 0.986, 0.995, 0.996 | 1.09 | 0.12 |
+| fedlap, plain, default (on the second machine) | 1.001, 0.997, 0.996 | 1.09 | 0.12 |
+| Flower, SecAgg+ over gRPC | 6.168, 6.162, 6.148 | 16.82 | 4.47 |
+| Flower, SecAgg+ on the SuperLink | 13.13, 13.54, 13.61 | 16.98-16.99 | 10.74 |
+| fedlap, masked, `upload_bits = 4` | 1.003, 0.999, 0.996 | 1.06 | 0.23 |
+| fedlap, masked, default | 1.000, 0.998, 1.002 | 0.072 | 0.031 |
+
+- The factors are 3.07-3.10 on the plain period (goal 2.9), 6.15-6.17 on the masked period (4), and 16.5 on masked bytes (10).
+  [The earlier entry](flower-baseline.md) predicted about 6 for an idle machine; its 6.6-7.0 included Flower's waits for a core.
+- The masked patch doubled, from 0.33-0.41 to 0.80 bits per parameter, so the factor on bytes fell from 18. The plain patch is still 0.35 bits.
+- The default masked job sends 0.254 bits per parameter: 1/64 of the values in a 16-bit ring, the smallest share that the planner chooses.
+  Its 206 times fewer bytes are not a compression factor. `round_period.toml` therefore now sets `upload_bits = 4`, which trains a quarter.
+- `effective_ratio` of these 8-round jobs, with the last round's transfers, was 1.044-1.047 masked, 1.008-1.009 by default and 1.041-1.042 plain.
+
+### Server CPU, 16 MB blocks, `upload_bits = 4`
+
+| System | Cohorts | CPU s per round, small / large | CPU s per added update | Fixed CPU s per round | MB per added update |
+|---|---|---|---|---|---|
+| Flower | 4, 16 | 2.38 / 7.86, 1.08 / 5.79, 1.15 / 4.65 | 0.456, 0.393, 0.292 | 0.6, -0.5, 0.0 | 126, 124, 124 |
+| fedlap, plain | 32, 256 | 5.89 / 14.56, 5.37 / 11.04, 5.36 / 10.87 | 0.039, 0.025, 0.025 | 4.7, 4.6, 4.6 | -0.3, -0.9, -0.5 |
+| Flower, SecAgg+ over gRPC | 4, 16 | 4.31 / 16.25, 3.25 / 12.29, 3.54 / 11.92 | 0.995, 0.754, 0.698 | 0.3, 0.2, 0.8 | 224, 232, 224 |
+| Flower, SecAgg+ on the SuperLink | 3, 6 | 11.86 / 20.85, 14.28 / 22.32, 13.96 / 22.25 | 3.00, 2.68, 2.77 | 2.9, 6.3, 5.7 | 249, 261, 300 |
+| fedlap, masked | 32, 256 | 4.43 / 13.03, 4.58 / 13.94, 4.75 / 13.02 | 0.038, 0.042, 0.037 | 3.2, 3.2, 3.6 | 0.4, 0.4, 0.4 |
+| fedlap, masked, at 638ef87 with the upload queue; run last, without Flower | 32, 256 | 4.55 / 13.89, 4.57 / 14.01, 4.70 / 13.82 | 0.042, 0.042, 0.041 | 3.2, 3.2, 3.4 | 0.3, 0.4, -0.9 |
+
+- The masked factor is 25.9, 18.1 and 18.9 (goal 10). Flower's best run over fedlap's worst is 16.7.
+- The plain factor is 11.8, 15.5 and 11.9 (goal 8), but Flower's best run over fedlap's worst is 7.5. The rise from 4.3-6.5 is not all
+  fedlap's: the same Flower costs 0.29-0.46 s on this machine, and cost 0.21-0.25 s on the earlier one. Release 0.2.0 did not run here.
+- The first repetition cost more for Flower over gRPC and for plain fedlap. I did not find out why.
+- Flower uses less CPU in total below 3 to 4 clients with secure aggregation, and below 10 to 17 without.
