@@ -32,6 +32,7 @@ _SEAL_SHARE = 1 / 2
 _UPLOAD_SHARE = 1 / 8
 _CHECK_SAMPLE_BYTES_PER_UPDATE = 512
 _CONNECTION_TIMEOUT_SECONDS = 1.0
+_SILENCE_SHARE = 1 / 3
 _POLL_SECONDS = 0.25
 # An aggregator's nth eviction or failed readmission in a row lasts 2^(n-1) - 1 stall timeouts, up to this.
 _MAX_READMISSION_TIMEOUTS = 63
@@ -121,12 +122,14 @@ class LinkMonitor:
         pool = self._pool
         while True:
             await asyncio.sleep(_POLL_SECONDS)
-            if time.monotonic() > pool.answered_at + _CONNECTION_TIMEOUT_SECONDS:
+            # The only live aggregator may be overloaded, and long rounds leave time to tell that from a cut.
+            timeout_seconds = max(_SILENCE_SHARE * pool.timeout_seconds, _CONNECTION_TIMEOUT_SECONDS)
+            if time.monotonic() > pool.answered_at + timeout_seconds:
                 for address in await self._prober.fetch_registrations(_CONNECTION_TIMEOUT_SECONDS):
                     if pool.registry.get_address(address.node_id) is None:
                         pool.registry.register_aggregator(address)
                 if urls := {item.node_id: item.url for item in pool.registry.list_addresses()}:
-                    await self._run_probe(ProbeRequest(urls, 0, _CONNECTION_TIMEOUT_SECONDS), {}, {})
+                    await self._run_probe(ProbeRequest(urls, 0, timeout_seconds), {}, {})
 
     async def _readmit_aggregators(self) -> None:
         pool = self._pool
