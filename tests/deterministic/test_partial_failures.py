@@ -163,3 +163,19 @@ def test_leader_stays_when_no_follower_would_do_better():
         assert cluster.replicas[cluster.find_leader()].get_status().promised_epoch == epoch
 
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+def test_leader_of_long_rounds_stays_while_its_only_aggregator_is_busy_for_seconds():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1, 600)
+        leader, (aggregator, *others) = cluster.find_leader(), cluster.list_hosts("aggregator")
+        for host in others:
+            await cluster.kill_host(host)
+        for tenths in range(20, 50, 2):
+            await asyncio.sleep(2.0)
+            assert cluster.find_leader() is leader
+            async with faults.pause(cluster, aggregator):
+                await asyncio.sleep(tenths / 10)
+
+    assert not run_simulation(run_schedule, 0, Settings(rounds=4, train_seconds=80.0)).checker.violations
