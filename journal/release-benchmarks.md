@@ -44,3 +44,59 @@ Every audit passed. A cell lists the runs in order.
   fedlap's: the same Flower costs 0.29-0.46 s on this machine, and cost 0.21-0.25 s on the earlier one. Release 0.2.0 did not run here.
 - The first repetition cost more for Flower over gRPC and for plain fedlap. I did not find out why.
 - Flower uses less CPU in total below 3 to 4 clients with secure aggregation, and below 10 to 17 without.
+
+## `wide` and `large_blocks`
+
+Commits 364cd10 (0.2.0) and 4a367f8 alternated on an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GB, with
+`fedlap simulate` on the new scenario files. **Each commit ran under its own emulator, and 0.2.0 has no guarantee;** 4a367f8 has epsilon 8.
+An hour holds three pairs. I preferred the full files to three repetitions of short ones, so each column is one run. All runs were masked and
+shaped, and committed every round without a violation. "Host wait" is how long the machine's cores waited for their host.
+
+| `wide` | Goal | 0.2.0, 30 rounds | 4a367f8, 30 rounds | 0.2.0, 16 rounds | 4a367f8, 16 rounds |
+|---|---|---|---|---|---|
+| `effective_ratio` | 1.04 | 1.005 | 0.988 | **1.332** | 1.016 |
+| `discarded_work` | | 0.020 | 0.009 | 0.123 | 0.023 |
+| Commit p50, p99, s | p99 1 | 0.51, **3.45** | 0.40, 0.57 | 2.30, **22.1** | 0.45, **2.80** |
+| `counted_work` | 0.98 | 0.992 | 1.000 | **0.906** | 0.996 |
+| `coverage` | 0.40 at 30 rounds | 0.471 | 0.440 | 0.384 | 0.342 |
+| `mean_upload_bits` | 3.5 | 4.01 | 3.99 | 3.97 | 3.99 |
+| `max_selection_factor` | 1.3 | 1.30 | 1.25 | 1.30 | 1.25 |
+| Leader changes | | 0 | 0 | 2 | 0 |
+| Server CPU s per update | | 0.021 | 0.021 | 0.028 | 0.022 |
+| CPU s of aggregators, coordinators, key holders | | 1,051, 102, 216 | 985, 99, 216 | 730, 76, 136 | 586, 57, 120 |
+| CPU s of the fleet | | 4,366 | 3,762 | 3,081 | 2,195 |
+| Host wait, s | | 72 | 76 | 1,232 | 479 |
+
+- The ratio is below 1 because rotation lets newcomers start early.
+- The 16-round pair met a busy host, and 0.2.0 a busier one, so it does not compare the commits. It does show that the commit's goal
+  depends on the machine: the grace for late uploads took up to 2.4 s, against 0.03 s in the full run.
+
+| `large_blocks`, 6 rounds | Goal | 0.2.0 | 4a367f8 |
+|---|---|---|---|
+| Server CPU s per update | 0.30 | **0.483** | **0.557** |
+| Peak RSS of an aggregator, a coordinator, MiB | 768, 1,024 | 571, 594 | 563, 551 |
+| `counted_work` | 0.95 | 0.992 | 0.996 |
+| `mean_upload_bits` | 3.5 | 3.75 | 3.98 |
+| `effective_ratio` | | 1.079 | 1.436 |
+| `discarded_work` | | 0.008 | 0.015 |
+| Commit p50, max, s | | 3.4, 5.2 | 20.7, 118.6 |
+| CPU s of aggregators, coordinators, key holders | | 418, 96, 104 | 522, 100, 85 |
+| CPU s of the fleet | | 2,734 | 1,046 |
+| Host wait, s | | 207 | 146 |
+
+| Step of a commit at 4a367f8, median / max, s | `wide`, 30 rounds | `wide`, 16 rounds | `large_blocks` |
+|---|---|---|---|
+| grace | 0.00 / 0.03 | 0.00 / 2.44 | 1.07 / 6.74 |
+| freeze | 0.07 / 0.18 | 0.11 / 0.15 | 0.10 / 0.23 |
+| select | 0.01 / 0.02 | 0.01 / 0.03 | 0.01 / 0.01 |
+| reduce | 0.03 / 0.08 | 0.03 / 0.34 | 0.82 / 1.39 |
+| store_sums | 0.03 / 0.05 | 0.04 / 0.06 | 0.57 / 1.50 |
+| release | 0.10 / 0.16 | 0.10 / 0.15 | 0.06 / 0.10 |
+| unmask | 0.01 / 0.03 | 0.01 / 0.14 | 0.46 / 0.76 |
+| build | 0.02 / 0.04 | 0.03 / 0.04 | 0.98 / 1.51 |
+| store | 0.03 / 0.07 | 0.04 / 0.06 | 0.01 / 0.02 |
+| replicate | 0.02 / 0.03 | 0.02 / 0.03 | 0.31 / 0.49 |
+| announce | 0.05 / 0.06 | 0.05 / 0.07 | **9.81 / 108.9** |
+
+**`large_blocks` misses its CPU goal, and 4a367f8 is slower than 0.2.0.** The aggregators take 0.41 of the 0.557 s per update. The leader's
+steps take about 3.3 s. The delay lies in `announce`, between the durable version and the first client that accepts its manifest.
