@@ -71,32 +71,44 @@ shaped, and committed every round without a violation. "Host wait" is how long t
 - The 16-round pair met a busy host, and 0.2.0 a busier one, so it does not compare the commits. It does show that the commit's goal
   depends on the machine: the grace for late uploads took up to 2.4 s, against 0.03 s in the full run.
 
-| `large_blocks`, 6 rounds | Goal | 0.2.0 | 4a367f8 |
-|---|---|---|---|
-| Server CPU s per update | 0.30 | **0.483** | **0.557** |
-| Peak RSS of an aggregator, a coordinator, MiB | 768, 1,024 | 571, 594 | 563, 551 |
-| `counted_work` | 0.95 | 0.992 | 0.996 |
-| `mean_upload_bits` | 3.5 | 3.75 | 3.98 |
-| `effective_ratio` | | 1.079 | 1.436 |
-| `discarded_work` | | 0.008 | 0.015 |
-| Commit p50, max, s | | 3.4, 5.2 | 20.7, 118.6 |
-| CPU s of aggregators, coordinators, key holders | | 418, 96, 104 | 522, 100, 85 |
-| CPU s of the fleet | | 2,734 | 1,046 |
-| Host wait, s | | 207 | 146 |
+| `large_blocks`, 6 rounds | Goal | 0.2.0 | 4a367f8 | f74d357, second machine |
+|---|---|---|---|---|
+| Server CPU s per update | 0.30 | **0.483** | **0.557** | **0.314** |
+| Peak RSS of an aggregator, a coordinator, MiB | 768, 1,024 | 571, 594 | 563, 551 | 530, 532 |
+| `counted_work` | 0.95 | 0.992 | 0.996 | 1.000 |
+| `mean_upload_bits` | 3.5 | 3.75 | 3.98 | 3.98 |
+| `effective_ratio` | | 1.079 | 1.436 | 1.070 |
+| `discarded_work` | | 0.008 | 0.015 | 0.009 |
+| Commit p50, max, s | | 3.4, 5.2 | 20.7, 118.6 | 1.9, 3.3 |
+| CPU s of aggregators, coordinators, key holders | | 418, 96, 104 | 522, 100, 85 | 281, 66, 55 |
+| CPU s of the fleet | | 2,734 | 1,046 | 730 |
+| Host wait, s | | 207 | 146 | 1 |
 
-| Step of a commit at 4a367f8, median / max, s | `wide`, 30 rounds | `wide`, 16 rounds | `large_blocks` |
-|---|---|---|---|
-| grace | 0.00 / 0.03 | 0.00 / 2.44 | 1.07 / 6.74 |
-| freeze | 0.07 / 0.18 | 0.11 / 0.15 | 0.10 / 0.23 |
-| select | 0.01 / 0.02 | 0.01 / 0.03 | 0.01 / 0.01 |
-| reduce | 0.03 / 0.08 | 0.03 / 0.34 | 0.82 / 1.39 |
-| store_sums | 0.03 / 0.05 | 0.04 / 0.06 | 0.57 / 1.50 |
-| release | 0.10 / 0.16 | 0.10 / 0.15 | 0.06 / 0.10 |
-| unmask | 0.01 / 0.03 | 0.01 / 0.14 | 0.46 / 0.76 |
-| build | 0.02 / 0.04 | 0.03 / 0.04 | 0.98 / 1.51 |
-| store | 0.03 / 0.07 | 0.04 / 0.06 | 0.01 / 0.02 |
-| replicate | 0.02 / 0.03 | 0.02 / 0.03 | 0.31 / 0.49 |
-| announce | 0.05 / 0.06 | 0.05 / 0.07 | **9.81 / 108.9** |
+| Step of a commit at 4a367f8, median / max, s | `wide`, 30 rounds | `wide`, 16 rounds | `large_blocks` | `large_blocks` at f74d357 |
+|---|---|---|---|---|
+| grace | 0.00 / 0.03 | 0.00 / 2.44 | 1.07 / 6.74 | 0.00 / 0.00 |
+| freeze | 0.07 / 0.18 | 0.11 / 0.15 | 0.10 / 0.23 | 0.01 / 0.02 |
+| select | 0.01 / 0.02 | 0.01 / 0.03 | 0.01 / 0.01 | 0.01 / 0.02 |
+| reduce | 0.03 / 0.08 | 0.03 / 0.34 | 0.82 / 1.39 | 0.45 / 0.74 |
+| store_sums | 0.03 / 0.05 | 0.04 / 0.06 | 0.57 / 1.50 | 0.31 / 0.68 |
+| release | 0.10 / 0.16 | 0.10 / 0.15 | 0.06 / 0.10 | 0.04 / 0.04 |
+| unmask | 0.01 / 0.03 | 0.01 / 0.14 | 0.46 / 0.76 | 0.22 / 0.59 |
+| build | 0.02 / 0.04 | 0.03 / 0.04 | 0.98 / 1.51 | 0.67 / 0.94 |
+| store | 0.03 / 0.07 | 0.04 / 0.06 | 0.01 / 0.02 | 0.01 / 0.01 |
+| replicate | 0.02 / 0.03 | 0.02 / 0.03 | 0.31 / 0.49 | 0.22 / 0.29 |
+| announce | 0.05 / 0.06 | 0.05 / 0.07 | **9.81 / 108.9** | 0.01 / 0.02 |
 
-**`large_blocks` misses its CPU goal, and 4a367f8 is slower than 0.2.0.** The aggregators take 0.41 of the 0.557 s per update. The leader's
-steps take about 3.3 s. The delay lies in `announce`, between the durable version and the first client that accepts its manifest.
+**At 4a367f8 `large_blocks` was slower than 0.2.0, and I did not find the cause.** The leader's steps took about 3.3 s. The delay lay in
+`announce`, between the durable version and the first client that accepts its manifest, so it may be the aggregators', the emulator's or the
+machine's. I did not keep that run's logs.
+
+I then ran f74d357, which adds [the upload queue](tenfold-real-scale.md), alone on a second machine of the same size, and sampled the system every 8 s.
+
+- The delay did not recur. The commit and the host's load both changed, so the run does not show that the queue removed it.
+- **The CPU goal is still missed, at 0.314 s:** 0.22 s in the aggregators, 0.05 s in the coordinators and 0.04 s in the key holders.
+- Most of the fall from 0.557 s is probably the machine's: the coordinators, the key holders and the fleet also fell by 30 to 35%, and the
+  aggregators by 46%. For the same reason, 0.314 s is not comparable with the 0.483 s of 0.2.0.
+- The machine used at most 6 of its 32 cores during the rounds, and TCP at most 229 MB. The spools kept up to 11.8 GB of dirty pages, and
+  the aggregators wrote 32 GB. Writeback on a slow disk is therefore my first guess for the delay, and it is untested.
+
+`wide` did not run again after the upload queue.
