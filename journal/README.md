@@ -91,6 +91,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [What delays a round of 2,200 phones](wide-critical-path.md) |
 |  | [Scaling out the aggregators, and what breaks at ten times the phones](scaling.md) |
 |  | [The first masked run of the main job](main-job.md) |
+|  | [The four runs on separate machines, with noise](release-runs.md) |
 |  | [The README's job on real input](real-input.md) |
 |  | [Three collapses under 20,000 clients](overload.md) |
 |  | [20,000 phones on one machine](fleet-scale.md) |

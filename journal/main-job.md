@@ -1,6 +1,6 @@
 # The first masked run of the main job
 
-At commit 6bf1158, on 28 server cores and eight fleet hosts with 8 each. [docs/performance.md](../docs/performance.md) has the figures.
+At commit 6bf1158, on 28 server cores and eight fleet hosts with 8 each. [release-runs.md](release-runs.md) has the next run.
 The bytes met their goals: 167 kB down per update, against about 1 MB before. The ratio did not: 1.086 = 1.013 / 0.933, where plain updates gave 1.062.
 
 | Observation | Known |

@@ -17,7 +17,7 @@ def run_demo(
     ] = "HuggingFaceTB/SmolLM2-135M-Instruct",
     rounds: Annotated[int, typer.Option(min=1, max=1000)] = 10,
 ) -> None:
-    """Fine-tune a small chat model on a local cluster and emulated clients, in two to three minutes."""
+    """Fine-tune a small chat model on a local cluster and emulated clients, in about three minutes."""
     require_extra("demo", "chitchat_dataset")
     require_extra("demo", "transformers")
     from fedlap.cli.display import open_progress_display

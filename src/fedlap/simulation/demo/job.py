@@ -1,4 +1,4 @@
-"""A real fine-tuning job that fits two to four cores and two to three minutes."""
+"""A real fine-tuning job that fits two to four cores and about three minutes."""
 
 import os
 import shutil
