@@ -21,7 +21,7 @@ The plan was one frozen commit. Two runs failed on their first attempt and neede
 | `tenfold_real_scale` collapsed in round 2 | TCP memory, evictions of busy aggregators, and full disks | [A queue for uploads](tenfold-real-scale.md) |
 | In `real_scale`, the kill of one of two aggregators made two leaders resign, and the commit took 69 s. Two more resigned later | A leader resigns when it seems cut off from the aggregators. That test waited about a second whatever the round's length, and the only live aggregator was busy with the repeated uploads | It follows the stall timeout (7c77eed) |
 
-None of the three appeared in the deterministic simulation or in a scenario on one machine: each needs seconds of real copying.
+No test or smaller scenario had shown any of the three.
 
 ## Where the main job's updates go
 
@@ -66,6 +66,17 @@ log line; the cause is unknown.
 
 `large_blocks` ran once more at the final code, on another machine with 32 cores: ratio 1.093, 0.46 CPU seconds per update, and an `announce` step of at most 0.03 s. `real_training` measured 1.107 and 1.424 on a shared machine. In the second run a client alone needed 4.6 s for the steps that had been
 measured at T = 3.5 s, and 2.8 s against 3.3 s in the first. Clients trained 95% of the time in both, so it needs a dedicated machine.
+
+## The scenarios on one machine
+
+| Commit | Runs | Not met |
+|---|---|---|
+| 531f46c | `aggregator_slice`: 1.080, against 1.398 at 364cd10 | CPU 0.49 s per update (0.80 before): aggregators 0.30, coordinators 0.12, key holders 0.075. Idle servers use 0.2 cores |
+| b5be368 | `uniform`, `realistic`, `few_examples`, `hard_fleet`, `faults` three times, `partial_faults` | The restart of all servers takes 14 s on 8 cores, and 10.6 s on 32 |
+| 414a323 | The fixed cohort, overlap and compression, the other fleets, and `hard_fleet` again: 1.127 | |
+| c4293c3 | `lossy_links`, on two machines | |
+
+Two later seeds of `faults` measured 1.074 and 1.075, with longest rounds of 14.5 and 14.8 s. [release-benchmarks.md](release-benchmarks.md) has `wide` and `large_blocks`.
 
 ## Next
 
