@@ -1,14 +1,12 @@
 """Masked uploads on real aggregators, with a real key holder."""
 
 import asyncio
-import os
 
 import numpy as np
 import pytest
 
-from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, compute_check_digest
+from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, compute_check_digest, get_sum_offset
 from fedlap.aggregator.upload.rounds import OpenRound
-from fedlap.aggregator.upload.spool import Spool
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.server import run_key_holder
@@ -17,7 +15,13 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.runtime.key_holders import KeyHolderClient
 from tests.coordinator.fleet import run_tasks
-from tests.support.aggregators import list_spool_files, run_aggregators, start_stalled_upload
+from tests.support.aggregators import (
+    find_spool_file,
+    flip_bit,
+    list_spool_files,
+    run_aggregators,
+    start_stalled_upload,
+)
 from tests.support.cluster import wait_until
 
 PARAMETER_COUNT = 600_001
@@ -149,22 +153,11 @@ async def test_the_key_holders_get_a_hint_while_the_body_is_arriving(leader, mon
     assert await wait_until(lambda: list_offered_ids(leader)) == ["client-0"]
 
 
-def test_a_reused_spool_file_has_lost_its_envelope_and_no_file_outlives_the_job(tmp_path):
-    spool = Spool(tmp_path, 0)
-    spool.set_retention(True)
-    file = spool.acquire_file(10_000)
-    file.write(b"x" * 10_000)
-    spool.retain_file(file, 10_000)
-    assert os.pread(file.fileno(), PREFIX_SIZE_BYTES, 0) == bytes(PREFIX_SIZE_BYTES)
-    assert spool.acquire_file(10_000) is file
-    spool.retain_file(file, 10_000)
-    other_files = [spool.acquire_file(5_000) for _ in range(2)]
-    assert file.closed
-    spool.retain_file(other_files[0], 5_000)
-    (idle_file,) = spool.set_retention(False)
-    idle_file.close()
-    spool.retain_file(other_files[1], 5_000)
-    assert not list_spool_files(tmp_path)
+async def test_no_spool_file_outlives_its_round(leader, tmp_path):
+    await leader.send_upload("client-0", 1, leader.create_masked_payload("client-0", 1, DELTA))
+    assert len(list_spool_files(tmp_path)) == 1
+    await leader.commit_version(await leader.freeze_round(1), np.zeros_like(DELTA))
+    await wait_until(lambda: not list_spool_files(tmp_path))
 
 
 async def test_an_update_on_two_aggregators_shows_the_key_holders_one_set_of_sums(leader, monkeypatch):
@@ -185,3 +178,30 @@ async def test_an_update_on_two_aggregators_shows_the_key_holders_one_set_of_sum
 
     await wait_until(are_all_offered)
     assert len(set(queries)) == len({query.seed for query in queries}) == 2
+
+
+@pytest.mark.parametrize("offset", [6, get_sum_offset(10, 16), 100_001])
+async def test_a_damaged_update_is_dropped_and_accepted_again(leader, offset):
+    payloads = [leader.create_masked_payload(f"client-{index}", 1, DELTA) for index in range(2)]
+
+    async def seal_both_updates():
+        for index, payload in enumerate(payloads):
+            assert (await leader.send_upload(f"client-{index}", 1, payload)).status == "received"
+
+        async def are_all_offered():
+            return len(await list_offered_ids(leader)) == 2
+
+        await wait_until(are_all_offered)
+        await leader.select_updates(seal := await leader.freeze_round(1))
+        return seal
+
+    seal = await seal_both_updates()
+    flip_bit(find_spool_file(leader.directory, payloads[0]), offset)
+    with pytest.raises(UnavailableError, match="damaged"):
+        await leader.reduce_sums(seal)
+    assert await list_offered_ids(leader) == ["client-1"]
+    with pytest.raises(UnavailableError, match="disk damaged the upload"):
+        await leader.send_upload("client-0", 1, payloads[0])
+    sums = await leader.reduce_sums(await seal_both_updates())
+    leader.scheme.fold_updates(expected := np.zeros_like(sums), 0, payloads)
+    np.testing.assert_array_equal(sums, expected)

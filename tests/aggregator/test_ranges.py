@@ -61,8 +61,7 @@ async def test_concurrent_overlapping_writes_store_the_payload_and_their_number_
             start: memoryview(payload)[start : start + generator.randrange(1000, 3000)] for start in starts
         }
         await asyncio.gather(*(asyncio.to_thread(upload.write, *piece) for piece in pieces.items()))
-        with upload.map_payload() as stored:
-            assert (stored[:], upload.held_ranges, upload.contribution.digest) == (payload, (), upload.digest)
+        assert (upload[:], upload.held_ranges, upload.contribution.digest) == (payload, (), upload.digest)
         upload.close()
     upload = create_upload()
     for index in range(MAX_HELD_RANGES):

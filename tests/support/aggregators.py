@@ -5,6 +5,7 @@ import collections
 import contextlib
 import functools
 import itertools
+import os
 import secrets
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -439,3 +440,19 @@ def list_spool_files(directory: Path) -> list[str]:
         with contextlib.suppress(OSError):
             targets.append(str(path.readlink()))
     return [target for target in targets if str(directory) in target and target.endswith("(deleted)")]
+
+
+def find_spool_file(directory: Path, payload: bytes) -> Path:
+    """Return a path that opens the unlinked file under `directory` which begins like `payload`."""
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(OSError):
+            if str(directory) in (target := str(path.readlink())) and target.endswith("(deleted)"):
+                with path.open("rb") as file:
+                    if file.read(4096) == payload[:4096]:
+                        return path
+    raise AssertionError("no spool file begins like the payload")
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    with path.open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 4]), offset)

@@ -103,7 +103,6 @@ VARIANTS = {
         f"fold-threads-{count}": functools.partial(setattr, aggregator_server, "_MAX_FOLD_THREADS", count)
         for count in (1, 2, 4)
     },
-    "no-file-reuse": lambda: setattr(spool.Spool, "retain_file", lambda _, file, size_bytes: file.close()),
     "aiohttp": lambda: use_aiohttp(False),
     "aiohttp-low-water-mark": lambda: use_aiohttp(True),
     "no-low-water-mark": lambda: setattr(transfers.Reception, "_set_low_water_mark", lambda *_: None),

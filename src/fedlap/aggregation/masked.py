@@ -12,7 +12,7 @@ from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, ge
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.aggregation.statistics import decode_losses
-from fedlap.codec.kernels import Buffer, Floats
+from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.ring import add_words, centre_words, get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError
@@ -124,12 +124,15 @@ class MaskedScheme:
             raise InvalidUpdateError("size", f"no update of {parameter_count} values has {size_bytes} bytes")
         return _MaskedValidator(self._job, terms, size_bytes, self.count_sums(parameter_count))
 
-    def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Buffer], sign: int = 1) -> None:
-        ring_bits = self._masking.ring_bits
+    def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Sliceable], sign: int = 1) -> None:
+        ring_bits, parts = self._masking.ring_bits, []
         for payload in payloads:
-            if (count := MaskedHeader.parse(payload).sum_count - start) > 0:
-                packed = np.frombuffer(payload, np.uint8, offset=get_sum_offset(start, ring_bits))
-                add_words(sums[:count], packed, ring_bits, sign)
+            stop = min(MaskedHeader.parse(payload[: layout.HEADER_SIZE_BYTES]).sum_count, start + sums.size)
+            if stop > start:
+                extent = slice(get_sum_offset(start, ring_bits), get_sum_offset(stop, ring_bits))
+                parts.append((sums[: stop - start], payload[extent]))
+        for part_sums, packed in parts:
+            add_words(part_sums, packed, ring_bits, sign)
 
     def unmask_round(
         self, round_number: int, contributions: Collection[Contribution], sums: Sums, mask_sums: Sums

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedlap.aggregation.scheme import Sums, UpdateEncoder, UpdateMetadata, UpdateTerms
 from fedlap.codec import fold, update
-from fedlap.codec.kernels import Buffer, Floats
+from fedlap.codec.kernels import Floats, Sliceable
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.manifest import Contribution
 
@@ -72,7 +72,7 @@ class PlainScheme:
         parameter_count = self._job.count_parameters(terms.round)
         return _PlainValidator(self._job, parameter_count, terms.base_digest, size_bytes)
 
-    def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Buffer], sign: int = 1) -> None:
+    def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Sliceable], sign: int = 1) -> None:
         fold.fold_updates(sums, start, payloads, self._fraction_bits, sign)
 
     def finalise_mean(self, sums: Sums, total_weight: int) -> Floats:

@@ -11,7 +11,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.codec.kernels import Buffer, Floats
+from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.manifest import Contribution
 
@@ -103,5 +103,8 @@ class AggregationScheme(Protocol):
 
     def create_validator(self, terms: UpdateTerms, size_bytes: int) -> PayloadValidator: ...
 
-    def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Buffer], sign: int = 1) -> None:
-        """Add `sign` times each payload to `sums`. `start` is a multiple of UPDATE_CHUNK_PARAMETERS."""
+    def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Sliceable], sign: int = 1) -> None:
+        """Add `sign` times each payload to `sums`. `start` is a multiple of UPDATE_CHUNK_PARAMETERS.
+
+        Only the header and the bytes of these sums are sliced. If a slice raises, `sums` is unchanged.
+        """

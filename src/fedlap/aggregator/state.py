@@ -37,7 +37,7 @@ class AggregatorState:
         """Answers late uploads of the job before the current one."""
         self.rounds: dict[int, OpenRound] = {}
         self.fence = SealFence()
-        self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes)
+        self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes, self._renew_incarnation)
         self.load = LoadMeter()
         self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
@@ -98,6 +98,12 @@ class AggregatorState:
     def close(self) -> None:
         self._update_rounds(None, ())
 
+    def _renew_incarnation(self) -> None:
+        """As after a restart, the leader forgets the offers, and clients ask whether their update is held."""
+        self.incarnation = secrets.token_hex(8)
+        self.fence.abort_seal()
+        self.changed.notify()
+
     async def _load_catalog(self, job: JobView) -> JobCatalog:
         # A cancelled request leaves its progress in _loading_catalog.
         catalog = self._loading_catalog
@@ -117,9 +123,8 @@ class AggregatorState:
             if catalog is not self.catalog or number not in open_rounds:
                 self._round_tasks.pop(number).cancel()
                 self.rounds.pop(number).close()
-        is_masked = catalog is not None and catalog.job.masking is not None
-        for file in self.spool.set_retention(is_masked and bool(open_rounds)):
-            asyncio.get_running_loop().run_in_executor(None, file.close)
+        if catalog is not self.catalog:
+            self.spool.peak_bytes = 0
         if catalog is None:
             return
         for number in set(open_rounds) - set(self.rounds):

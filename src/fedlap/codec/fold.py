@@ -8,9 +8,10 @@ import numpy as np
 
 from fedlap.codec.floats import widen_bfloat16
 from fedlap.codec.kernels import (
-    Buffer,
+    Bytes,
     Floats,
     Integers,
+    Sliceable,
     compile_inline,
     compile_kernel,
     get_address,
@@ -19,7 +20,13 @@ from fedlap.codec.kernels import (
 )
 from fedlap.codec.quantiser import SCALE_SIZE_BYTES, count_groups, read_level
 from fedlap.codec.simd import GROUP_PARAMETERS, add_levels
-from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError, compute_update_size, parse_header
+from fedlap.codec.update import (
+    HEADER_SIZE_BYTES,
+    UPDATE_CHUNK_PARAMETERS,
+    InvalidUpdateError,
+    compute_update_size,
+    parse_header,
+)
 from fedlap.protocol.job import JobDescriptor
 
 RANGE_ALIGNMENT = UPDATE_CHUNK_PARAMETERS
@@ -106,25 +113,30 @@ def _fold_range(
 
 
 def fold_updates(
-    accumulator: Integers, start: int, payloads: Sequence[Buffer], fraction_bits: int, sign: int = 1
+    accumulator: Integers, start: int, payloads: Sequence[Sliceable], fraction_bits: int, sign: int = 1
 ) -> None:
-    """Add `sign` times each validated payload to `accumulator`, the sums of parameters from `start` on."""
+    """Add `sign` times each validated payload to `accumulator`, the sums of parameters from `start` on.
+
+    Only the header and the chunks of these parameters are sliced, and all before any sum changes.
+    """
     if start < 0 or start % RANGE_ALIGNMENT:
         raise ValueError(f"start ({start}) is not a non-negative multiple of {RANGE_ALIGNMENT}")
     if accumulator.dtype != np.int64 or accumulator.ndim != 1 or not accumulator.flags.carray:
         raise ValueError("accumulator is not a flat, contiguous, writable int64 array")
-    batches: dict[tuple[int, int], list[tuple[Buffer, int]]] = {}
+    batches: dict[tuple[int, int], list[tuple[Bytes, int]]] = {}
     for payload in payloads:
-        header = parse_header(payload)
+        header = parse_header(payload[:HEADER_SIZE_BYTES])
         is_complete = len(payload) == compute_update_size(header.parameter_count, header.bits)
         if not is_complete or start + accumulator.size > header.parameter_count:
             raise InvalidUpdateError("size", f"payload does not cover {start} + {accumulator.size} values")
-        batches.setdefault((header.bits, header.parameter_count), []).append((payload, sign * header.weight))
+        stop = min(start + accumulator.size + -accumulator.size % RANGE_ALIGNMENT, header.parameter_count)
+        extent = slice(compute_update_size(start, header.bits), compute_update_size(stop, header.bits))
+        # The array pins its buffer while the kernel reads it by address.
+        chunks = np.frombuffer(payload[extent], np.uint8)
+        batches.setdefault((header.bits, header.parameter_count), []).append((chunks, sign * header.weight))
     for (bits, parameter_count), batch in batches.items():
         batch += [(batch[0][0], 0)] * (-len(batch) % _PASS_UPDATES)
-        # The arrays pin their buffers while the kernel reads them by address.
-        arrays = [np.frombuffer(payload, np.uint8) for payload, _ in batch]
-        addresses = np.array([array.ctypes.data for array in arrays]) + compute_update_size(start, bits)
+        addresses = np.array([chunks.ctypes.data for chunks, _ in batch])
         weights = np.array([weight for _, weight in batch], np.int64)
         _fold_range(accumulator, addresses, weights, parameter_count - start, bits, 2.0**fraction_bits)
 

@@ -10,7 +10,7 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from mmap import mmap
-from typing import Any, TypeVar, cast
+from typing import Any, Protocol, TypeVar, cast
 
 import numba
 import numpy as np
@@ -30,6 +30,14 @@ _FunctionT = TypeVar("_FunctionT", bound=Callable[..., Any])
 _ScalarT = TypeVar("_ScalarT", bound=np.generic)
 
 logger = logging.getLogger(__name__)
+
+
+class Sliceable(Protocol):
+    """A Buffer, or bytes that are read on demand."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, extent: slice, /) -> Buffer: ...
 
 
 class _OptionalCache(FunctionCache):

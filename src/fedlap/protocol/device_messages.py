@@ -115,7 +115,7 @@ class AggregatorAddress(Message, frozen=True):
     node_id: Identifier
     url: str
     incarnation: str
-    """Changes at every start. An update that an absent incarnation received must be sent again."""
+    """Changes when updates are lost. One that an absent incarnation received must be sent again."""
     is_draining: bool = False
     """Keeps the updates that it has, but takes no new ones."""
     weight: Annotated[float, msgspec.Meta(gt=0)] = 1.0

@@ -2,7 +2,7 @@
 
     idle --freeze--> frozen --select--> selected
       ^                 |                  |
-      +-----------------+------------------+  unfreeze, a higher epoch, or the round closes
+      +-----------------+------------------+  unfreeze, abort, a higher epoch, or the round closes
 
 A freeze with a higher (epoch, attempt) replaces the current seal in any state.
 """
@@ -59,6 +59,10 @@ class SealFence:
         if (label.epoch, label.attempt) < self._highest:
             raise self._create_fenced_error(label)
         self._reset_seal(label.epoch, label.attempt)
+
+    def abort_seal(self) -> None:
+        """End the current seal, whose candidates may no longer be held."""
+        self._reset_seal(*self._highest)
 
     def observe_view(self, epoch: int, job_id: str | None, open_rounds: Collection[int]) -> None:
         """End a seal of a lower epoch or of a round that is no longer open."""

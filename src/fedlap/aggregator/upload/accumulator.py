@@ -2,25 +2,26 @@
 
 Integer addition is exact and invertible, so a segment can fold the validated prefix of an upload that is
 still arriving, and subtract it if the seal does not select it. See journal/aggregator-fold.md.
+Every byte that is added or subtracted is verified, so the sums are always those of the recorded uploads.
 """
 
-import contextlib
-import itertools
 import threading
 from collections.abc import Collection
 
 import numpy as np
 
 from fedlap.aggregation.scheme import AggregationScheme, Sums
+from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.spool import SpooledUpload
+from fedlap.protocol.errors import UnavailableError
 
-# Small segments let a small block fold in parallel and before its uploads end; large ones cost fewer mmaps.
+# Small segments let a small block fold in parallel and before its uploads end; large ones cost fewer reads.
 _SEGMENT_SIZES = (2**18, 2**19, 2**20, 2**21)
 _MAX_SEGMENT_COUNT = 8
 FOLD_BATCH_SIZE = 32
 """Uploads per pass over a segment."""
-# Per thread. Mapped pages count as resident memory, and the kernel maps up to 2 MiB around each access.
-_MAX_MAPPED_UPLOADS = 8
+# Each thread holds one segment's bytes of this many uploads in memory.
+_MAX_BUFFERED_UPLOADS = 8
 _MIN_BATCH_SIZE = 4
 
 UploadSet = frozenset[SpooledUpload]
@@ -38,13 +39,17 @@ class Segment:
         self._lock = threading.Lock()
 
     def set_uploads(self, uploads: UploadSet) -> None:
+        """Uploads whose file is damaged get an `error`, and are left out."""
         with self._lock:
             self._update_sums(uploads)
 
     def read_sums(self, uploads: UploadSet, start: int, stop: int) -> Sums:
         """Return a copy of the sum of exactly `uploads`, whatever other threads fold meanwhile."""
         with self._lock:
-            return self._update_sums(uploads)[start - self.start : stop - self.start].copy()
+            sums = self._update_sums(uploads)
+            if lost_count := len(uploads) - len(self.uploads):
+                raise UnavailableError(f"{lost_count} selected updates are damaged on this aggregator's disk")
+            return sums[start - self.start : stop - self.start].copy()
 
     def _update_sums(self, uploads: UploadSet) -> Sums:
         if uploads is self.uploads and self._sums is not None:
@@ -52,25 +57,33 @@ class Segment:
         # A fold that fails midway leaves the segment empty.
         sums, self._sums = self._sums, None
         missing, surplus = uploads - self.uploads, self.uploads - uploads
-        try:
-            if sums is None or len(missing) + len(surplus) > len(uploads):
-                # np.zeros would fault twice per page, because the fold reads before it writes.
-                sums = np.full(self.stop - self.start, 0, self._scheme.sum_dtype)
-                missing, surplus = uploads, frozenset()
-            self._fold_uploads(sums, surplus, -1)
-            self._fold_uploads(sums, missing, +1)
-        except BaseException:
-            self.uploads = frozenset()
-            raise
-        self._sums, self.uploads = sums, uploads
+        self.uploads = frozenset()
+        is_rebuild_cheaper = len(missing) + len(surplus) > len(uploads)
+        if sums is None or is_rebuild_cheaper or not self._subtract_uploads(sums, surplus):
+            # np.zeros would fault twice per page, because the fold reads before it writes.
+            sums, missing = np.full(self.stop - self.start, 0, self._scheme.sum_dtype), uploads
+        damaged = self._fold_uploads(sums, missing, +1)
+        self._sums, self.uploads = sums, uploads - damaged if damaged else uploads
         return sums
 
-    def _fold_uploads(self, sums: Sums, uploads: Collection[SpooledUpload], sign: int) -> None:
-        remaining = iter(uploads)
-        while batch := list(itertools.islice(remaining, _MAX_MAPPED_UPLOADS)):
-            with contextlib.ExitStack() as stack:
-                payloads = [stack.enter_context(upload.map_payload()) for upload in batch]
-                self._scheme.fold_updates(sums, self.start, payloads, sign)
+    def _subtract_uploads(self, sums: Sums, uploads: UploadSet) -> bool:
+        """Return False if `sums` still contains one of `uploads`, because its file is damaged or deleted."""
+        try:
+            return not self._fold_uploads(sums, uploads, -1)
+        except UnavailableError:
+            return False
+
+    def _fold_uploads(self, sums: Sums, uploads: UploadSet, sign: int) -> UploadSet:
+        """Return the uploads that were skipped, because they have failed."""
+        remaining, skipped = list(uploads), set[SpooledUpload]()
+        while batch := remaining[-_MAX_BUFFERED_UPLOADS:]:
+            del remaining[-_MAX_BUFFERED_UPLOADS:]
+            try:
+                self._scheme.fold_updates(sums, self.start, batch, sign)
+            except SpoolCorruptionError:
+                skipped.update(upload for upload in batch if upload.error is not None)
+                remaining += [upload for upload in batch if upload not in skipped]
+        return frozenset(skipped)
 
 
 def create_segments(sum_count: int, scheme: AggregationScheme) -> list[Segment]:

@@ -14,6 +14,7 @@ from fedlap.aggregation import create_scheme
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import UploadSet, create_segments, plan_fold
+from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, Spool, SpooledUpload
 from fedlap.codec.update import InvalidUpdateError
@@ -56,11 +57,13 @@ class OpenRound:
         self.unchecked: dict[SpooledUpload, float] = {}
         """Complete masked uploads that await the key holders' verdict, with the time of their completion."""
         self.contributions: dict[str, Contribution] = {}
-        """Complete and valid updates by client_id, in arrival order. An entry never changes."""
+        """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
         self.credential_tags: dict[str, str] = {}
         """By update digest."""
         self.transfers: dict[str, dict[asyncio.Transport, range]] = {}
         """The connections on which each client's body is arriving, with their byte ranges."""
+        self.redirected_ids: set[str] = set()
+        """Clients whose upload was damaged here. Their next request is refused, so they try another disk."""
         self.refusal_counts: collections.Counter[str] = collections.Counter()
         self.selection_size = 0
         """The updates of all aggregators in the latest selection. It outlives the seal and its leader."""
@@ -129,6 +132,8 @@ class OpenRound:
 
     def record_validation(self, upload: SpooledUpload) -> None:
         """Admit `upload` or queue its range check if it is complete, or discard it if it failed."""
+        if isinstance(upload.error, SpoolCorruptionError):
+            self._drop_damaged_uploads()
         if self.uploads.get(upload.client_id) is not upload or upload.client_id in self.contributions:
             return
         if upload.error is not None:
@@ -141,7 +146,8 @@ class OpenRound:
 
     def record_verdicts(self, results: Iterable[tuple[SpooledUpload, CheckResult]]) -> None:
         for upload, result in results:
-            del self.unchecked[upload]
+            if self.unchecked.pop(upload, None) is None:
+                continue  # It was dropped during its range check.
             assert upload.contribution is not None
             if result.verdict == "accepted":
                 self.contributions[upload.client_id] = upload.contribution
@@ -161,14 +167,17 @@ class OpenRound:
         if client_ids is not self._selection[0]:
             self._selection = (client_ids, frozenset(self.uploads[client_id] for client_id in client_ids))
         loop, size = asyncio.get_running_loop(), self._segments[0].stop
-        pieces = await asyncio.gather(
-            *(
-                loop.run_in_executor(
-                    self._executor, segment.read_sums, self._selection[1], max(start, segment.start), stop
-                )
-                for segment in self._segments[start // size : (stop - 1) // size + 1]
+        reads = [
+            loop.run_in_executor(
+                self._executor, segment.read_sums, self._selection[1], max(start, segment.start), stop
             )
-        )
+            for segment in self._segments[start // size : (stop - 1) // size + 1]
+        ]
+        try:
+            pieces = await asyncio.gather(*reads)
+        except UnavailableError:
+            self._drop_damaged_uploads()
+            raise
         return pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
 
     async def fold_continuously(self, is_frozen: Callable[[], bool]) -> None:
@@ -194,10 +203,21 @@ class OpenRound:
                     except (OSError, MemoryError):
                         # The segment is now empty, and the next pass or the seal folds it again.
                         logger.exception("fold failed", extra={"round": self.number})
+                    self._drop_damaged_uploads()
             else:
                 # No segment contains these any more, and no later plan includes them.
                 self._delete_uploads(discarded)
                 del self._discarded[: len(discarded)]
+
+    def drop_uploads(self, uploads: Collection[SpooledUpload]) -> None:
+        """Discard `uploads` even if they are complete, and have their clients send them again."""
+        for upload in uploads:
+            self.contributions.pop(upload.client_id, None)
+            self.unchecked.pop(upload, None)
+            self._discard_upload(upload)
+        if any(upload.contribution is not None for upload in uploads):
+            self._verdicts_recorded.notify()
+            self._spool.report_lost_updates()
 
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""
@@ -211,6 +231,16 @@ class OpenRound:
         self.unchecked.clear()
         self._verdicts_recorded.notify()
         self._delete_uploads(uploads)
+
+    def _drop_damaged_uploads(self) -> None:
+        damaged = [item for item in self.uploads.values() if isinstance(item.error, SpoolCorruptionError)]
+        for upload in damaged:
+            logger.error(
+                "the upload of %s to round %d is dropped: %s", upload.client_id, self.number, upload.error
+            )
+            self.redirected_ids.add(upload.client_id)
+        self._spool.corrupt_count += len(damaged)
+        self.drop_uploads(damaged)
 
     def _discard_upload(self, upload: SpooledUpload) -> None:
         upload.is_discarded = True

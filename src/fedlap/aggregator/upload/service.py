@@ -147,6 +147,9 @@ class UploadService:
         if upload := open_round.uploads.get(ticket.client_id):
             # The connection that delivered its last bytes may have been lost.
             open_round.record_validation(upload)
+        if ticket.client_id in open_round.redirected_ids:
+            open_round.redirected_ids.remove(ticket.client_id)
+            raise UnavailableError("this aggregator's disk damaged the upload", RETRY_AFTER_SECONDS)
         # A complete upload is never replaced.
         if upload and (upload.is_discarded or (upload.digest != digest and upload.contribution is None)):
             upload = None
@@ -160,13 +163,13 @@ class UploadService:
         if upload is not None and upload.contribution is not None:
             open_round.record_validation(upload)
             await open_round.wait_for_verdicts([upload], _VERDICT_WAIT_SECONDS)
-            if upload.error is None:
+            if upload.error is None and not upload.is_discarded:
                 message = None if upload.digest == digest else "an earlier update of this client is held"
                 return UploadReply("received", incarnation, message=message)
-            if upload.digest == digest:
+            if upload.digest == digest and isinstance(upload.error, InvalidUpdateError):
                 raise upload.error
         reply = UploadReply("partial", incarnation, retry_after_seconds=is_deferred * RETRY_AFTER_SECONDS)
-        if upload is None or upload.is_discarded:
+        if upload is None or upload.is_discarded or upload.error is not None:
             return reply
         return replace(reply, offset=upload.received_bytes, held_ranges=upload.held_ranges)
 
@@ -207,6 +210,7 @@ class UploadService:
         finally:
             self._metrics.upload_bytes.inc(offset - extent.start)
         if isinstance(upload.error, OSError):
+            open_round.redirected_ids.discard(upload.client_id)
             logger.warning("spool write failed", extra={"error": str(upload.error)})
             self._count_refusal("overloaded")
             raise UnavailableError(f"the spool failed: {upload.error.strerror}", RETRY_AFTER_SECONDS)

@@ -1,42 +1,50 @@
 """Uploads in unlinked files. Nothing of an update survives its round or the process."""
 
+import collections
 import contextlib
+import errno
 import hashlib
-import mmap
 import os
 import tempfile
 import threading
+import zlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import PayloadValidator
-from fedlap.codec.update import InvalidUpdateError
+from fedlap.aggregator.upload.checksums import ChecksummedRange, PrefixChecksums, SpoolCorruptionError
+from fedlap.codec.update import HEADER_SIZE_BYTES, InvalidUpdateError
 from fedlap.protocol.errors import InvalidInputError, UnavailableError
 from fedlap.protocol.manifest import Contribution
 
 RETRY_AFTER_SECONDS = 1.0
 MAX_HELD_RANGES = 64
 _READ_BACK_BYTES = 2**19
-_ZERO_PAGE = memoryview(bytes(mmap.PAGESIZE))
+_MAX_HELD_WRITE_COUNT = 1024
 
 
 class Spool:
     """The budget of spooled bytes. An upload reserves its whole size, so an admitted one can finish.
 
-    The files of masked uploads are reused, because overwriting cached pages costs a fraction of
-    allocating them. The methods that handle files block and are thread-safe.
+    The methods that handle files block and are thread-safe.
     """
 
-    def __init__(self, directory: Path, limit_bytes: int) -> None:
+    def __init__(
+        self, directory: Path, limit_bytes: int, report_lost_updates: Callable[[], None] = lambda: None
+    ) -> None:
         self.limit_bytes = limit_bytes
         self.reserved_bytes = 0
         self.peak_bytes = 0
-        """The highest reserved_bytes of this job. Idle files keep that much of the disk."""
+        """The highest reserved_bytes of this job."""
+        self.allocated_bytes = 0
+        """The size of the files that exist."""
+        self.corrupt_count = 0
+        """Uploads that were dropped because their file was damaged."""
+        self.report_lost_updates = report_lost_updates
+        """Call it on the event loop after dropping updates whose clients may have been told "received"."""
         self._directory = directory
-        self._idle_files: dict[int, list[BinaryIO]] = {}
-        """By size. No list is empty."""
-        self._is_retaining = False
         self._lock = threading.Lock()
 
     def has_capacity(self, size_bytes: int) -> bool:
@@ -46,48 +54,22 @@ class Spool:
         self.reserved_bytes += size_bytes
         self.peak_bytes = max(self.peak_bytes, self.reserved_bytes)
 
-    def acquire_file(self, size_bytes: int) -> BinaryIO:
-        """Return a file of `size_bytes`. New files replace idle ones, which therefore take no extra space."""
-        surplus_bytes = 0
-        with contextlib.ExitStack() as surplus_files, self._lock:
-            if size_bytes in self._idle_files:
-                return self._pop_idle_file(size_bytes)
-            while self._idle_files and surplus_bytes < size_bytes:
-                idle_size_bytes = next(iter(self._idle_files))
-                surplus_files.enter_context(self._pop_idle_file(idle_size_bytes))
-                surplus_bytes += idle_size_bytes
+    def create_file(self, size_bytes: int) -> BinaryIO:
         with contextlib.ExitStack() as stack:
             file = stack.enter_context(tempfile.TemporaryFile(buffering=0, dir=self._directory))
             # A full disk refuses the upload now, instead of failing all uploads near their ends.
             os.posix_fallocate(file.fileno(), 0, size_bytes)
             stack.pop_all()
-        return file
-
-    def retain_file(self, file: BinaryIO, size_bytes: int) -> None:
-        """Keep the file of a masked upload for reuse. Without its envelope, the rest is random bytes."""
-        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
-            stack.enter_context(file)
-            os.pwrite(file.fileno(), _ZERO_PAGE[:size_bytes], 0)
-            with self._lock:
-                if self._is_retaining:
-                    self._idle_files.setdefault(size_bytes, []).append(file)
-                    stack.pop_all()
-
-    def set_retention(self, is_retaining: bool) -> list[BinaryIO]:
-        """Return the idle files that the caller must close. This does not block."""
         with self._lock:
-            self._is_retaining = is_retaining
-            if is_retaining:
-                return []
-            idle_files, self._idle_files = self._idle_files, {}
-            self.peak_bytes = self.reserved_bytes
-        return [file for files in idle_files.values() for file in files]
-
-    def _pop_idle_file(self, size_bytes: int) -> BinaryIO:
-        file = self._idle_files[size_bytes].pop()
-        if not self._idle_files[size_bytes]:
-            del self._idle_files[size_bytes]
+            self.allocated_bytes += size_bytes
         return file
+
+    def delete_file(self, file: BinaryIO, size_bytes: int) -> None:
+        # The descriptor is closed even if this reports a failed writeback.
+        with contextlib.suppress(OSError):
+            file.close()
+        with self._lock:
+            self.allocated_bytes -= size_bytes
 
 
 class UploadClosedError(Exception):
@@ -97,7 +79,8 @@ class UploadClosedError(Exception):
 class SpooledUpload:
     """One payload. Its contiguous prefix is hashed and validated as it grows, and never changes.
 
-    `write`, `map_payload` and `close` block and are thread-safe. Attributes may be read from any thread.
+    A slice returns verified bytes of the prefix. Slicing, `write` and `close` block and are thread-safe.
+    Attributes may be read from any thread.
     """
 
     def __init__(
@@ -128,8 +111,35 @@ class SpooledUpload:
         self._spool = spool
         self._validator = validator
         self._hash = hashlib.sha256()
+        self._checksums = PrefixChecksums()
+        self._header = b""
+        self._held_writes: collections.deque[ChecksummedRange] = collections.deque()
+        """The latest writes beyond the prefix. They tell a damaged file from an invalid payload."""
         self._file: BinaryIO | None = None
         self._lock = threading.Lock()
+
+    def __len__(self) -> int:
+        return self.size_bytes
+
+    def __getitem__(self, extent: slice) -> bytes | memoryview:
+        """Raise SpoolCorruptionError, which also becomes `error`, or UnavailableError after `close`."""
+        start, stop, _ = extent.indices(self.size_bytes)
+        with self._lock:
+            if self._file is None:
+                raise UnavailableError("an update was deleted while it was being read")
+            if stop <= len(self._header):
+                return self._header[start:stop]
+            covering_range = self._checksums.get_covering_range(start, stop)
+            descriptor = os.dup(self._file.fileno())
+        try:
+            data = covering_range.read_verified(descriptor)
+        except SpoolCorruptionError as error:
+            # The traceback of the raised error would keep the bytes alive.
+            self.error = self.error or SpoolCorruptionError(*error.args)
+            raise
+        finally:
+            os.close(descriptor)
+        return data[start - covering_range.start : stop - covering_range.start]
 
     def write(self, offset: int, data: memoryview) -> None:
         """Store `data`, which starts at `offset`. Bytes of the prefix are skipped."""
@@ -142,43 +152,47 @@ class SpooledUpload:
                     self._store_bytes(offset + skipped_bytes, data[skipped_bytes:])
             except (InvalidUpdateError, OSError) as error:
                 # The traceback would keep `data` alive.
-                self.error = error.with_traceback(None)
+                self.error = (self._find_damaged_write() or error).with_traceback(None)
         if self.error is not None:
             raise UploadClosedError
-
-    def map_payload(self) -> mmap.mmap:
-        """Map the whole payload. Only the prefix has defined content."""
-        with self._lock:
-            if self._file is None:
-                raise UnavailableError("the round closed while its updates were being read")
-            return mmap.mmap(self._file.fileno(), self.size_bytes, access=mmap.ACCESS_READ)
 
     def close(self) -> None:
         with self._lock:
             self.is_discarded = True
             file, self._file = self._file, None
-        if file is not None and self.sampler is not None:
-            self._spool.retain_file(file, self.size_bytes)
-        elif file is not None:
-            file.close()
+        if file is not None:
+            self._spool.delete_file(file, self.size_bytes)
 
     def _store_bytes(self, offset: int, data: memoryview) -> None:
         if self._file is None:
-            self._file = self._spool.acquire_file(self.size_bytes)
+            self._file = self._spool.create_file(self.size_bytes)
         descriptor, written_bytes, stop = self._file.fileno(), 0, offset + len(data)
-        # Ending within a page of a reused file would read that page from the disk first.
-        padding_bytes = 0 if self.held_ranges else min(-stop % mmap.PAGESIZE, self.size_bytes - stop)
+        if self.held_ranges:
+            intact_writes = (item for item in self._held_writes if item.stop <= offset or stop <= item.start)
+            self._held_writes = collections.deque(intact_writes, _MAX_HELD_WRITE_COUNT)
         while written_bytes < len(data):
-            buffers = (data[written_bytes:], _ZERO_PAGE[:padding_bytes])
-            written_bytes += os.pwritev(descriptor, buffers, offset + written_bytes)
+            written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
         if offset > self.received_bytes:
             self._hold_range(offset, stop)
+            self._held_writes.append(ChecksummedRange(offset, stop, 0, zlib.crc32(data)))
             return
         self._extend_prefix(data)
         while self.held_ranges and self.held_ranges[0][0] <= self.received_bytes:
             while (size_bytes := min(self.held_ranges[0][1] - self.received_bytes, _READ_BACK_BYTES)) > 0:
-                self._extend_prefix(memoryview(os.pread(descriptor, size_bytes, self.received_bytes)))
+                if not (held_bytes := os.pread(descriptor, size_bytes, self.received_bytes)):
+                    raise SpoolCorruptionError(errno.EIO, f"a spool file ends at byte {self.received_bytes}")
+                self._extend_prefix(memoryview(held_bytes))
             self.held_ranges = self.held_ranges[1:]
+
+    def _find_damaged_write(self) -> SpoolCorruptionError | None:
+        """Held ranges are validated from the file, so the client may not be at fault for an error."""
+        try:
+            for item in self._held_writes:
+                assert self._file is not None
+                item.read_verified(self._file.fileno())
+        except SpoolCorruptionError as error:
+            return error
+        return None
 
     def _hold_range(self, start: int, stop: int) -> None:
         ranges = []
@@ -192,6 +206,8 @@ class SpooledUpload:
         self.held_ranges = tuple(sorted([*ranges, (start, stop)]))
 
     def _extend_prefix(self, data: memoryview) -> None:
+        self._checksums.extend_prefix(data)
+        self._header += data[: HEADER_SIZE_BYTES - len(self._header)]
         self._validator.feed(data)
         self._hash.update(data)
         if self.sampler is not None:
