@@ -80,3 +80,18 @@ async def test_no_rate_moves_the_provisional_block_further_than_the_clipped_upda
     change = convert_to_float32(bits, "bfloat16") - convert_to_float32(old_bits, "bfloat16")
     assert indices.size < PARAMETER_COUNT and not np.delete(change, indices).any()
     assert np.allclose(change[indices], delta[indices] / max(relative_rms, 1), rtol=0.02, atol=0.05 * max_rms)
+
+
+@pytest.mark.parametrize(("is_masked", "is_trained_only"), [(False, False), (True, False), (True, True)])
+async def test_update_is_unaffected_by_a_trainer_that_reuses_its_array(
+    tmp_path: Path, is_masked: bool, is_trained_only: bool
+) -> None:
+    masked = MaskedJob(PARAMETER_COUNT)
+    plain = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), masked.descriptor.layout)
+    delta = np.full(masked.trained.count if is_trained_only else PARAMETER_COUNT, 0.001, np.float32)
+    job = masked.descriptor if is_masked else plain
+    result, _, _ = await train_fixed_round(tmp_path, job, delta, is_trained_only)
+
+    delta[:] = 1  # The next round's working copy.
+
+    assert np.all(result.delta == np.float32(0.001))

@@ -24,7 +24,7 @@ class ModelLoadError(Exception):
 @dataclass(frozen=True)
 class RoundResult:
     delta: NDArray[np.float32]
-    """Trained working copy minus the block at the start of the round, flat."""
+    """Trained working copy minus the block at the start of the round, flat. The library copies it."""
     example_count: int
     """Distinct examples that the round trained on: the update's weight."""
     train_loss: float | None = None

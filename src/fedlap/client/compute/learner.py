@@ -134,7 +134,8 @@ class TrainerLearner:
         expected_size = trained.count if result.is_trained_only else trained.parameter_count
         if delta.size != expected_size:
             raise InvalidInputError(f"finish_round returned {delta.size} values, expected {expected_size}")
-        delta = delta if result.is_trained_only else trained.gather(delta)
+        # The trainer may reuse its array in the next round, while this round's update is still encoded.
+        delta = delta.copy() if result.is_trained_only or trained.is_whole_block else trained.gather(delta)
         # The minimum and the maximum propagate NaN, and need no temporary array.
         is_finite = all(
             map(math.isfinite, (result.train_loss or 0.0, delta.min(initial=0), delta.max(initial=0)))
