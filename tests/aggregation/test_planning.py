@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.budget import Origin, create_origin
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
-from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
@@ -175,3 +175,20 @@ def test_policy_noise_brings_a_guarantee_and_the_demo_policy_has_none():
     job = MaskedJob(10**6, policy=replace(DEMO_POLICY, min_noise=5.0))
     assert (job.masking.noise_multiplier, job.descriptor.guarantee.epsilon) == (5, 8)
     assert "No noise" in describe_privacy(MaskedJob(10**6).descriptor)
+
+
+def test_continuation_claims_no_epsilon_for_rounds_whose_keys_the_operator_held():
+    def continue_job(job_id, earlier_jobs, operator_holds_keys):
+        origin_id = earlier_jobs[-1].job_id
+        origin = create_origin(origin_id, [(job, "cancelled", 1) for job in earlier_jobs])
+        job = create_descriptor(job_id, first.spec, first.layout, f"{origin_id}@1")
+        return add_masking(job, PrivacyPolicy(), BLANK_KEY, 0, origin, operator_holds_keys)
+
+    first = MaskedJob(**MAIN_JOB, job_id="first").descriptor
+    pilot = continue_job("pilot", [first], operator_holds_keys=True)
+    moved = continue_job("moved", [first, pilot], operator_holds_keys=False)
+
+    assert "epsilon 8" in describe_privacy(pilot) and "operator holds" in describe_privacy(pilot)
+    assert "epsilon" not in describe_privacy(moved)
+    assert "epsilon" not in describe_privacy(continue_job("later", [first, pilot, moved], False))
+    assert "epsilon 8" in describe_privacy(continue_job("sibling", [pilot, first], False))

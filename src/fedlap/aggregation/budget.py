@@ -41,6 +41,14 @@ class Origin(NamedTuple):
                 cost += min(round_count + job.open_round_count, job.spec.rounds) * guarantee.mean_round_cost
         return min(inherited_costs) + cost
 
+    def has_operator_held_keys(self) -> bool:
+        """Return whether the operator could read the updates of this job, or of one that it continues."""
+        jobs = {job.job_id: job for job, _ in self.other_jobs}
+        job: JobDescriptor | None = self.job
+        while job and not (job.masking and job.masking.operator_holds_keys):
+            job = jobs.pop((job.origin or "").partition("@")[0], None)
+        return job is not None
+
 
 def create_origin(origin_id: str, jobs: Iterable[tuple[JobDescriptor, JobPhase, int]]) -> Origin:
     """`jobs` has the descriptor, the phase and the latest version of each of the service's jobs."""

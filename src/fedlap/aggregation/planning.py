@@ -67,6 +67,9 @@ def add_masking(
     guarantee, noise = (
         plan_guarantee(job, epsilon, enrolled_count, origin) if epsilon < math.inf else (None, 0.0)
     )
+    if guarantee and origin and origin.has_operator_held_keys() and not operator_holds_keys:
+        # The statement would otherwise lose the warning that limits the earlier rounds' guarantee.
+        guarantee = replace(guarantee, covers_origin=False)
     noise = max(noise, policy.min_noise)
     for ring_bits in _MIN_CLIP_LEVELS:
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
