@@ -7,12 +7,15 @@ import pytest
 import torch
 from safetensors.torch import load_file, save_file
 
+from fedlap import operations
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.history import SNAPSHOT_INTERVAL, list_version_blobs, rebuild_revision
 from fedlap.model.provenance import HISTORY_DIRECTORY_NAME, PROVENANCE_FILE_NAME, verify_export
 from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
+from fedlap.protocol.privacy import PLAIN_PRIVACY
 from tests.support.checkpoints import create_checkpoint
 from tests.support.imported_job import ImportedJob
+from tests.support.syncs import record_synced_inodes
 
 
 @pytest.fixture
@@ -141,3 +144,81 @@ def test_an_existing_directory_is_filled_in_place_and_its_parent_is_not_written(
         assert os.listdir(directory.parent) == ["mount"]
     assert verify_export(Path()).version == 3
     assert not [name for name in os.listdir() if name.startswith(".")]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "model-00001-of-00001.safetensors",
+        "model.safetensors.index.json",
+        "pytorch_model.bin",
+        "custom_generate/generate.py",
+        "LICENSE.safetensors",
+        ".hidden.safetensors",
+        f"{HISTORY_DIRECTORY_NAME}/{'0' * 64}",
+    ],
+)
+def test_verification_detects_any_added_file_but_documents(job, tmp_path, name):
+    directory = job.export_version(1, tmp_path / "export", include_history=True)
+    for document_name in ("README.md", "licence.txt", ".gitattributes", "loss.png"):
+        (directory / document_name).write_text("")
+    verify_export(directory)
+
+    (directory / name).parent.mkdir(exist_ok=True)
+    (directory / name).write_text("{}")
+    with pytest.raises(IntegrityError, match="is not part of job"):
+        verify_export(directory)
+
+
+def test_verification_names_a_missing_file(job, tmp_path):
+    directory = job.export_version(1, tmp_path / "export")
+    (directory / "tokenizer.json").unlink()
+    with pytest.raises(IntegrityError, match=r"lacks tokenizer\.json"):
+        verify_export(directory)
+
+
+def test_verification_detects_an_edited_privacy_statement(job, tmp_path):
+    directory = job.export_version(1, tmp_path / "export", privacy=PLAIN_PRIVACY)
+    assert operations.verify_export(directory).privacy == PLAIN_PRIVACY
+
+    provenance = json.loads((directory / PROVENANCE_FILE_NAME).read_text())
+    provenance["privacy"] = "Differential privacy per client: epsilon 1, delta 1e-06."
+    (directory / PROVENANCE_FILE_NAME).write_text(json.dumps(provenance))
+    with pytest.raises(IntegrityError, match="`privacy`"):
+        operations.verify_export(directory)
+
+
+def test_a_damaged_blob_of_the_history_fails_the_export(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source", layer_count=2), tmp_path)
+    for _ in range(2 * SNAPSHOT_INTERVAL + 2):
+        job.append_version(0.001)
+    digest = job.chain.manifests[1].change.patch
+    assert digest not in list_export_blobs(job.chain, job.chain.latest_version)
+    job.store.get_path(digest).write_bytes(b"corrupt")
+
+    with pytest.raises(IntegrityError, match=digest):
+        job.export_version(job.chain.latest_version, tmp_path / "export", include_history=True)
+
+
+@pytest.mark.parametrize("is_existing", [False, True])
+def test_every_file_and_directory_of_an_export_is_synced(job, tmp_path, is_existing):
+    if is_existing:
+        (tmp_path / "export").mkdir()
+    with record_synced_inodes() as inodes:
+        directory = job.export_version(3, tmp_path / "export", include_history=True)
+
+    expected_paths = [*directory.rglob("*"), directory, *([] if is_existing else [tmp_path])]
+    assert [path for path in expected_paths if path.stat().st_ino not in inodes] == []
+
+
+def test_the_remains_of_a_killed_export_do_not_block_the_next_but_a_running_one_does(job, tmp_path):
+    directory = tmp_path / "mount"
+    (directory / ".fedlap-export-killed" / "model").mkdir(parents=True)
+    (directory / "lost+found").mkdir()
+
+    with stage_export(directory) as staged_directory:
+        with pytest.raises(ConflictError, match="another export"):
+            job.export_version(1, directory)
+        write_export(job.chain, 2, job.store.get_path, staged_directory)
+
+    assert verify_export(directory).version == 2

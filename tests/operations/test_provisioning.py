@@ -21,6 +21,7 @@ from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.server import create_response
 from tests.support.cluster import provision_cluster
+from tests.support.syncs import record_synced_inodes
 
 
 def load_config(directory, node_id):
@@ -248,3 +249,15 @@ def test_public_url_changes_only_what_devices_use(tmp_path, run_command):
         assert load_config(tmp_path, "aggregator-1").get_public_url("aggregator-2", "private") == expected_url
     with pytest.raises(InvalidInputError, match="is not https"):
         run_command("cluster", "set-public-url", "http://lb.test")
+
+
+@pytest.mark.parametrize("command", [("token", "issue"), ("key-holder", "enrol")])
+def test_files_for_a_list_of_devices_are_synced(tmp_path, run_command, command):
+    run_command("cluster", "init", "--coordinators", 1)
+    (tmp_path / "devices.txt").write_text("phone-1\nphone-2\n")
+    options = ("--directory", tmp_path / "key-holders") if command[0] == "key-holder" else ()
+    with record_synced_inodes() as inodes:
+        run_command(*command, "--devices", tmp_path / "devices.txt", "--output", tmp_path / "out", *options)
+
+    paths = [tmp_path, tmp_path / "out", tmp_path / "out" / "phone-1.toml", tmp_path / "out" / "phone-2.toml"]
+    assert [path for path in paths if path.stat().st_ino not in inodes] == []

@@ -3,6 +3,7 @@
 import collections
 import json
 import weakref
+from functools import partial
 
 import numpy as np
 import pytest
@@ -18,9 +19,10 @@ from fedlap.model.provenance import verify_export
 from fedlap.operations.job_file import validate_job_file
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.training import stored_model
-from fedlap.training.causal_model import load_encoder, load_tokenizer
+from fedlap.training.causal_model import load_encoder
 from fedlap.training.chats import read_chats
 from fedlap.training.inspection import inspect_model
+from fedlap.training.tokenizer import load_tokenizer
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_tokenizer, write_chats
 from tests.support.imported_job import ImportedJob
@@ -206,8 +208,8 @@ def remove_tokenizer(directory):
         path.unlink()
 
 
-def add_layer_tensor(directory):
-    tensors = load_file(directory / "model.safetensors") | {"model.layers.1.extra.weight": torch.ones(2, 2)}
+def add_layer_tensor(directory, name="extra.weight"):
+    tensors = load_file(directory / "model.safetensors") | {f"model.layers.1.{name}": torch.ones(2, 2)}
     save_file(tensors, directory / "new")
     (directory / "new").replace(directory / "model.safetensors")
 
@@ -218,6 +220,9 @@ def add_layer_tensor(directory):
         ("gemma", remove_tokenizer, "tokenizer"),
         ("llama", remove_tokenizer, "tokenizer"),
         ("llama", add_layer_tensor, r"does not use tensor model\.layers\.1\.extra"),
+        ("llama", partial(add_layer_tensor, name="self_attn.q_proj.bias"), r"does not use .*q_proj\.bias"),
+        ("llama", partial(add_layer_tensor, name="mlp.up_proj.weight_scale"), "does not use .*weight_scale"),
+        ("llama", {"num_hidden_layers": 2}, r"does not use tensor model\.layers\.2\."),
         ("llama", {"model_type": "own", "auto_map": {"AutoConfig": "own.Config"}}, "custom code"),
         ("llama", {"quantization_config": {"quant_method": "fp8"}}, "quantization_config"),
         ("llama", {"intermediate_size": 48}, "has shape"),

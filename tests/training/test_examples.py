@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedlap.model.checkpoint import DEFAULT_CHAT_TEMPLATE
+from fedlap.model.assets import DEFAULT_CHAT_TEMPLATE
 from fedlap.training.chat_formats import parse_chat
 from fedlap.training.examples import ExampleEncoder, split_into_windows
 from fedlap.training.memorisation import MemorisationGuard

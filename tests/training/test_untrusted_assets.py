@@ -1,12 +1,16 @@
 """The operator writes a model's files, so they must not make a client read its own files or fetch code."""
 
 import json
+import tomllib
+from pathlib import Path
 
 import pytest
 import torch
 import transformers
+from packaging.requirements import Requirement
 
 from fedlap.client.trainer import ModelLoadError
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.causal_model import load_causal_model, load_config
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import create_checkpoint, create_messages
@@ -24,9 +28,9 @@ def job(tmp_path, monkeypatch):
     return ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
 
 
-def get_load_error(job):
+def get_load_error(job, chat_path="chats.jsonl"):
     with pytest.raises(ModelLoadError) as error:
-        job.load_trainer(TransformersTrainer("chats.jsonl"))
+        job.load_trainer(TransformersTrainer(chat_path))
     return str(error.value)
 
 
@@ -51,7 +55,53 @@ def test_tokenizer_settings_cannot_name_a_file_of_the_client(job, file_name, set
 
     message = get_load_error(job)
 
-    assert SECRET not in message + caplog.text and "names a local file" in caplog.text
+    assert SECRET not in message + caplog.text and "no vocabulary" in message
+    Path("chats.jsonl").rename("moved.jsonl")
+    assert get_load_error(job, "moved.jsonl") == message
+
+
+@pytest.mark.parametrize("name", ["vocab_file", "name_or_path", "pad_token", "any_other_setting"])
+def test_loading_does_not_show_whether_a_path_exists(job, tmp_path, name):
+    path = job.asset_directory / "tokenizer_config.json"
+    settings = json.loads(path.read_text()) | {name: str(tmp_path / "probe")}
+    path.unlink()
+    path.write_text(json.dumps(settings))
+    example_count = job.load_trainer(TransformersTrainer("chats.jsonl"))
+
+    (tmp_path / "probe").touch()
+
+    assert job.load_trainer(TransformersTrainer("chats.jsonl")) == example_count == 1
+
+
+def test_a_tokenizer_that_needs_an_ignored_setting_is_refused_at_submission(tmp_path):
+    source = create_checkpoint(tmp_path / "source")
+    (source / "tokenizer.json").unlink()
+    words = ["[UNK]", "[CLS]", "[SEP]", "the", "ferry", "leaves", "at", "nine", "hello", "hi"]
+    (source / "vocab.txt").write_text("\n".join(words))
+    (tmp_path / "other.txt").write_text("\n".join(reversed(words)))
+    settings = {
+        "tokenizer_class": "BertTokenizer",
+        "eos_token": "[SEP]",
+        "vocab": str(tmp_path / "other.txt"),
+    }
+    (source / "tokenizer_config.json").write_text(json.dumps(settings))
+
+    with pytest.raises(InvalidInputError, match="depends on one of the settings vocab"):
+        ImportedJob(source, tmp_path)
+
+
+def test_a_nested_quantization_config_is_refused(tmp_path):
+    settings = {"model_type": "gemma3", "text_config": {"quantization_config": {"quant_method": "mxfp4"}}}
+    (tmp_path / "config.json").write_text(json.dumps(settings))
+
+    with pytest.raises(InvalidInputError, match="quantization_config"):
+        load_config(tmp_path)
+
+
+def test_no_permitted_jinja_release_has_a_known_sandbox_escape():
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    [jinja] = (x for x in map(Requirement, project["optional-dependencies"]["train"]) if x.name == "jinja2")
+    assert not list(jinja.specifier.filter(f"3.1.{patch}" for patch in range(6)))
 
 
 def test_load_error_omits_the_text_of_a_library_error(job, monkeypatch, caplog):

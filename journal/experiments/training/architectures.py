@@ -17,11 +17,12 @@ import torch
 import transformers
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 
-from fedlap.model.checkpoint import list_checkpoint_tensors, read_asset_files
+from fedlap.model.assets import read_asset_files
+from fedlap.model.checkpoint import list_checkpoint_tensors
 from fedlap.model.partition import partition_tensors
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.errors import InvalidInputError, describe_error
 from fedlap.training import stored_model
-from fedlap.training.causal_model import describe_error, get_model_class
+from fedlap.training.causal_model import get_model_class
 from fedlap.training.examples import Example
 from fedlap.training.inspection import inspect_model
 from fedlap.training.working_copy import WorkingCopy

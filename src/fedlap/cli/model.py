@@ -93,22 +93,29 @@ def _format_evaluations(evaluations: dict[str, "Evaluation"], baseline: str | No
     )
 
 
-def _choose_baseline(models: list[str]) -> str | None:
+def _locate_model(model: str) -> Path:
+    """Download OWNER/NAME from the hub. No job id has a slash."""
+    from fedlap.model.checkpoint import locate_checkpoint
+
+    return locate_checkpoint(model).directory if "/" in model else Path(model)
+
+
+def _choose_baseline(directories: dict[str, Path]) -> str | None:
     """Return the first candidate: version 0 for a job reference, or a directory that no job has trained."""
     from fedlap.operations.job_file import parse_version_reference
     from fedlap.training.evaluation import is_trained_export
 
-    for model in models:
-        if not Path(model).is_dir():
+    for model, directory in directories.items():
+        if not directory.is_dir():
             return f"{parse_version_reference(model)[0]}@0"
-        if not is_trained_export(Path(model)):
+        if not is_trained_export(directory):
             return model
     return None
 
 
 def evaluate_models(
     models: Annotated[
-        list[str], typer.Argument(help="Model directories, or JOB[@VERSION] references to the cluster.")
+        list[str], typer.Argument(help="Model directories, hub names, or the cluster's JOB[@VERSION].")
     ],
     data: Annotated[Path, typer.Option(help="A chat file. It stays on this machine.", exists=True)],
     baseline: Annotated[
@@ -135,9 +142,11 @@ def evaluate_models(
     from fedlap.training.general_prompts import read_prompts
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
-    baseline = baseline or _choose_baseline(models)
+    directories = {model: _locate_model(model) for model in (*models, baseline) if model is not None}
+    baseline = baseline or _choose_baseline(directories)
     with tempfile.TemporaryDirectory(prefix="fedlap-eval-") as scratch, open_progress_display() as display:
-        directories = {model: Path(model) for model in (*models, baseline) if model is not None}
+        if baseline is not None:
+            directories.setdefault(baseline, Path(baseline))
         if references := [model for model, directory in directories.items() if not directory.is_dir()]:
             if not profile.exists():
                 raise typer.BadParameter(f"{references[0]} is not a directory, and {profile} does not exist")

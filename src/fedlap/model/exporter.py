@@ -12,7 +12,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME, get_asset_path
+from fedlap.model.assets import get_asset_path
+from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME
 from fedlap.model.history import (
     list_history_blobs,
     list_version_blobs,
@@ -25,6 +26,10 @@ from fedlap.model.tensor_file import Chunk, StoredTensor, list_tensors, read_fil
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
+from fedlap.storage.locks import lock_directory
+
+_SCRATCH_PREFIX = ".fedlap-export-"
 
 
 def _list_block_tensors(
@@ -54,48 +59,64 @@ def _list_block_tensors(
             )
 
 
+def _copy_blob(path: Path, output_path: Path, digest: str, description: str) -> None:
+    output_path.parent.mkdir(exist_ok=True)
+    shutil.copyfile(path, output_path)
+    verify_chunks(read_file_chunks(output_path), digest, description)
+
+
 def _write_model(
     chain: ManifestChain, version: int, get_blob_path: Callable[[str], Path], directory: Path
 ) -> None:
     tensors = list(_list_block_tensors(chain, version, get_blob_path))
     for asset in chain.descriptor.layout.assets:
         path = get_blob_path(asset.digest)
-        verify_chunks(read_file_chunks(path), asset.digest, asset.file_name)
         if asset.file_name == FROZEN_FILE_NAME:
+            verify_chunks(read_file_chunks(path), asset.digest, asset.file_name)
             tensors += list_tensors(path)
         else:
-            output_path = get_asset_path(directory, asset.file_name)
-            output_path.parent.mkdir(exist_ok=True)
-            shutil.copyfile(path, output_path)
+            _copy_blob(path, get_asset_path(directory, asset.file_name), asset.digest, asset.file_name)
     with (directory / WEIGHTS_FILE_NAME).open("wb") as file:
         file.writelines(serialise_tensors(tensors))
 
 
+def _require_empty_directory(directory: Path) -> None:
+    """Delete what a killed export has left. A loaded model maps its weights, so nothing is overwritten."""
+    for path in directory.iterdir():
+        if path.name.startswith(_SCRATCH_PREFIX):
+            with lock_directory(path, f"another export is writing to {directory}"):
+                shutil.rmtree(path)
+        elif path.name != "lost+found":
+            raise ConflictError(f"the output directory {directory} is not empty: it has {path.name}")
+
+
 @contextlib.contextmanager
 def stage_export(output_directory: Path) -> Iterator[Path]:
-    """Yield an empty directory whose files become `output_directory`, unless the caller raises.
+    """Yield an empty directory whose files durably become `output_directory`, unless the caller raises.
 
     Its parent is scratch space on the same file system. An existing `output_directory` must be empty, and is
     filled rather than replaced, because it may be a mount point or a shell's working directory.
     """
     output_directory = output_directory.resolve()
     if is_existing := output_directory.exists():
-        # A process that has loaded a model maps its weight file, so nothing is overwritten.
-        if entry := next(output_directory.iterdir(), None):
-            raise ConflictError(f"the output directory {output_directory} is not empty: it has {entry.name}")
-    else:
-        output_directory.parent.mkdir(parents=True, exist_ok=True)
-    scratch_parent = output_directory if is_existing else output_directory.parent
-    with tempfile.TemporaryDirectory(prefix=".fedlap-export-", dir=scratch_parent) as scratch_directory:
+        _require_empty_directory(output_directory)
+    parent = output_directory if is_existing else output_directory.parent
+    create_directory_durably(parent)
+    with (
+        tempfile.TemporaryDirectory(prefix=_SCRATCH_PREFIX, dir=parent) as scratch_directory,
+        lock_directory(Path(scratch_directory), f"another export is writing to {output_directory}"),
+    ):
         directory = Path(scratch_directory, "model")
         directory.mkdir()
         yield directory
-        if not is_existing:
+        sync_files([path for path in directory.rglob("*") if path.is_file()])
+        if is_existing:
+            # No loader accepts the directory before it has the weights.
+            for path in sorted(directory.iterdir(), key=lambda path: path.name == WEIGHTS_FILE_NAME):
+                path.replace(output_directory / path.name)
+        else:
             directory.replace(output_directory)
-            return
-        # No loader accepts the directory before it has the weights.
-        for path in sorted(directory.iterdir(), key=lambda path: path.name == WEIGHTS_FILE_NAME):
-            path.replace(output_directory / path.name)
+    sync_directory(parent)
 
 
 def list_export_blobs(chain: ManifestChain, version: int, *, include_history: bool = False) -> list[str]:
@@ -123,6 +144,6 @@ def write_export(
     _write_model(chain, version, get_blob_path, directory)
     write_provenance(chain, version, directory, signature, privacy)
     if include_history:
-        (directory / HISTORY_DIRECTORY_NAME).mkdir()
         for digest in list_history_blobs(chain, version):
-            shutil.copyfile(get_blob_path(digest), directory / HISTORY_DIRECTORY_NAME / digest)
+            output_path = directory / HISTORY_DIRECTORY_NAME / digest
+            _copy_blob(get_blob_path(digest), output_path, digest, "a blob of the history")

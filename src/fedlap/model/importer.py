@@ -1,5 +1,6 @@
 """Streaming import of a checkpoint as version 0: one blob per block, and one per asset."""
 
+import logging
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -11,13 +12,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedlap.model.checkpoint import (
-    CONFIG_FILE_NAME,
-    FROZEN_FILE_NAME,
-    list_checkpoint_tensors,
-    locate_checkpoint,
-    read_asset_files,
-)
+from fedlap.model.assets import CONFIG_FILE_NAME, read_asset_files
+from fedlap.model.checkpoint import FROZEN_FILE_NAME, list_checkpoint_tensors, locate_checkpoint
 from fedlap.model.partition import partition_tensors
 from fedlap.model.provenance import read_origin
 from fedlap.model.tensor_file import Chunk, StoredTensor, serialise_tensors
@@ -33,6 +29,8 @@ from fedlap.protocol.layout import (
     TensorLayout,
 )
 from fedlap.protocol.operator_messages import MAX_BLOB_SIZE_BYTES, MAX_SUBMISSION_SIZE_BYTES, ImportedModel
+
+logger = logging.getLogger(__name__)
 
 WriteBlob = Callable[[Iterable[Chunk]], str]
 """Consumes the chunks of one blob and returns its digest."""
@@ -111,6 +109,12 @@ def import_checkpoint(
     if inspect_model is not None and CONFIG_FILE_NAME in inspection.assets:
         inspection = inspect_model(inspection.assets, tensors)
     partition = partition_tensors(tensors, inspection.trainable_names)
+    if inspection.trainable_names is None and partition.frozen_tensors:
+        logger.warning(
+            "no round trains these tensors, which a Trainer must load from the asset %s: %s",
+            FROZEN_FILE_NAME,
+            ", ".join(sorted(ascii(tensor.name)[1:-1] for tensor in partition.frozen_tensors)),
+        )
     blocks = tuple(
         BlockLayout(
             name=name,

@@ -13,6 +13,10 @@ BLOCK_DTYPES: dict[str, BlockDtype] = {"BF16": "bfloat16", "F16": "float16", "F3
 """Block dtype by stored dtype. float32 becomes bfloat16, whose range it shares."""
 
 _LAYER_NAME = re.compile(r"(?P<stack>(?:[^.]+\.)*?)(?P<index>[0-9]+)\.")
+# Such as `in_proj_weight` of attention, or `weight_ih_l0` of a recurrent layer.
+_PARAMETER_NAME = re.compile(r"(?:^|_)(?:weight|bias)(?:_|$)")
+# Masks, the factors of quantisation, and the vector of spectral normalisation.
+_BUFFER_NAME = re.compile(r"mask|scale|zero_point|^weight_u$")
 
 
 @dataclass(frozen=True)
@@ -26,20 +30,27 @@ class Partition:
 def _is_trainable(tensor: StoredTensor) -> bool:
     """Tell parameters from buffers, such as GPT-2's 4-dimensional mask `attn.bias` or `inv_freq`."""
     kind = tensor.name.rpartition(".")[2]
-    is_parameter = (kind == "weight" and len(tensor.shape) > 0) or (kind == "bias" and len(tensor.shape) == 1)
-    return is_parameter and tensor.element_count > 0
+    has_parameter_shape = len(tensor.shape) == 1 if kind == "bias" else len(tensor.shape) > 0
+    is_parameter = _PARAMETER_NAME.search(kind) and not _BUFFER_NAME.search(kind) and has_parameter_shape
+    return bool(is_parameter) and tensor.element_count > 0
 
 
 def partition_tensors(tensors: Sequence[StoredTensor], trainable_names: Collection[str] | None) -> Partition:
     """Make a block of each layer of the largest numbered stack, in the prevalent dtype.
 
-    Without `trainable_names`, a block has the layer's `weight` and `bias` tensors of that dtype.
+    Without `trainable_names`, a block has the layer's tensors of that dtype with `weight` or `bias` in
+    their names.
     """
+    if trainable_names is None:
+        # `weight_v` is a parameter under weight normalisation, but a buffer beside `weight_u`.
+        buffer_names = {f"{tensor.name[:-1]}v" for tensor in tensors if tensor.name.endswith(".weight_u")}
+        candidate_names: Collection[str] = {x.name for x in tensors if _is_trainable(x)} - buffer_names
+    else:
+        candidate_names = trainable_names
     matches = [
         (tensor, match)
         for tensor in sorted(tensors, key=lambda tensor: tensor.name)
-        if (_is_trainable(tensor) if trainable_names is None else tensor.name in trainable_names)
-        and (match := _LAYER_NAME.match(tensor.name))
+        if tensor.name in candidate_names and (match := _LAYER_NAME.match(tensor.name))
     ]
     if not matches:
         raise InvalidInputError("the checkpoint has no numbered layers, such as model.layers.0 or h.0")

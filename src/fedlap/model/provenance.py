@@ -1,28 +1,27 @@
 """The provenance file of an export, and offline verification of the export against it."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from fedlap.model.checkpoint import (
-    FROZEN_FILE_NAME,
-    LICENCE_PREFIXES,
-    WEIGHTS_FILE_NAME,
-    get_asset_path,
-    list_asset_names,
-)
-from fedlap.model.history import verify_chunks, verify_history
+from fedlap.model.assets import get_asset_path, is_licence_name
+from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME
+from fedlap.model.checkpoint import PROVENANCE_FILE_NAME as PROVENANCE_FILE_NAME
+from fedlap.model.history import list_history_blobs, verify_chunks, verify_history
 from fedlap.model.tensor_file import StoredTensor, list_tensors, read_file_chunks, serialise_tensors
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
 
-PROVENANCE_FILE_NAME = "fedlap_provenance.json"
 HISTORY_DIRECTORY_NAME = "fedlap_history"
 STORED_DTYPES = {"bfloat16": "BF16", "float16": "F16"}
 """The safetensors code of each block dtype."""
+# What a model card, a repository or a file system adds to a published export. No loader reads any of it.
+_DOCUMENT_SUFFIXES = (".md", ".png", ".jpg", ".jpeg", ".gif", ".svg")
+_IGNORED_NAMES = (".git", ".gitattributes", ".gitignore", ".cache", ".DS_Store", "lost+found")
 
 
 class _Provenance(msgspec.Struct, kw_only=True):
@@ -35,7 +34,7 @@ class _Provenance(msgspec.Struct, kw_only=True):
     signature: str | None = None
     """The cluster's signature of the last manifest."""
     privacy: str = ""
-    """The descriptor's privacy settings in words, for readers of the file. It is not verified."""
+    """The descriptor's privacy settings in words, for readers of the file."""
 
 
 @dataclass(frozen=True)
@@ -72,6 +71,10 @@ def _load_provenance(directory: Path) -> _Provenance:
 
 def read_signature(directory: Path) -> str | None:
     return _load_provenance(directory).signature
+
+
+def read_statement(directory: Path) -> str:
+    return _load_provenance(directory).privacy
 
 
 def read_origin(directory: Path) -> str | None:
@@ -113,9 +116,33 @@ def _verify_blocks(chain: ManifestChain, tensors: dict[str, StoredTensor]) -> No
         verify_chunks(chunks, digest, f"block {block.name}")
 
 
+def _iterate_model_files(directory: Path) -> Iterator[Path]:
+    """Yield the files below `directory` that a loader could read."""
+    for path in directory.iterdir():
+        if path.name in _IGNORED_NAMES:
+            continue
+        if path.is_dir() and not path.is_symlink():
+            yield from _iterate_model_files(path)
+        elif path.is_dir() or not (path.suffix.lower() in _DOCUMENT_SUFFIXES or is_licence_name(path.name)):
+            yield path
+
+
+def _verify_file_names(chain: ManifestChain, directory: Path) -> None:
+    names = {asset.file_name for asset in chain.descriptor.layout.assets} - {FROZEN_FILE_NAME}
+    paths = {get_asset_path(directory, name) for name in (*names, WEIGHTS_FILE_NAME, PROVENANCE_FILE_NAME)}
+    if (history_directory := directory / HISTORY_DIRECTORY_NAME).is_dir():
+        paths |= {history_directory / digest for digest in list_history_blobs(chain, chain.latest_version)}
+    if missing_paths := [path for path in paths if not path.is_file()]:
+        raise IntegrityError(f"the export lacks {min(missing_paths).relative_to(directory)}")
+    if added_paths := set(_iterate_model_files(directory)) - paths:
+        name = str(min(added_paths).relative_to(directory))
+        raise IntegrityError(f"{name!r} is not part of job {chain.descriptor.job_id}")
+
+
 def verify_export(directory: Path) -> VerifiedExport:
-    """Check the manifest chain, every tensor and every asset; and every version, if there is a history."""
+    """Check the manifest chain, every tensor and every file; and every version, if there is a history."""
     chain = read_provenance(directory)
+    _verify_file_names(chain, directory)
     layout, version = chain.descriptor.layout, chain.latest_version
     tensors = {tensor.name: tensor for tensor in list_tensors(directory / WEIGHTS_FILE_NAME)}
     _verify_blocks(chain, tensors)
@@ -127,12 +154,8 @@ def verify_export(directory: Path) -> VerifiedExport:
             verify_chunks(
                 read_file_chunks(get_asset_path(directory, asset.file_name)), asset.digest, asset.file_name
             )
-    added_file_names = set(list_asset_names(directory)) - {asset.file_name for asset in layout.assets}
-    if added_names := [
-        *tensors,
-        *(name for name in added_file_names if not name.startswith(LICENCE_PREFIXES)),
-    ]:
-        raise IntegrityError(f"{min(added_names)} is not part of job {chain.descriptor.job_id}")
+    if tensors:
+        raise IntegrityError(f"{min(tensors)} is not part of job {chain.descriptor.job_id}")
     history_directory = directory / HISTORY_DIRECTORY_NAME
     if has_history := history_directory.is_dir():
         verify_history(chain, version, lambda digest: (history_directory / digest).read_bytes())

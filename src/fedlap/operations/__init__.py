@@ -4,6 +4,17 @@ __init__.pyi lists the public names. Each is imported on first use, so that a no
 the code that it runs.
 """
 
+import inspect
+from typing import Any
+
 import lazy_loader
 
-__getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)
+from fedlap.operations.os_errors import wrap_os_errors
+
+_load_attribute, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)
+
+
+def __getattr__(name: str) -> Any:
+    value = _load_attribute(name)
+    globals()[name] = wrap_os_errors(value) if inspect.isfunction(value) else value
+    return globals()[name]

@@ -11,7 +11,7 @@ from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.encoding import IDENTIFIER_SYNTAX, Identifier
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
-from fedlap.storage.toml_files import write_toml_file
+from fedlap.storage.toml_files import write_toml_files
 
 _ID_COLUMN_NAME = re.compile(r"(client|device|phone|subject)([ _-]?(id|name))?s?|ids?", re.IGNORECASE)
 
@@ -71,12 +71,7 @@ def write_device_profiles(
 ) -> dict[str, str]:
     """Write CLIENT_ID.toml for each of `client_ids`, and return the token id of each."""
     issuer = ProfileIssuer(cluster_directory)
-    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    token_ids = {}
-    for client_id in client_ids:
-        profile = issuer.create_profile("device", client_id, lifetime_seconds)
-        # Two fsync calls per file would dominate the run time, and a lost profile can be issued again.
-        write_toml_file(output_directory / f"{client_id}.toml", profile, is_durable=False)
-        token_ids[client_id] = read_unverified_claims(profile.token).jti
+    profiles = {name: issuer.create_profile("device", name, lifetime_seconds) for name in client_ids}
+    write_toml_files(output_directory, profiles)
     issuer.record_enrolments(client_ids)
-    return token_ids
+    return {name: read_unverified_claims(profile.token).jti for name, profile in profiles.items()}

@@ -31,7 +31,7 @@ from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.security.tokens import read_unverified_claims
-from fedlap.storage.toml_files import load_toml_file, write_toml_file
+from fedlap.storage.toml_files import load_toml_file, write_toml_file, write_toml_files
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
 
 _SEPARATION_ERROR = (
@@ -144,10 +144,8 @@ def write_enrolments(
 ) -> None:
     """Write the EnrolmentFile CLIENT_ID.toml for each of `client_ids`."""
     enroller = Enroller(load_policy(directory), load_authority(directory))
-    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for client_id in client_ids:
-        enrolment = EnrolmentFile(enroller.enrol_client(client_id, lifetime_seconds))
-        write_toml_file(output_directory / f"{client_id}.toml", enrolment, is_durable=False)
+    enrolments = {name: EnrolmentFile(enroller.enrol_client(name, lifetime_seconds)) for name in client_ids}
+    write_toml_files(output_directory, enrolments)
     record_enrolments(directory, client_ids)
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.model import provenance
+from fedlap.operations.export_statements import verify_statement
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.security.certificates import load_certificates
 from fedlap.security.manifest_signatures import Signer, get_fingerprint, verify_manifest_signature
@@ -20,7 +21,7 @@ class Verification(provenance.VerifiedExport):
 
 
 def verify_export(directory: Path, trusted_authorities: str | None = None) -> Verification:
-    """Raise IntegrityError unless the files match the manifests, and any signature matches the last one.
+    """Raise IntegrityError unless the files, the privacy statement and any signature match the manifests.
 
     With `trusted_authorities`, which is PEM text, a coordinator of one of them must have signed the export.
     """
@@ -28,6 +29,7 @@ def verify_export(directory: Path, trusted_authorities: str | None = None) -> Ve
     signer = None if signature is None else verify_manifest_signature(signature, chain.head_digest)
     if trusted_authorities is not None:
         _require_trusted_signer(signer, trusted_authorities)
+    verify_statement(chain, provenance.read_statement(directory), is_signed=signature is not None)
     return Verification(
         **vars(provenance.verify_export(directory)),
         privacy=describe_privacy(chain.descriptor),

@@ -79,3 +79,8 @@ class ErrorReply(msgspec.Struct, frozen=True, omit_defaults=True):
     message: str
     retry_after_seconds: float | None = None
     leader_url: str | None = None
+
+
+def describe_error(error: Exception) -> str:
+    """Return the type and the first line of a library's error."""
+    return f"{type(error).__name__}: {next(iter(str(error).strip().splitlines()), '')}"

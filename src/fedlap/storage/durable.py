@@ -1,6 +1,7 @@
 """File operations whose result survives a power loss."""
 
 import os
+from collections.abc import Collection
 from pathlib import Path
 from typing import BinaryIO
 
@@ -14,6 +15,15 @@ def sync_directory(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_files(paths: Collection[Path]) -> None:
+    """Make the content and the names of written files durable, with one sync of each directory."""
+    for path in paths:
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+    for directory in {path.parent for path in paths}:
+        sync_directory(directory)
 
 
 def create_directory_durably(path: Path) -> None:

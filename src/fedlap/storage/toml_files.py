@@ -1,6 +1,7 @@
 """Typed TOML files."""
 
 import tomllib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -9,7 +10,14 @@ import tomli_w
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.validation import explain_error
-from fedlap.storage.durable import SECRET_FILE_MODE, replace_file, write_file_durably
+from fedlap.storage.durable import (
+    SECRET_FILE_MODE,
+    create_directory_durably,
+    replace_file,
+    sync_directory,
+    sync_files,
+    write_file_durably,
+)
 
 DocumentT = TypeVar("DocumentT")
 
@@ -45,8 +53,21 @@ def _remove_nulls(value: Any) -> Any:
     return [_remove_nulls(item) for item in value] if isinstance(value, list | tuple) else value
 
 
-def write_toml_file(path: Path, document: object, *, is_durable: bool = True) -> None:
-    """Write `document` atomically, readable by its owner only."""
-    text = tomli_w.dumps(_remove_nulls(msgspec.to_builtins(document)), multiline_strings=True)
-    write_file = write_file_durably if is_durable else replace_file
-    write_file(path, text.encode(), mode=SECRET_FILE_MODE)
+def _encode_document(document: object) -> bytes:
+    return tomli_w.dumps(_remove_nulls(msgspec.to_builtins(document)), multiline_strings=True).encode()
+
+
+def write_toml_file(path: Path, document: object) -> None:
+    """Write `document` atomically and durably, readable by its owner only."""
+    write_file_durably(path, _encode_document(document), mode=SECRET_FILE_MODE)
+
+
+def write_toml_files(directory: Path, documents: Mapping[str, object]) -> None:
+    """Write NAME.toml for each of `documents`, like write_toml_file, but with one sync of the directory."""
+    create_directory_durably(directory.parent)
+    directory.mkdir(mode=0o700, exist_ok=True)
+    paths = [directory / f"{name}.toml" for name in documents]
+    for path, document in zip(paths, documents.values(), strict=True):
+        replace_file(path, _encode_document(document), mode=SECRET_FILE_MODE)
+    sync_files(paths)
+    sync_directory(directory.parent)

@@ -1,8 +1,7 @@
 """Loading of a Transformers language model, its tokenizer and its chat template. No checkpoint code runs."""
 
-import json
 import math
-import os
+import re
 import threading
 from pathlib import Path
 from typing import Any
@@ -10,12 +9,12 @@ from typing import Any
 import torch
 import transformers
 
-from fedlap.model.checkpoint import DEFAULT_CHAT_TEMPLATE, GENERATION_CONFIG_FILE_NAME, NAMED_TEMPLATE_PREFIX
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.model.assets import GENERATION_CONFIG_FILE_NAME, read_json_object
+from fedlap.protocol.errors import InvalidInputError, describe_error
 from fedlap.protocol.layout import BlockDtype
 from fedlap.training.examples import ExampleEncoder
-from fedlap.training.record_fields import iterate_leaves
 from fedlap.training.templates import ChatTemplate
+from fedlap.training.tokenizer import load_tokenizer
 
 # from_pretrained patches shared classes while it runs: concurrent calls lose the tied weights.
 loading_lock = threading.Lock()
@@ -23,8 +22,8 @@ loading_lock = threading.Lock()
 _BFLOAT16_CAPABILITIES = ("avx512_bf16", "amx_bf16", "bf16", "sve_bf16")
 """x86's, then Arm's."""
 _CONTEXT_LENGTH_NAMES = ("max_position_embeddings", "max_seq_len", "max_target_positions")
-_TOKENIZER_PROBE = "The ferry leaves at nine"
-_TOKENIZER_SETTINGS_FILE_NAMES = ("tokenizer_config.json", "special_tokens_map.json")
+# Buffers that earlier releases of Transformers saved with the weights.
+_OBSOLETE_BUFFER_NAME = re.compile(r"(?:(?:attn|attention)\.(?:masked_)?bias|inv_freq|position_ids|_mask)$")
 
 
 def choose_compute_dtype(block_dtype: BlockDtype) -> torch.dtype:
@@ -38,9 +37,11 @@ def choose_compute_dtype(block_dtype: BlockDtype) -> torch.dtype:
     return torch.bfloat16 if block_dtype == "bfloat16" and is_native else torch.float32
 
 
-def describe_error(error: Exception) -> str:
-    """Return the type and the first line of a library's error."""
-    return f"{type(error).__name__}: {next(iter(str(error).strip().splitlines()), '')}"
+def _has_quantization_config(settings: dict[str, Any]) -> bool:
+    nested_settings = (value for value in settings.values() if isinstance(value, dict))
+    return settings.get("quantization_config") is not None or any(
+        map(_has_quantization_config, nested_settings)
+    )
 
 
 def load_config(directory: Path) -> Any:
@@ -51,7 +52,7 @@ def load_config(directory: Path) -> Any:
         if "trust_remote_code" in str(error):
             cause = "the model needs custom code (`auto_map`), which fedlap never runs"
         raise InvalidInputError(f"cannot load config.json: {cause}") from error
-    if getattr(config, "quantization_config", None):
+    if _has_quantization_config(config.to_dict()):
         raise InvalidInputError("config.json has a `quantization_config`; use the unquantised checkpoint")
     # Other values can name a hub repository, whose code Transformers would download and run.
     config._attn_implementation = "eager" if config._attn_implementation == "eager" else None
@@ -70,44 +71,10 @@ def get_model_class(config: Any) -> Any:
     raise InvalidInputError(f"model_type {config.model_type!r} is not a decoder-only language model")
 
 
-def _refuse_file_arguments(directory: Path) -> None:
-    """The settings become arguments of the tokenizer's class, which would open a path such as the chats'."""
-    for path in filter(Path.exists, map(directory.joinpath, _TOKENIZER_SETTINGS_FILE_NAMES)):
-        for key, value in json.loads(path.read_bytes()).items():
-            texts = map(str, iterate_leaves(value))
-            if any(os.path.exists(text) and not os.path.isdir(text) for text in texts):
-                raise ValueError(f"`{key}` in {path.name} names a local file; remove it")
-
-
-def load_tokenizer(directory: Path) -> Any:
-    try:
-        _refuse_file_arguments(directory)
-        tokenizer = transformers.AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
-        token_ids = tokenizer.encode(_TOKENIZER_PROBE, add_special_tokens=False)
-    except Exception as error:  # The tokenizers library raises plain Exception.
-        raise InvalidInputError(f"cannot load the tokenizer files: {describe_error(error)}") from error
-    # Without its files, Transformers builds a tokenizer that has only special tokens.
-    if set(token_ids) <= set(tokenizer.all_special_ids):
-        raise InvalidInputError("the tokenizer has no vocabulary; add its files, such as tokenizer.json")
-    tokenizer.chat_template = tokenizer.chat_template or DEFAULT_CHAT_TEMPLATE
-    if named_templates := {
-        path.stem.removeprefix(NAMED_TEMPLATE_PREFIX): path.read_text("utf-8")
-        for path in directory.glob(f"{NAMED_TEMPLATE_PREFIX}*.jinja")
-    }:
-        templates = tokenizer.chat_template
-        tokenizer.chat_template = (
-            templates if isinstance(templates, dict) else {"default": templates}
-        ) | named_templates
-    return tokenizer
-
-
 def read_generation_settings(directory: Path) -> dict[str, Any]:
     """Return the content of generation_config.json, or the token ids that config.json implies for it."""
     if (path := directory / GENERATION_CONFIG_FILE_NAME).is_file():
-        try:
-            return dict(json.loads(path.read_bytes()))
-        except (TypeError, ValueError) as error:
-            raise InvalidInputError(f"{GENERATION_CONFIG_FILE_NAME} is not a JSON object") from error
+        return read_json_object(path)
     settings = transformers.GenerationConfig.from_model_config(load_config(directory)).to_diff_dict()
     return {name: value for name, value in settings.items() if name.endswith("_token_id")}
 
@@ -134,9 +101,16 @@ def load_encoder(directory: Path, max_length: int) -> ExampleEncoder:
 
 
 def load_causal_model(
-    directory: Path, dtype: torch.dtype, tensors: dict[str, torch.Tensor] | None = None
+    directory: Path,
+    dtype: torch.dtype,
+    tensors: dict[str, torch.Tensor] | None = None,
+    *,
+    must_use_all: bool = False,
 ) -> Any:
-    """Return the frozen model in `directory`, without dropout. `tensors` replaces its weight files."""
+    """Return the frozen model in `directory`, without dropout and with default generation settings.
+
+    `tensors` replaces its weight files. `must_use_all` refuses a tensor that the model does not use.
+    """
     transformers.utils.logging.disable_progress_bar()
     config = load_config(directory)
     model_class = get_model_class(config)
@@ -149,6 +123,9 @@ def load_causal_model(
                 dtype=dtype,
                 output_loading_info=True,
                 ignore_mismatched_sizes=True,
+                generation_config=transformers.GenerationConfig(),
+                trust_remote_code=False,
+                use_kernels=False,
             )
     except (ImportError, KeyError, OSError, RuntimeError, ValueError) as error:
         raise InvalidInputError(f"cannot load {model_class.__name__}: {describe_error(error)}") from error
@@ -159,5 +136,10 @@ def load_causal_model(
         name, shape, expected_shape = min(mismatches)
         raise InvalidInputError(
             f"tensor {name} has shape {tuple(shape)}, but config.json implies {tuple(expected_shape)}"
+        )
+    unused_names = [x for x in loading_info["unexpected_keys"] if not _OBSOLETE_BUFFER_NAME.search(x)]
+    if must_use_all and unused_names:
+        raise InvalidInputError(
+            f"the model that config.json describes does not use tensor {min(unused_names)}"
         )
     return model.requires_grad_(False).eval()

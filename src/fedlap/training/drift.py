@@ -44,7 +44,7 @@ def _merge_other_tokens(log_probabilities: torch.Tensor, token_ids: torch.Tensor
 def record_baseline(model: Any, encoder: ExampleEncoder, prompts: Sequence[str]) -> Baseline:
     """Generate the reply of `model` to each prompt, and keep its distribution at every token."""
     chats = ([{"role": "user", "content": text}, {"role": "assistant", "content": "Yes"}] for text in prompts)
-    prompt_ids = [encoder.encode_reply(encoder.template.render_reply(chat, {}))[0] for chat in chats]
+    prompt_ids = [encoder.encode_last_reply(chat, {})[0] for chat in chats]
     replies = []
     for prompt, example in zip(prompts, generate_replies(model, encoder, prompt_ids), strict=True):
         log_probabilities = _compute_log_probabilities(model, example)

@@ -56,10 +56,10 @@ def _iterate_chat_prompts(encoder: ExampleEncoder, chats: Iterable[Chat]) -> Ite
     for chat in (chat for chat in chats if chat.reply_indexes):
         messages = chat.messages[: chat.reply_indexes[0] + 1]
         try:
-            reply = encoder.template.render_reply(messages, chat.template_arguments)
+            token_ids = encoder.encode_last_reply(messages, chat.template_arguments)
         except UnsupportedReplyError:
             continue
-        yield _SamplePrompt(messages[-2]["content"], *encoder.encode_reply(reply))
+        yield _SamplePrompt(messages[-2]["content"], *token_ids)
 
 
 def _measure_drift(model: Any, baseline: Baseline) -> tuple[float, list[_SamplePrompt]]:

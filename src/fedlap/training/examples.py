@@ -7,6 +7,7 @@ import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import torch
 
@@ -76,18 +77,9 @@ class ExampleEncoder:
         for index in reply_indexes:
             messages = context + chat.messages[reply_indexes[0] : index + 1]
             try:
-                reply = self.template.render_reply(messages, chat.template_arguments)
-                prompt_ids, completion_ids = self.encode_reply(reply)
-                if max(prompt_ids + completion_ids) >= self._vocabulary_size:
-                    raise UnsupportedReplyError(
-                        f"the tokenizer produces an id beyond the model's {self._vocabulary_size} embeddings"
-                    )
+                prompt_ids, completion_ids = self.encode_last_reply(messages, chat.template_arguments)
             except UnsupportedReplyError as error:
                 self.skipped_replies.record_cause(str(error), chat.line_number)
-                continue
-            except Exception as error:  # A client that exits would reveal what its chats contain.
-                cause = f"the tokenizer fails on a chat ({type(error).__name__})"
-                self.skipped_replies.record_cause(cause, chat.line_number)
                 continue
             targets = list(range(max(len(prompt_ids), 1), len(prompt_ids) + len(completion_ids)))
             if sequences and prompt_ids[: len(sequences[-1][0])] == sequences[-1][0]:
@@ -98,6 +90,23 @@ class ExampleEncoder:
             for ids, targets in sequences
             for window in split_into_windows(ids, targets, self.max_length, self.count_bos_tokens(ids))
         ]
+
+    def encode_last_reply(
+        self, messages: Sequence[Message], arguments: dict[str, Any]
+    ) -> tuple[list[int], list[int]]:
+        """Encode the last of `messages`. Raise UnsupportedReplyError if the model cannot use it."""
+        try:
+            prompt_ids, completion_ids = self.encode_reply(self.template.render_reply(messages, arguments))
+            max_token_id = max(prompt_ids + completion_ids)
+        except UnsupportedReplyError:
+            raise
+        except Exception as error:  # A client that exits would reveal what its chats contain.
+            raise UnsupportedReplyError(f"the tokenizer fails on a chat ({type(error).__name__})") from None
+        if max_token_id >= self._vocabulary_size:
+            raise UnsupportedReplyError(
+                f"the tokenizer produces an id beyond the model's {self._vocabulary_size} embeddings"
+            )
+        return prompt_ids, completion_ids
 
     def encode_reply(self, reply: RenderedReply) -> tuple[list[int], list[int]]:
         """Return the token ids of the prompt, as inference tokenises it, and of the completion."""

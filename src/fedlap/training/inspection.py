@@ -8,13 +8,12 @@ from pathlib import Path
 
 import torch
 
-from fedlap.model.checkpoint import GENERATION_CONFIG_FILE_NAME
+from fedlap.model.assets import GENERATION_CONFIG_FILE_NAME
 from fedlap.model.importer import Inspection
 from fedlap.model.tensor_file import StoredTensor
-from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.errors import FedlapError, InvalidInputError, describe_error
 from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.training.causal_model import (
-    describe_error,
     limit_max_length,
     list_eos_token_ids,
     load_encoder,
@@ -27,6 +26,7 @@ from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
 from fedlap.training.streaming.weights import StreamedWeight
 from fedlap.training.tensor_names import TensorNames, resolve_tensor_names
 from fedlap.training.threads import limit_threads_to_idle_cores
+from fedlap.training.tokenizer import require_same_tokens
 from fedlap.training.working_copy import WorkingCopy
 
 _TRIAL_LENGTH = 16
@@ -49,9 +49,12 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         for file_name, content in assets.items():
             (directory / file_name).write_bytes(content)
         names = resolve_tensor_names(directory, {tensor.name: tensor.shape for tensor in tensors})
-        layers = _group_layer_tensors(names, tensors)
+        layers = _group_layer_tensors(names)
         encoder = load_encoder(directory, _TRIAL_LENGTH)
-        model = StoredModel(directory, torch.float32, mapped_tensors := map_tensors(tensors))
+        require_same_tokens(directory, encoder.template.tokenizer)
+        model = StoredModel(
+            directory, torch.float32, mapped_tensors := map_tensors(tensors), must_use_all=True
+        )
         try:
             example = _create_trial_example(model, encoder)
             working_copy = _run_trial(model, example, layers, mapped_tensors)
@@ -77,7 +80,7 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
     return Inspection(frozenset(name for layer in layers.values() for name in layer), assets, *sensitivity)
 
 
-def _group_layer_tensors(names: TensorNames, tensors: Sequence[StoredTensor]) -> dict[int, list[str]]:
+def _group_layer_tensors(names: TensorNames) -> dict[int, list[str]]:
     """Return the stored names of the parameters of each decoder layer."""
     for stored_name, name in sorted(names.converted.items()):
         if names.find_layer(name) is not None:
@@ -91,15 +94,6 @@ def _group_layer_tensors(names: TensorNames, tensors: Sequence[StoredTensor]) ->
             layers.setdefault(index, []).extend(parts)
     if not layers:
         raise InvalidInputError(f"the checkpoint has no tensor of the model's layers {names.layer_stack}")
-    prefixes = tuple(
-        f"{prefix}.{index}."
-        for index, layer in layers.items()
-        for prefix in [layer[0].partition(f".{index}.")[0]]
-    )
-    for tensor in tensors:
-        is_layer_weight = tensor.name.startswith(prefixes) and tensor.name.endswith(".weight")
-        if is_layer_weight and tensor.name not in names.loaded:
-            raise InvalidInputError(f"the model that config.json describes does not use tensor {tensor.name}")
     return layers
 
 

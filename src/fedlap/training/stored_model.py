@@ -101,7 +101,12 @@ class StoredModel:
     """All tensor names in its interface are those of the stored files."""
 
     def __init__(
-        self, directory: Path, compute_dtype: torch.dtype, tensors: Mapping[str, TensorData]
+        self,
+        directory: Path,
+        compute_dtype: torch.dtype,
+        tensors: Mapping[str, TensorData],
+        *,
+        must_use_all: bool = False,
     ) -> None:
         """`directory` holds config.json. Mapped files must not change while the model uses them."""
         names = resolve_tensor_names(directory, {name: tensor.shape for name, tensor in tensors.items()})
@@ -124,7 +129,7 @@ class StoredModel:
             state[name if is_merged else part] = torch.zeros((), dtype=compute_dtype).expand(
                 names.shapes[name]
             )
-        self.module: Any = load_causal_model(directory, compute_dtype, state)
+        self.module: Any = load_causal_model(directory, compute_dtype, state, must_use_all=must_use_all)
         self._parameter_names = {part: name for name, parts in names.parts.items() for part in parts}
         self.tied_names: dict[str, set[str]] = {}
         """By parameter name, all of its names in the model, which shares or ties it."""

@@ -18,8 +18,8 @@ from transformers.core_model_loading import (
     rename_source_key,
 )
 
-from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.causal_model import describe_error, get_model_class, load_config, loading_lock
+from fedlap.protocol.errors import InvalidInputError, describe_error
+from fedlap.training.causal_model import get_model_class, load_config, loading_lock
 
 # The conversions that keep every stored tensor contiguous in the parameter, as (operation, dimension).
 _CONTIGUOUS_CONVERSIONS = (
@@ -37,8 +37,6 @@ class TensorNames:
     """By parameter name, the shape of that concatenation."""
     converted: dict[str, str]
     """The parameter name of each stored tensor that Transformers splits, permutes or transposes."""
-    loaded: set[str]
-    """Every stored tensor that the model uses, buffers included."""
     layer_stack: str
     """The name of the list of decoder layers."""
 
@@ -95,14 +93,12 @@ def resolve_tensor_names(directory: Path, stored_shapes: Mapping[str, tuple[int,
     renamings = [item for item in transforms if isinstance(item, WeightRenaming)]
     converters = [item for item in transforms if isinstance(item, WeightConverter)]
     state, parameters = model.state_dict(), dict(model.named_parameters(remove_duplicate=False))
-    names = TensorNames({}, {}, {}, set(), _find_layer_stack(model))
+    names = TensorNames({}, {}, {}, _find_layer_stack(model))
     sources: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
     for stored_name, shape in stored_shapes.items():
         name, pattern = rename_source_key(stored_name, renamings, converters, model.base_model_prefix, state)
         if name not in state and stored_name in state:
             name, pattern = stored_name, None
-        if name in state:
-            names.loaded.add(stored_name)
         if pattern is not None:
             sources[name][pattern].append(stored_name)
         elif name in parameters:
