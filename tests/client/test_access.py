@@ -4,13 +4,15 @@ import asyncio
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap import client
 from fedlap.client import access, events, serve_client
 from fedlap.client.access import TokenSource, create_profile_reader
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.errors import UnauthenticatedError, UnavailableError
-from fedlap.transport.config import write_access_profile
+from fedlap.storage.toml_files import write_toml_file
+from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
 from tests.support.trainer import TinyTrainer
@@ -55,6 +57,33 @@ async def test_unchanged_profile_or_another_clients_token_ends_the_client(job: T
         tokens = TokenSource(profile.token, create_profile_reader(path, profile))
         with pytest.raises(UnauthenticatedError, match=expected_text):
             await tokens.replace_token(REFUSAL, time.monotonic())
+
+
+@pytest.mark.parametrize("changes", [{"min_sum_size": 100}, {"identity_keys": ("ab" * 32,)}])
+async def test_running_client_follows_its_enrolment_file(job: TinyJob, changes) -> None:
+    await job.submit_job(rounds=10_000, secure_aggregation=True)
+    device, peer = job.create_devices()
+    profile_path, enrolment_path = job.directory / "profile.toml", job.directory / "enrolment.toml"
+    write_access_profile(profile_path, replace(device.profile, privacy=None))
+    write_toml_file(enrolment_path, EnrolmentFile(device.profile.privacy))
+    profile = load_access_profile(profile_path, enrolment_path)
+    reader = create_profile_reader(profile_path, profile, enrolment_path)
+    options = {"observer": device.events.append, "refresh_token": reader}
+    task = asyncio.create_task(serve_client(profile, device.directory, TinyTrainer(), **options))
+    try:
+        async with run_devices(peer):
+            await device.wait_for_event(events.UpdateEncoded)
+            enrolment_path.write_text("[privacy")
+            last_round = device.list_events(events.UpdateEncoded)[-1].update.round
+            await device.wait_for_event(events.UpdateEncoded, lambda item: item.update.round > last_round + 3)
+            write_toml_file(enrolment_path, EnrolmentFile(replace(profile.privacy, **changes)))
+            await device.wait_for_event(events.JobRefused)
+            last_round = device.list_events(events.UpdateEncoded)[-1].update.round
+            write_toml_file(enrolment_path, EnrolmentFile(profile.privacy))
+            await device.wait_for_event(events.UpdateEncoded, lambda item: item.update.round > last_round + 3)
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
 
 
 def test_every_exported_name_resolves() -> None:

@@ -80,6 +80,48 @@ def test_weaker_job_is_refused_before_any_work(is_masked, enrolment, expected_te
     assert not driver.list_started(ops.LoadModel | ops.TrainRound | ops.SendUpdate)
 
 
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_stricter_enrolment_stops_the_running_round_and_upload_until_a_later_one_permits_the_job(is_trained):
+    driver = Driver(create_masked_chain(), enrolment=ENROLMENT).start()
+    driver.announce(0, {1: None})
+    if is_trained:
+        driver.train_round()
+    assert driver.list_running(ops.TrainRound | ops.SendUpdate)
+    driver.feed(ops.EnrolmentLoaded(DEFAULT_ENROLMENT))
+    assert "privacy_epsilon of at most 8" in get_request(driver).refusal.message
+    driver.uninvite()
+    driver.announce(0, {1: None, 2: None})
+    assert not driver.list_running(ops.TrainRound | ops.SendUpdate)
+    driver.feed(ops.EnrolmentLoaded(ENROLMENT))
+    driver.announce(0, {1: None, 2: None})
+    assert driver.list_running(ops.TrainRound)
+
+
+def test_new_credential_and_identity_key_keep_the_running_round_and_the_spent_budget():
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
+    driver.announce(0, {1: None, 2: None})
+    driver.train_round()
+    cost, training = driver.record.ledger.spent_cost, driver.get_running(ops.TrainRound)
+    identity_keys = (*IDENTITY_KEYS, "ab" * 32)
+    enrolment = msgspec.structs.replace(ENROLMENT, credential="new", identity_keys=identity_keys)
+    driver.feed(ops.EnrolmentLoaded(enrolment))
+    assert driver.get_running(ops.TrainRound) is training
+    driver.train_round()
+    assert driver.record.ledger.spent_cost == pytest.approx(2 * cost) and cost > 0
+    driver.announce(1, {3: None})
+    assert driver.get_running(ops.TrainRound).metadata.credential == "new"
+
+
+def test_lower_total_limit_stops_a_round_that_it_cannot_pay_for():
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT)
+    driver.record = ClientRecord(ledger=PrivacyLedger(compute_max_cost(8.0), {}))
+    driver.start().announce(0, {1: None})
+    assert driver.list_running(ops.TrainRound)
+    driver.feed(ops.EnrolmentLoaded(msgspec.structs.replace(ENROLMENT, max_total_epsilon=8)))
+    assert not driver.list_running(ops.TrainRound)
+    assert "max_total_epsilon" in get_request(driver).refusal.message
+
+
 def test_plain_update_of_an_earlier_job_is_not_sent_to_a_masked_job_with_the_same_id() -> None:
     driver = Driver(create_chain(0)).start()
     driver.announce(0, {1: None})

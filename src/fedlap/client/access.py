@@ -1,4 +1,4 @@
-"""Replaces a token that the service refuses."""
+"""Replaces a token that the service refuses, and follows changes of the enrolment."""
 
 import asyncio
 import logging
@@ -6,7 +6,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from fedlap.protocol.errors import UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.retry import Backoff
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import AccessProfile, load_access_profile
@@ -16,7 +17,7 @@ logger = logging.getLogger(__name__)
 __all__ = ["AccessProfile", "TokenHook", "TokenSource", "create_profile_reader", "load_access_profile"]
 
 TokenHook = Callable[[], str | AccessProfile]
-"""Returns a new token, or a profile with a new token and credential. It runs on a thread and may block.
+"""Returns a new token, or a profile with a new token and enrolment. It runs on a thread and may block.
 
 It raises UnauthenticatedError if it has none, which ends a client that the service refuses. After any
 other error it is called again later.
@@ -25,25 +26,49 @@ other error it is called again later.
 _RETRY_RANGE_SECONDS = (1.0, 600.0)
 
 
+class _ProfileReader:
+    def __init__(self, path: Path, profile: AccessProfile, enrolment_path: Path | None) -> None:
+        self._path = path
+        self._token = profile.token
+        self._enrolment_path = enrolment_path
+        self._last_warning = ""
+
+    def __call__(self) -> AccessProfile:
+        profile = load_access_profile(self._path, self._enrolment_path)
+        refused_token, self._token = self._token, profile.token
+        if profile.token == refused_token:
+            raise UnauthenticatedError(f"{self._path} has no other token")
+        return profile
+
+    def read_enrolment(self, client_id: str) -> Enrolment | None:
+        """Return None if the files have none for `client_id`, as while they are being copied."""
+        try:
+            profile = load_access_profile(self._path, self._enrolment_path)
+            if (subject := read_unverified_claims(profile.token).sub) != client_id:
+                raise InvalidInputError(f"{self._path} is the profile of {subject}, not of {client_id}")
+        except (OSError, InvalidInputError) as error:
+            if str(error) != self._last_warning:
+                logger.warning("the client keeps its previous enrolment: %s", error)
+            self._last_warning = str(error)
+            return None
+        self._last_warning = ""
+        return profile.privacy
+
+
 def create_profile_reader(
     path: Path, profile: AccessProfile, enrolment_path: Path | None = None
 ) -> TokenHook:
-    """Return a hook that reads the file of `profile` again, and ends the client if its token is the same."""
+    """Return a hook that reads the file of `profile` again, and ends the client if its token is the same.
 
-    def read_profile() -> AccessProfile:
-        nonlocal profile
-        refused_token, profile = profile.token, load_access_profile(path, enrolment_path)
-        if profile.token == refused_token:
-            raise UnauthenticatedError(f"{path} has no other token")
-        return profile
-
-    return read_profile
+    A client with this hook also reads its enrolment again after every check-in.
+    """
+    return _ProfileReader(path, profile, enrolment_path)
 
 
 class TokenSource:
     def __init__(self, token: str, hook: TokenHook | None) -> None:
         self.client_id = read_unverified_claims(token).sub
-        self.credential: str | None = None
+        self.enrolment: Enrolment | None = None
         """That of the hook's last profile."""
         self._token = token
         self._hook = hook
@@ -55,6 +80,11 @@ class TokenSource:
 
     def get_token(self, origin: str) -> str:
         return self._token
+
+    async def reload_enrolment(self) -> None:
+        if isinstance(self._hook, _ProfileReader):
+            enrolment = await asyncio.to_thread(self._hook.read_enrolment, self.client_id)
+            self.enrolment = enrolment or self.enrolment
 
     async def replace_token(self, error: UnauthenticatedError, sent_at: float) -> None:
         """Return once the token is newer than the one that a request sent at `sent_at`.
@@ -99,5 +129,5 @@ class TokenSource:
             return f"the new token is for {client_id}, not for {self.client_id}"
         self._token, self._refreshed_at = token, time.monotonic()
         if isinstance(result, AccessProfile) and result.privacy is not None:
-            self.credential = result.privacy.credential
+            self.enrolment = result.privacy
         return None

@@ -59,13 +59,16 @@ class Executor:
             if self._tokens is None:
                 raise
             await self._tokens.replace_token(error, started_at)
-        if self._tokens.credential is not None:
-            self._feed_input(ops.CredentialChanged(self._tokens.credential))
+        self._report_enrolment()
         try:
             return await self._dispatch(operation)
         except UnauthenticatedError as error:
             # Only this server may refuse every token, so the machine tries another.
             raise UnavailableError(str(error)) from None
+
+    def _report_enrolment(self) -> None:
+        if self._tokens is not None and self._tokens.enrolment is not None:
+            self._feed_input(ops.EnrolmentLoaded(self._tokens.enrolment))
 
     async def _dispatch(self, operation: ops.Operation) -> object:
         reporters = (self._report_event, self._feed_input)
@@ -201,4 +204,8 @@ class Executor:
         ) as response:
             reply = await read_reply(response, CheckInReply, _MAX_REPLY_BYTES)
         self._report_event(CheckInAnswered(operation.url, reply))
+        if self._tokens is not None:
+            # The reply's job and assignments are judged by the current policy.
+            await self._tokens.reload_enrolment()
+            self._report_enrolment()
         return reply

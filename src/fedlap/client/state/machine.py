@@ -98,10 +98,10 @@ class ClientMachine:
                 self._is_available = event.is_available
                 if not event.is_available and self.phase != "loading":
                     self._leave(snapshot, 0.0, should_release=True)
-            case ops.CredentialChanged() if self._enrolment is not None:
-                self._enrolment = replace(self._enrolment, credential=event.credential)
-                if job is not None:
-                    job.privacy.credential = event.credential
+            case ops.EnrolmentLoaded() if event.enrolment == self._enrolment:
+                return []
+            case ops.EnrolmentLoaded():
+                self._adopt_enrolment(event.enrolment, snapshot)
             case ops.UploadAnswered() if (
                 job is not None and job.chain.descriptor.job_id == event.update.job_id
             ):
@@ -121,6 +121,16 @@ class ClientMachine:
         if self.job is not None:
             self.job.stop()
         self.phase, self._operation, self._check_ins.operation = phase, operation, None
+
+    def _adopt_enrolment(self, enrolment: Enrolment, snapshot: ops.Snapshot) -> None:
+        previous, self._enrolment = self._enrolment, enrolment
+        if (job := self.job) is None:
+            return
+        job.privacy = PrivacyAccount(job.chain, enrolment, job.privacy.ledger)
+        is_limit_lower = previous is not None and enrolment.total_epsilon < previous.total_epsilon
+        if self.phase == "participating" and (job.privacy.violation or is_limit_lower):
+            # The running round and uploads were admitted by the previous policy.
+            self._leave(snapshot, 0.0, should_release=True)
 
     # Ends of operations
 

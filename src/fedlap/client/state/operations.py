@@ -14,6 +14,7 @@ from fedlap.client.interfaces import ClientRecord, Download, PendingUpdate, Stor
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import AggregatorAddress, Assignment, CheckIn, UploadReply
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import Enrolment
 
 
 class Snapshot(NamedTuple):
@@ -182,8 +183,8 @@ class AvailabilityChanged(NamedTuple):
     is_available: bool
 
 
-class CredentialChanged(NamedTuple):
-    credential: str
+class EnrolmentLoaded(NamedTuple):
+    enrolment: Enrolment
 
 
 class StepFinished(NamedTuple):
@@ -233,7 +234,7 @@ class Exit(NamedTuple):
 Input = (
     Ended
     | AvailabilityChanged
-    | CredentialChanged
+    | EnrolmentLoaded
     | StepFinished
     | TransferMeasured
     | UploadAnswered
