@@ -52,7 +52,7 @@ class Checker:
         self._client_versions = {}
         self._mask_sums = {}
         self._outcomes = []
-        self._noise_secrets = {}
+        self._draw_secrets = {}
 
     def report(self, promise, message):
         self.violations.append((promise, f"at {asyncio.get_running_loop().time():.3f} s: {message}"))
@@ -73,7 +73,8 @@ class Checker:
         """Copy each version when its leader stores it, before garbage collection takes its master copy."""
         if step == "key_holder.release_recorded":
             jobs = decode_state(self._cluster.replicas[host].get_payload()).jobs
-            self._noise_secrets |= {job_id: job.noise_secret for job_id, job in jobs.items()}
+            for job_id, job in jobs.items():
+                self._draw_secrets[job_id] = self._draw_secrets.get(job_id, {}) | job.draw_secrets
         if step != "commit.locally_durable" or not host.name.startswith("coordinator"):
             return
         blob_directory = self._cluster.get_data_directory(host) / "blobs"
@@ -215,7 +216,7 @@ class Checker:
         if job.guarantee is not None:
             # Every update is scaled to the clipping norm, and the divisor is fixed.
             counts[:], unit = job.spec.clients_per_round, masking.clip_level * masking.scale / UPDATE_RMS
-            secret, stop = self._noise_secrets[job.job_id], FIRST_VALUE_SUM + rest.size
+            secret, stop = self._draw_secrets[job.job_id], FIRST_VALUE_SUM + rest.size
             sums += generate_noise(job, secret, version, FIRST_VALUE_SUM, stop) * masking.scale / unit
         rest = rest * np.maximum(counts, 1) / unit - sums
         return np.array([update @ rest / (update @ update) for update in updates.values()])

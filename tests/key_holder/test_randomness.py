@@ -1,5 +1,6 @@
 """No mask, blinding value or noise is missing, repeated, or derivable by the party that it hides from."""
 
+import json
 from concurrent.futures import Future
 from types import SimpleNamespace
 
@@ -7,17 +8,20 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.envelope import EnvelopeContent
-from fedlap.aggregation.keystream import generate_normals
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, MaskedHeader
+from fedlap.aggregation.keystream import derive_seed, generate_normals
+from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
+from fedlap.aggregation.noise import generate_noise
 from fedlap.aggregation.range_check import sample_mask
 from fedlap.client.compute.learner import _TrainedRound
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, create_segments
+from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.key_holder.service import run_key_holders
 from tests.support.masking import MaskedJob, create_range_query
 
 NOISY_POLICY = PrivacyPolicy(min_sum_size=2)
+ZEROS = np.zeros(3000, np.float32)
 
 
 async def test_learner_masks_the_same_update_with_a_new_seed():
@@ -67,17 +71,82 @@ async def test_noise_is_independent_between_blocks_and_cancels_over_a_block_s_pa
     assert np.corrcoef(noises)[0, 1:] == pytest.approx([0, expected], abs=0.1)
 
 
-async def test_old_copy_of_the_record_repeats_a_round_s_noise_and_gives_it_to_no_other_descriptor():
+@pytest.mark.parametrize("is_round_open", [False, True])
+async def test_round_that_an_old_copy_of_the_record_releases_again_has_independent_noise(is_round_open):
     async with run_key_holders(NOISY_POLICY) as holders:
-        await holders.leader.create_key(api.KeyRequest("second"))
-        old_record, noises = (holders.record.payload, dict(holders.record.blobs)), []
-        for name in ("a", "a", "b"):
-            holders.record.payload, holders.record.blobs = old_record[0], dict(old_record[1])
+        if is_round_open:
+            await holders.accept_updates(2)
+        payload, blobs, noises = holders.record.payload, dict(holders.record.blobs), []
+        for _ in range(2):
+            holders.record.payload, holders.record.blobs = payload, dict(blobs)
             await holders.restart()
-            await holders.start_job("second", name=name)
             noises.append(await release_noise(holders, 1))
-    assert np.array_equal(noises[0], noises[1])
-    assert abs(np.corrcoef(noises)[0, 2]) < 0.1
+    assert abs(np.corrcoef(noises)[0, 1]) < 0.12
+
+
+async def test_two_jobs_of_one_term_have_independent_noise():
+    async with run_key_holders(NOISY_POLICY) as holders:
+        first_noise = await release_noise(holders, 1)
+        await holders.leader.end_jobs(api.EndRequest((holders.job.masking.envelope_key,)))
+        await holders.start_job()
+        assert abs(np.corrcoef(first_noise, await release_noise(holders, 1))[0, 1]) < 0.12
+
+
+@pytest.mark.parametrize("block_count", [1, 2])
+@pytest.mark.parametrize("restart_interval", [1, 3])
+async def test_released_round_keeps_its_noise_in_later_terms_and_the_next_pass_cancels_its_draws(
+    block_count, restart_interval
+):
+    settings = {"rounds": 20, "fleet_size": 80, "block_count": block_count, "overlap": block_count > 1}
+    secrets = {}
+    async with run_key_holders(NOISY_POLICY, **settings) as holders:
+        # The key holders accept a release that skips a round.
+        for number in (1, 2, 3, 5, 6, 7):
+            updates = [
+                holders.create_update(index, ZEROS, f"client-{number}-{index}", round_number=number)
+                for index in range(2)
+            ]
+            await holders.check_updates(updates, number)
+            await holders.release_round(updates, number)
+            # The sums of the next round are built ahead of its release.
+            await holders.check_updates(
+                [holders.create_update(9 + number, round_number=number + 1)], number + 1
+            )
+            await holders.cache.add_pending_masks(holders.leader.store.state)
+            words = await holders.read_mask_sum(round_number=number)
+            if number % restart_interval == 0:
+                await holders.restart()
+            assert np.array_equal(words, await holders.read_mask_sum(round_number=number))
+            recorded = holders.leader.store.state.jobs["job"].draw_secrets
+            assert len(recorded) <= block_count + 1
+            secrets = recorded | secrets
+            assert_noise_follows_secret(holders, updates, words, secrets, number)
+    assert len(set(secrets.values())) == len(secrets)
+
+
+def assert_noise_follows_secret(holders, updates, words, secret, round_number):
+    """`updates` are zero, so their unmasked sum is the noise."""
+    noise = generate_noise(holders.job.descriptor, secret, round_number, 0, words.size)
+    levels = (holders.fold_updates(updates).astype(np.int64) - words - noise)[FIRST_VALUE_SUM:]
+    assert noise[FIRST_VALUE_SUM:].any() and not (levels % 2**holders.job.masking.ring_bits).any()
+
+
+async def test_running_job_of_0_3_0_keeps_its_released_draws_and_gets_new_ones_for_later_rounds():
+    async with run_key_holders(
+        NOISY_POLICY, rounds=20, fleet_size=80, block_count=1, overlap=False
+    ) as holders:
+        await holders.release_round(updates := await holders.accept_updates(2, delta=ZEROS))
+        state = json.loads(holders.record.payload) | {"format_version": 2}
+        del state["jobs"]["job"]["draw_secrets"], state["jobs"]["job"]["last_derived_round"]
+        holders.record.payload, job = json.dumps(state).encode(), holders.job
+        private_key = bytes.fromhex(state["jobs"]["job"]["private_key"])
+        old_secret = derive_seed(private_key, f"noise {job.digest}".encode())
+        await holders.restart()
+        words = await holders.read_mask_sum()
+        assert_noise_follows_secret(holders, updates, words, old_secret, 1)
+        await holders.release_round(await holders.accept_updates(2, 2), 2)
+        secrets = decode_state(holders.record.payload).jobs["job"].draw_secrets
+    assert secrets[1] == old_secret != secrets[2]
 
 
 async def test_record_and_envelopes_hold_no_loss():

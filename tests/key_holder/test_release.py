@@ -218,7 +218,7 @@ async def test_stripe_with_one_sender_gets_its_noise_and_no_mask():
         await holders.check_updates(updates)
         await holders.release_round(updates)
         words, (job,) = await holders.read_mask_sum(), holders.leader.store.state.jobs.values()
-        noise = generate_noise(holders.job.descriptor, job.noise_secret, 1, 0, words.size)
+        noise = generate_noise(holders.job.descriptor, job.draw_secrets, 1, 0, words.size)
         has_mask = (words + noise) % 2**holders.job.masking.ring_bits != 0
         released_count = count_summed_words(3000, 128)
         assert has_mask[:released_count].mean() > 0.99
@@ -264,3 +264,31 @@ async def test_repeated_request_opens_no_envelope_again(holders, monkeypatch):
     await holders.send_queries([query])
     monkeypatch.setattr("fedlap.key_holder.envelopes.open_envelope", None)
     assert await holders.send_queries([query]) == ["accepted"]
+
+
+@pytest.mark.parametrize(
+    "changes", [{"max_epsilon": 8}, {"max_total_epsilon": 8}, {"min_sum_size": 3}, {"min_noise": 0.5}]
+)
+async def test_stricter_policy_stops_a_registered_job_after_its_released_round(holders, changes):
+    first_updates, updates = await holders.accept_updates(4), await holders.accept_updates(4, 2)
+    mean = await holders.compute_mean(first_updates)
+    holders.policy = replace(DEMO_POLICY, **changes)
+    await holders.restart()
+    assert np.array_equal(await holders.compute_mean(first_updates), mean)
+    with pytest.raises(InvalidInputError, match="policy"):
+        await holders.release_round(updates, 2)
+    with pytest.raises(InvalidInputError, match="policy"):
+        await holders.check_updates([holders.create_update(5, round_number=2)], 2)
+    with pytest.raises(InvalidInputError, match="Cancel the job"):
+        await holders.leader.get_recorded_release(holders.get_reference(2))
+    holders.policy = DEMO_POLICY
+    await holders.restart()
+    await holders.release_round(updates, 2)
+
+
+async def test_job_that_a_retired_identity_key_certified_is_refused(holders, monkeypatch):
+    updates = await holders.accept_updates(4)
+    monkeypatch.setattr("tests.key_holder.service.IDENTITY_KEYS", ("ab" * 32,))
+    await holders.restart()
+    with pytest.raises(InvalidInputError, match="not certified"):
+        await holders.release_round(updates)

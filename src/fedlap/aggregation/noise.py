@@ -6,6 +6,7 @@ needs only its own draws and those of the previous pass. See journal/correlated-
 """
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -60,17 +61,26 @@ def list_draw_weights(job: JobDescriptor, round_number: int) -> dict[int, float]
     return weights
 
 
-def generate_noise(job: JobDescriptor, secret: bytes, round_number: int, start: int, stop: int) -> Integers:
-    """Return the noise of a round's sums [start, stop), both even. `secret` serves this job alone.
+def list_draw_rounds(job: JobDescriptor, round_number: int) -> list[int]:
+    """Return the rounds whose draws enter the noise of `round_number`."""
+    return list(list_draw_weights(job, round_number)) if job.guarantee else []
 
+
+def generate_noise(
+    job: JobDescriptor, secret: bytes | Mapping[int, bytes], round_number: int, start: int, stop: int
+) -> Integers:
+    """Return the noise of a round's sums [start, stop), both even.
+
+    `secret` serves this job alone. It is one for all rounds, or one for each of list_draw_rounds.
     Adding it to integer sums equals rounding the output of the Gaussian mechanism.
     """
     masking, noise = job.get_masking(), np.zeros(stop - start, np.int64)
 
+    def derive_draw_seed(number: int) -> bytes:
+        return derive_seed(secret if isinstance(secret, bytes) else secret[number], b"noise %d" % number)
+
     def fill_range(first: int, last: int, deviation: float, weights: dict[int, float]) -> None:
-        terms = [
-            (derive_seed(secret, b"noise %d" % key), deviation * value) for key, value in weights.items()
-        ]
+        terms = [(derive_draw_seed(number), deviation * weight) for number, weight in weights.items()]
         for offset in range(max(first, start), min(last, stop), _CHUNK_SIZE):
             count = min(last - offset, stop - offset, _CHUNK_SIZE)
             total = sum(factor * generate_normals(seed, offset, count) for seed, factor in terms)

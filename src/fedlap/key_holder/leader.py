@@ -80,6 +80,8 @@ class KeyHolderLeader:
         self._check_lock = asyncio.Lock()
         self._pending_checks: list[_PendingCheck] = []
         self._checkers: dict[api.RoundReference, EnvelopeChecker] = {}
+        self._violations: dict[str | None, str | None] = {}
+        """By descriptor digest."""
         self._changed = ChangeSignal()
         self._has_ended = False
 
@@ -161,6 +163,7 @@ class KeyHolderLeader:
 
     async def check_updates(self, request: api.CheckRequest) -> api.CheckReply:
         job = await self._get_job(request.round)
+        await self._enforce_policy(job)
         descriptor = await self._cache.load_descriptor(job)
         last_round = min(job.released_round + descriptor.open_round_count + 1, descriptor.spec.rounds)
         if not 1 <= request.round.round <= last_round:
@@ -187,6 +190,7 @@ class KeyHolderLeader:
         async with self._lock:
             job = await self._get_job(reference)
             if reference.round > job.released_round:
+                await self._enforce_policy(job)
                 return api.RecordedRelease()
             return api.RecordedRelease((await self.store.load_released_round(job, reference.round)).release)
 
@@ -195,6 +199,7 @@ class KeyHolderLeader:
         async with self._lock:
             job = await self._get_job(request.round)
             if number > job.released_round:
+                await self._enforce_policy(job)
                 try:
                     job = await self.store.record_release(job, request)
                 except ConflictError:
@@ -215,6 +220,17 @@ class KeyHolderLeader:
         return await self._cache.read_sums(
             job, released.masks, released.released_count, request.start, request.stop
         )
+
+    async def _enforce_policy(self, job: JobKeyRecord) -> None:
+        """The policy or the identity keys may have changed since the registration of `job`."""
+        if (digest := job.descriptor_digest) not in self._violations:
+            descriptor, reply = await self._cache.load_descriptor(job), self._policy
+            self._violations[digest] = find_policy_violation(descriptor, reply.policy, reply.identity_keys)
+        if violation := self._violations[digest]:
+            raise InvalidInputError(
+                f"the key holders' policy or identity key has changed, and they refuse job {job.job_id}: "
+                f"{violation}. Cancel the job, and submit another --from it"
+            )
 
     async def _map_in_turn(
         self, function: Callable[[ItemT], ResultT], items: Sequence[ItemT]

@@ -1,7 +1,7 @@
 """A round's sum of masks minus its noise, which the key holders' leader builds while the uploads arrive."""
 
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -35,11 +35,11 @@ class MaskSegment:
     """The sums [start, stop). The methods block and are thread-safe."""
 
     def __init__(
-        self, job: JobDescriptor, round_number: int, noise_secret: bytes, start: int, stop: int
+        self, job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes], start: int, stop: int
     ) -> None:
         self._job = job
         self._round_number = round_number
-        self._noise_secret = noise_secret
+        self._draw_secrets = draw_secrets
         self._start = start
         self._size = stop - start
         self._sums: Words | None = None
@@ -75,14 +75,16 @@ class MaskSegment:
     def _get_noise(self) -> Words:
         if self._noise is None:
             start, stop = self._start, self._start + self._size
-            noise = generate_noise(self._job, self._noise_secret, self._round_number, start, stop)
+            noise = generate_noise(self._job, self._draw_secrets, self._round_number, start, stop)
             self._noise = noise.astype(get_word_dtype(self._job.get_masking().ring_bits))
         return self._noise
 
 
-def create_segments(job: JobDescriptor, round_number: int, noise_secret: bytes) -> list[MaskSegment]:
+def create_segments(
+    job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes]
+) -> list[MaskSegment]:
     count = count_summed_words(job.count_parameters(round_number), job.stripe_count)
     return [
-        MaskSegment(job, round_number, noise_secret, start, min(start + SEGMENT_SIZE, count))
+        MaskSegment(job, round_number, draw_secrets, start, min(start + SEGMENT_SIZE, count))
         for start in range(0, count, SEGMENT_SIZE)
     ]

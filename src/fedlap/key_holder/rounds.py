@@ -1,6 +1,7 @@
 """The sums that the leader builds ahead of a release, from the hints and from the record."""
 
 import asyncio
+import secrets
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ _MAX_PASS_MASKS = 64
 
 @dataclass
 class _RoundSums:
+    draw_secrets: dict[int, bytes]
     segments: list[MaskSegment]
     check_segment: MaskSegment
     """The check words alone, which a release needs before it is recorded."""
@@ -35,11 +37,13 @@ class _RoundSums:
 
 
 class RoundCache:
-    """Its content never decides a result, so it may hold masks that no selection will have."""
+    """Serves one term. Its masks never decide a result, so it may hold some that no selection will have."""
 
     def __init__(self, read_blob: Callable[[str], Awaitable[bytes]], executor: Executor) -> None:
         self._read_blob = read_blob
         self._executor = executor
+        self._term_secret = secrets.token_bytes(32)
+        """It is never stored, so no disk predicts or repeats the noise of an unreleased round."""
         self._descriptors: dict[str, JobDescriptor] = {}
         self._rounds: dict[bytes, _RoundSums] = {}
         """By tag key."""
@@ -52,6 +56,10 @@ class RoundCache:
 
     async def load_batch(self, digest: str) -> tuple[CheckedEnvelope, ...]:
         return decode_message(await self._read_blob(digest), tuple[CheckedEnvelope, ...])
+
+    async def load_draw_secrets(self, job: JobKeyRecord, round_number: int) -> dict[int, bytes]:
+        """Return the secrets of the noise that this term serves, which the round's release must record."""
+        return (await self._load_round(job, round_number)).draw_secrets
 
     async def queue_masks(self, job: JobKeyRecord, round_number: int, masks: Iterable[Mask]) -> None:
         (await self._load_round(job, round_number)).queue_masks(masks)
@@ -99,7 +107,8 @@ class RoundCache:
     async def _load_round(self, job: JobKeyRecord, round_number: int) -> _RoundSums:
         descriptor, tag_key = await self.load_descriptor(job), job.rounds[round_number].tag_key
         if tag_key not in self._rounds:
-            arguments = (descriptor, round_number, job.noise_secret)
+            draw_secrets = job.get_draw_secrets(descriptor, round_number, self._term_secret)
+            arguments = (descriptor, round_number, draw_secrets)
             check_segment = MaskSegment(*arguments, 0, FIRST_STATISTICS_SUM)
-            self._rounds[tag_key] = _RoundSums(create_segments(*arguments), check_segment)
+            self._rounds[tag_key] = _RoundSums(draw_secrets, create_segments(*arguments), check_segment)
         return self._rounds[tag_key]

@@ -1,14 +1,17 @@
 """The replicated state of the key holders and its transitions. Nothing here does I/O."""
 
+from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from fedlap.aggregation.keystream import derive_seed
+from fedlap.aggregation.noise import list_draw_rounds
 from fedlap.key_holder.budgets import SpendingChains
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.privacy import EnvelopeKey
 
@@ -36,11 +39,31 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     """From released_round on."""
     spending: SpendingChains = SpendingChains()
     """With a formal guarantee. It covers at least the rounds before those in `rounds`."""
+    draw_secrets: dict[int, bytes] = msgspec.field(default_factory=dict)
+    """By round: the secrets of the Gaussian draws that the latest release uses, or a later one cancels."""
+    last_derived_round: int = 0
+    """The draws up to this round were released in format 2, in which noise_secret served all rounds."""
 
     @property
     def noise_secret(self) -> bytes:
         """Every replica and every copy of the record derives the same one, and no other descriptor does."""
         return derive_seed(bytes.fromhex(self.private_key), f"noise {self.descriptor_digest}".encode())
+
+    def get_draw_secrets(
+        self, descriptor: JobDescriptor, round_number: int, term_secret: bytes
+    ) -> dict[int, bytes]:
+        """Return the secrets of a round's noise. Draws that no release has used depend on `term_secret`.
+
+        An outdated record is read only by a new term, so a round that it releases again has other draws.
+        """
+
+        def get_secret(number: int) -> bytes:
+            if number <= self.last_derived_round:
+                return self.noise_secret
+            new_secret = derive_seed(term_secret + self.noise_secret, b"round %d" % number)
+            return self.draw_secrets.get(number, new_secret)
+
+        return {number: get_secret(number) for number in list_draw_rounds(descriptor, round_number)}
 
     def list_blobs(self) -> list[str | None]:
         round_blobs = (
@@ -51,16 +74,22 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     def replace_round(self, round_number: int, record: RoundRecord) -> "JobKeyRecord":
         return replace(self, rounds=self.rounds | {round_number: record})
 
-    def record_release(self, round_number: int, release: str) -> "JobKeyRecord":
+    def record_release(
+        self, descriptor: JobDescriptor, round_number: int, release: str, draw_secrets: Mapping[int, bytes]
+    ) -> "JobKeyRecord":
         if round_number <= self.released_round:
             raise ConflictError(f"round {self.released_round} of job {self.job_id} is already released")
         rounds = {number: record for number, record in self.rounds.items() if number > round_number}
         rounds[round_number] = replace(self.rounds[round_number], release=release)
-        return replace(self, released_round=round_number, rounds=rounds)
+        first_round = round_number - len(descriptor.layout.blocks)
+        kept_secrets = {number: item for number, item in self.draw_secrets.items() if number >= first_round}
+        return replace(
+            self, released_round=round_number, rounds=rounds, draw_secrets={**kept_secrets, **draw_secrets}
+        )
 
 
 class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     jobs: dict[str, JobKeyRecord] = msgspec.field(default_factory=dict)
     """By job id, oldest first."""
     archived_costs: str | None = None
@@ -97,7 +126,7 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _FirstFormat(msgspec.Struct):
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     revocations: tuple[str, ...] = ()
 
 
@@ -107,4 +136,8 @@ def decode_state(payload: bytes | None) -> KeyHolderState:
         return KeyHolderState()
     if (first := decode_message(payload, _FirstFormat)).format_version == 1:
         return KeyHolderState(format_version=1, revocation_log=LogReference(tail=first.revocations))
-    return decode_message(payload, KeyHolderState)
+    state = decode_message(payload, KeyHolderState)
+    if state.format_version == 2:
+        jobs = {key: replace(job, last_derived_round=job.released_round) for key, job in state.jobs.items()}
+        return replace(state, format_version=3, jobs=jobs)
+    return state

@@ -60,7 +60,7 @@ class KeyHolderStore:
         """Load the revocations, and store a record of format 1 in the current one."""
         if self.state.format_version == 1:
             log = await self._revocations.write_entries((), self.state.revocation_log)
-            await self.write_state(replace(self.state, format_version=2, revocation_log=log))
+            await self.write_state(replace(self.state, format_version=3, revocation_log=log))
         await self._revocations.load_log(self.state.revocation_log)
 
     async def write_state(self, state: KeyHolderState) -> None:
@@ -130,10 +130,12 @@ class KeyHolderStore:
             raise ConflictError("check_digest shows that the masked sums are not those of the selection")
         await reach_step("key_holder.selection_checked", round_number)
         # The release deletes the envelopes of earlier rounds, from which the spending follows until then.
-        if (await self._cache.load_descriptor(job)).guarantee:
+        if (descriptor := await self._cache.load_descriptor(job)).guarantee:
             budgets = await self._load_budgets(job)
             job = replace(job, spending=await budgets.save_changes(self._blobs, job.spending))
-        job = job.record_release(round_number, await self._blobs.write_blob(encode_message(release)))
+        release_digest = await self._blobs.write_blob(encode_message(release))
+        draw_secrets = await self._cache.load_draw_secrets(job, round_number)
+        job = job.record_release(descriptor, round_number, release_digest, draw_secrets)
         await self.write_state(self.state.put_job(job))
         self._released_rounds[job.rounds[round_number].tag_key] = released
         await reach_step("key_holder.release_recorded", round_number)
