@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import shutil
 
 import numpy as np
 import pytest
@@ -8,9 +9,10 @@ from fedlap.aggregator.download import service as downloads
 from fedlap.aggregator.download.revision_streams import RevisionStreams
 from fedlap.codec.patch import apply_patch
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
-from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from tests.support.aggregators import DTYPE, run_aggregators
 from tests.support.cluster import wait_until
+from tests.support.disk_faults import flip_bit, make_unreadable
 
 
 async def commit_rounds(leader, round_count):
@@ -95,7 +97,8 @@ async def test_corrupt_blob_of_a_coordinator_is_never_served(leader):
     assert await leader.download_path(BLOB_PATH.format(digest=digest)) == data
 
 
-async def test_corrupt_cache_entry_is_replaced_when_a_build_detects_it(leader, tmp_path):
+async def test_corrupt_cache_entry_is_replaced_when_a_build_detects_it(leader, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedlap.aggregator.download.cache.verify_file", lambda path, digest: True)
     (first_digest, first_bits), (digest, bits) = await commit_rounds(leader, 2)
     await leader.download_path(BLOB_PATH.format(digest=first_digest))
     next(tmp_path.glob(f"nodes/aggregator-1/data/cache/{first_digest}*")).write_bytes(
@@ -119,3 +122,29 @@ async def test_cache_size_is_bounded_and_evicted_files_are_rebuilt(leader, tmp_p
             return sum(path.stat().st_size for path in paths) <= 8 * leader.blocks[0].nbytes
 
     await wait_until(is_within_limit)
+
+
+@pytest.mark.parametrize("damage", ["flipped_bit", "deleted_file", "deleted_directory", "read_error"])
+@pytest.mark.parametrize("version", [0, 2])
+async def test_damaged_cache_file_is_replaced(leader, tmp_path, damage, version):
+    digest, bits = (await commit_rounds(leader, 2))[version // 2]
+    path, directory = (
+        REVISION_PATH.format(digest=digest, source="raw"),
+        tmp_path / "nodes/aggregator-1/data/cache",
+    )
+    await leader.download_path(path)
+    (file_path,) = directory.glob(f"{digest}.*")
+    if damage == "flipped_bit":
+        flip_bit(file_path, 1000)
+    elif damage == "deleted_file":
+        file_path.unlink()
+    elif damage == "deleted_directory":
+        shutil.rmtree(directory)
+    else:
+        make_unreadable(file_path)
+
+    async def has_intact_download():
+        with contextlib.suppress(FedlapError):
+            return await leader.download_path(path) == bits.tobytes()
+
+    await wait_until(has_intact_download)

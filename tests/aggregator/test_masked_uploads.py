@@ -17,12 +17,12 @@ from fedlap.runtime.key_holders import KeyHolderClient
 from tests.coordinator.fleet import run_tasks
 from tests.support.aggregators import (
     find_spool_file,
-    flip_bit,
     list_spool_files,
     run_aggregators,
     start_stalled_upload,
 )
 from tests.support.cluster import wait_until
+from tests.support.disk_faults import flip_bit
 
 PARAMETER_COUNT = 600_001
 DELTA = np.random.default_rng(1).normal(0, 1e-3, PARAMETER_COUNT).astype(np.float32)

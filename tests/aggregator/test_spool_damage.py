@@ -10,9 +10,11 @@ import numpy as np
 import pytest
 
 from fedlap.aggregator.upload.accumulator import Segment
+from fedlap.aggregator.upload.checksums import PrefixChecksums
 from fedlap.protocol.errors import FencedError, UnavailableError
-from tests.support.aggregators import find_spool_file, flip_bit, run_aggregators
+from tests.support.aggregators import find_spool_file, run_aggregators
 from tests.support.cluster import wait_until
+from tests.support.disk_faults import flip_bit
 
 
 @pytest.fixture
@@ -130,8 +132,6 @@ async def test_damaged_range_beyond_the_prefix_is_not_blamed_on_the_client(leade
 
 
 def test_every_range_of_a_growing_prefix_has_a_checksum():
-    from fedlap.aggregator.upload.checksums import PrefixChecksums
-
     generator, checksums, data = random.Random(1), PrefixChecksums(), b""
     for size_bytes in (1, 2**17 - 1, 2**17, 5, 2**19, 0, 2**17 - 5, 77):
         checksums.extend_prefix(memoryview(piece := generator.randbytes(size_bytes)))

@@ -70,6 +70,12 @@ def test_stripes_are_limited_to_those_that_the_minimum_sum_size_can_send(clients
 
 def test_updates_narrow_to_what_the_spools_hold():
     job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=100, upload_bits=4).descriptor
-    size_bytes = create_scheme(job, "0" * 64).compute_update_size(job.count_parameters(1), job.stripe_count)
-    limits = [count_storable_stripes(job, 1, 100, count * size_bytes) for count in (100, 50, 0)]
+    scheme, half_count = create_scheme(job, "0" * 64), job.stripe_count // 2
+    full_bytes, half_bytes = (
+        scheme.compute_update_size(job.count_parameters(1), count) for count in (job.stripe_count, half_count)
+    )
+    sizes = (100 * full_bytes, 100 * half_bytes, 0)
+    limits = [count_storable_stripes(job, 1, 100, [size_bytes]) for size_bytes in sizes]
+    # No update is divided between two spools.
+    assert count_storable_stripes(job, 1, 100, [50 * half_bytes - 1, 50 * half_bytes + 1]) == half_count - 1
     assert limits == [None, job.stripe_count // 2, job.masking.min_stripes]

@@ -5,7 +5,6 @@ import collections
 import contextlib
 import functools
 import itertools
-import os
 import secrets
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -451,8 +450,3 @@ def find_spool_file(directory: Path, payload: bytes) -> Path:
                     if file.read(4096) == payload[:4096]:
                         return path
     raise AssertionError("no spool file begins like the payload")
-
-
-def flip_bit(path: Path, offset: int) -> None:
-    with path.open("r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 4]), offset)

@@ -1,5 +1,10 @@
-"""Divides the disk that was free at the start between the spool and the download cache."""
+"""Divides the disk between the spool and the download cache, and says when it halts the oldest round."""
 
+import asyncio
+import contextlib
+import shutil
+import time
+from pathlib import Path
 from typing import NamedTuple
 
 from fedlap.aggregator.download.cache import FileCache
@@ -13,6 +18,8 @@ _INTERVAL_SECONDS = 1.0
 _CACHE_MODEL_COUNT = 8
 _CACHE_DISK_SHARE = 0.3
 _CACHE_MIN_BLOCK_COUNT = 8
+# A refusal or a write error is reported for this long. Clients repeat their requests sooner.
+_FAILURE_REPORT_SECONDS = 60.0
 
 
 class DiskLimits(NamedTuple):
@@ -20,20 +27,56 @@ class DiskLimits(NamedTuple):
     cache_bytes: int
 
 
-def compute_disk_limits(layout: ModelLayout, free_bytes: int, spool_peak_bytes: int) -> DiskLimits:
+def compute_disk_limits(layout: ModelLayout, available_bytes: int, spool_peak_bytes: int) -> DiskLimits:
     """The cache shrinks as the spool grows, because a cached file can be built again."""
     block_sizes = [block.size_bytes for block in layout.blocks]
     model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.assets)
-    usable_bytes, max_cache_bytes = int(_USABLE_SHARE * free_bytes), int(_CACHE_DISK_SHARE * free_bytes)
-    min_cache_bytes = _CACHE_MIN_BLOCK_COUNT * max(block_sizes)
+    usable_bytes, max_cache_bytes = (
+        int(_USABLE_SHARE * available_bytes),
+        int(_CACHE_DISK_SHARE * available_bytes),
+    )
+    min_cache_bytes = min(_CACHE_MIN_BLOCK_COUNT * max(block_sizes), max_cache_bytes)
     cache_bytes = min(_CACHE_MODEL_COUNT * model_bytes, max_cache_bytes, usable_bytes - spool_peak_bytes)
-    return DiskLimits(usable_bytes - min(min_cache_bytes, max_cache_bytes), max(cache_bytes, min_cache_bytes))
+    return DiskLimits(usable_bytes - min_cache_bytes, max(cache_bytes, min_cache_bytes))
 
 
-async def limit_disk_continuously(state: AggregatorState, cache: FileCache, max_spool_bytes: int) -> None:
+async def limit_disk_continuously(
+    state: AggregatorState, cache: FileCache, directory: Path, max_spool_bytes: int
+) -> None:
+    """Follow the space that other writers leave in `directory`."""
+
+    def measure_available_bytes() -> int:
+        return shutil.disk_usage(directory).free + state.spool.allocated_bytes + cache.size_bytes
+
     while True:
         if (catalog := state.catalog) is not None:
-            limits = compute_disk_limits(catalog.job.layout, cache.initial_free_bytes, state.spool.peak_bytes)
-            state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
-            cache.set_limit(limits.cache_bytes)
-        await state.changed.wait_for_change(_INTERVAL_SECONDS)
+            # Writes to a disk that cannot be measured fail too, and that is reported.
+            with contextlib.suppress(OSError):
+                available_bytes = await asyncio.to_thread(measure_available_bytes)
+                limits = compute_disk_limits(catalog.job.layout, available_bytes, state.spool.peak_bytes)
+                state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
+                cache.set_limit(limits.cache_bytes)
+        state.storage_problem = _find_storage_problem(state, cache, max_spool_bytes)
+        if state.catalog is catalog:
+            await state.changed.wait_for_change(_INTERVAL_SECONDS)
+
+
+def _find_storage_problem(state: AggregatorState, cache: FileCache, max_spool_bytes: int) -> str | None:
+    """Return why the oldest round can get no further update here, even if all other uploads are dropped."""
+    if not state.rounds:
+        return None
+    spool, oldest_round = state.spool, state.rounds[min(state.rounds)]
+    start_time = time.monotonic() - _FAILURE_REPORT_SECONDS
+    refused_bytes, refused_at = oldest_round.last_refusal
+    needed_bytes = refused_bytes if refused_at > start_time else oldest_round.min_update_size_bytes
+    sizes = [upload.size_bytes for upload in oldest_round.uploads.values() if upload.contribution is not None]
+    if sum(sizes) + needed_bytes > spool.limit_bytes:
+        cause = "spool_limit_bytes" if spool.limit_bytes == max_spool_bytes else "the free disk space"
+        return (
+            f"its spool holds {len(sizes)} updates of round {oldest_round.number}, and one more of "
+            f"{needed_bytes} bytes exceeds the {spool.limit_bytes} bytes that {cause} allows"
+        )
+    for name, failure in (("spool", spool.write_failure), ("download cache", cache.write_failure)):
+        if failure is not None and failure[1] > start_time:
+            return f"its {name} cannot be written: {failure[0]}"
+    return None

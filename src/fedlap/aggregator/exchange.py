@@ -40,6 +40,9 @@ class ExchangeService:
                 self._coordinators.prefer_coordinator(get_identity(request).subject)
                 self._coordinators.offer_blobs(message.blobs)
                 await self._state.apply_view(message.view)
+            for number, client_ids in message.duplicate_ids.items():
+                if (open_round := self._state.rounds.get(number)) is not None:
+                    open_round.drop_duplicates(client_ids)
             reports, idle_count = self._check_ins.exchange_reports(message, received_at)
             return create_response(
                 ExchangeReply(self._state.get_status(message.cursors), reports, idle_count)

@@ -20,7 +20,11 @@ class AggregatorMetrics:
         for name, description, get_value in (
             ("spool_bytes", "Bytes reserved by uploads.", lambda: state.spool.reserved_bytes),
             ("spool_limit_bytes", "Limit of spool_bytes.", lambda: state.spool.limit_bytes),
-            ("corrupt_uploads", "Uploads that the disk has damaged.", lambda: state.spool.corrupt_count),
+            (
+                "corrupt_files",
+                "Damaged spool and cache files since the start.",
+                lambda: state.spool.corrupt_count + cache.corrupt_count,
+            ),
             ("cache_bytes", "Bytes in the download cache.", lambda: cache.size_bytes),
             ("active_uploads", "Bodies arriving now.", lambda: sum(len(each.transfers) for each in rounds)),
             ("updates", "Complete updates held.", lambda: sum(len(each.contributions) for each in rounds)),

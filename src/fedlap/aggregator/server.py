@@ -65,5 +65,9 @@ async def run_aggregator(directory: Path) -> None:
         async with serve_routes(node, routes, lambda: state.view is not None), asyncio.TaskGroup() as tasks:
             tasks.create_task(coordinators.register_continuously(address))
             tasks.create_task(state.watch_round_tasks())
-            tasks.create_task(limit_disk_continuously(state, cache, node.config.spool_limit_bytes))
+            tasks.create_task(
+                limit_disk_continuously(
+                    state, cache, node.config.data_directory, node.config.spool_limit_bytes
+                )
+            )
             tasks.create_task(downloads.prefetch_continuously())

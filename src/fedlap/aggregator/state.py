@@ -38,6 +38,7 @@ class AggregatorState:
         self.rounds: dict[int, OpenRound] = {}
         self.fence = SealFence()
         self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes, self._renew_incarnation)
+        self.storage_problem: str | None = None
         self.load = LoadMeter()
         self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
@@ -73,6 +74,7 @@ class AggregatorState:
             self.load.measure_busy_share(),
             self.load.received_bytes + FileTransmission.total_sent_bytes,
             self.spool.limit_bytes,
+            self.storage_problem,
         )
 
     async def apply_view(self, view: ClusterView) -> None:
@@ -100,7 +102,7 @@ class AggregatorState:
 
     def _renew_incarnation(self) -> None:
         """As after a restart, the leader forgets the offers, and clients ask whether their update is held."""
-        self.incarnation = secrets.token_hex(8)
+        self.incarnation, self.storage_problem = secrets.token_hex(8), None
         self.fence.abort_seal()
         self.changed.notify()
 
@@ -123,6 +125,7 @@ class AggregatorState:
             if catalog is not self.catalog or number not in open_rounds:
                 self._round_tasks.pop(number).cancel()
                 self.rounds.pop(number).close()
+                self.storage_problem = None
         if catalog is not self.catalog:
             self.spool.peak_bytes = 0
         if catalog is None:

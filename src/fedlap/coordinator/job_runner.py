@@ -82,6 +82,7 @@ class JobRunner:
         try:
             await run_until_first_exit(self._track_progress(), self._perform_actions())
         finally:
+            self._pool.incomplete_round = None
             self._announce_record()
         if self.job.phase == "finished":
             # The last round's losses arrive after its announcement, while clients fetch the final version.
@@ -132,7 +133,7 @@ class JobRunner:
         job, member_count = self.chain.descriptor, len(open_round.client_ids)
         limits = (
             open_round.plan.max_stripes if open_round.plan else None,
-            count_storable_stripes(job, open_round.number, member_count, self._pool.sum_spool_limits()),
+            count_storable_stripes(job, open_round.number, member_count, self._pool.list_spool_limits()),
         )
         return min(filter(None, limits), default=None)
 
@@ -168,12 +169,25 @@ class JobRunner:
         self._store.set_leader_timeout(min(seconds, _MAX_LEADER_TIMEOUT_SECONDS))
 
     def _report_progress(self) -> None:
-        self.scheduler.record_outage(self._find_outage(), now := get_time())
+        now = get_time()
         if self._progress_count != self._pool.progress_count:
             self._progress_count = self._pool.progress_count
             for open_round in self.scheduler.open_rounds:
                 progress = self._pool.get_progress(self.job_id, open_round.number)
                 self.scheduler.record_progress(open_round, progress, now)
+        self._pool.incomplete_round = self._find_incomplete_round()
+        self.scheduler.record_outage(self._find_outage() or self._pool.find_storage_outage(), now)
+
+    def _find_incomplete_round(self) -> tuple[str, int] | None:
+        for item in self.scheduler.open_rounds[:1]:
+            is_open = item.phase in ("collecting", "extended")
+            if (
+                is_open
+                and len(item.progress.delivered_ids) + item.progress.active_upload_count
+                < self.chain.descriptor.min_updates
+            ):
+                return self.job_id, item.number
+        return None
 
     async def _perform_actions(self) -> None:
         scheduler = self.scheduler

@@ -58,6 +58,8 @@ class AggregatorStatus(Message, frozen=True):
     transferred_bytes: int = 0
     """Uploads and downloads since the start of this incarnation."""
     spool_limit_bytes: int | None = None
+    storage_problem: str | None = None
+    """Why this aggregator's disk can take no further update of the oldest round."""
 
 
 class ExchangeRequest(Message, frozen=True, kw_only=True):
@@ -78,6 +80,8 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     """The rate at which each class of uninvited clients is to return to this aggregator."""
     cursors: dict[int, int] = msgspec.field(default_factory=dict)
     """Per round, how many entries of the arrival order the leader already has."""
+    duplicate_ids: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
+    """Per round that lacks space, the clients whose update is to be dropped because another holds one too."""
 
 
 class ExchangeReply(Message, frozen=True):

@@ -1,12 +1,13 @@
 """Content-addressed blobs: one file per SHA-256 digest. Every call blocks."""
 
 import contextlib
+import errno
 import fcntl
 import hashlib
 import os
 import re
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -18,6 +19,30 @@ from fedlap.storage.writeback import start_writeback
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 _PARTIAL_PREFIX = ".partial-"
 _WRITEBACK_BYTES = 8 * 2**20
+# A bad sector, and the errors of ext4, XFS and Btrfs for a failed checksum or an inconsistent structure.
+_CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
+
+
+@contextlib.contextmanager
+def convert_read_errors(digest: str) -> Iterator[None]:
+    """Raise NotFoundError if the blob's file is missing, and IntegrityError if the disk cannot return it."""
+    try:
+        yield
+    except FileNotFoundError:
+        raise NotFoundError(f"blob {digest} does not exist") from None
+    except OSError as error:
+        if error.errno not in _CORRUPTION_ERRNOS:
+            raise
+        raise IntegrityError(f"blob {digest} is unreadable: {error.strerror}") from error
+
+
+def verify_file(path: Path, digest: str) -> bool:
+    """Return whether `path` exists, is readable and matches `digest`, in constant memory."""
+    try:
+        with convert_read_errors(digest), path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest() == digest
+    except (IntegrityError, NotFoundError):
+        return False
 
 
 class BlobWriter:
@@ -98,21 +123,14 @@ class BlobStore:
 
     def read_blob(self, digest: str) -> bytes:
         """Return the verified content. Raise NotFoundError or IntegrityError."""
-        try:
+        with convert_read_errors(digest):
             data = self.get_path(digest).read_bytes()
-        except FileNotFoundError:
-            raise NotFoundError(f"blob {digest} does not exist") from None
         if compute_digest(data) != digest:
             raise IntegrityError(f"blob {digest} does not match its digest")
         return data
 
     def verify_blob(self, digest: str) -> bool:
-        """Return whether the blob exists and matches its digest, in constant memory."""
-        try:
-            with self.get_path(digest).open("rb") as file:
-                return hashlib.file_digest(file, "sha256").hexdigest() == digest
-        except FileNotFoundError:
-            return False
+        return verify_file(self.get_path(digest), digest)
 
     def open_writer(self) -> BlobWriter:
         return BlobWriter(self.directory, self._is_durable, self.unsynced_digests)

@@ -50,8 +50,12 @@ class CheckInService:
         self.routes = [web.post(CHECK_IN_PATH, self._handle_check_in)]
 
     @property
+    def announcement(self) -> Announcement:
+        return self._require_replies().announcement
+
+    @property
     def stall_timeout_seconds(self) -> float:
-        return self._require_replies().announcement.stall_timeout_seconds
+        return self.announcement.stall_timeout_seconds
 
     async def authorise_upload(self, ticket_text: str, client_id: str) -> Ticket:
         """Return the terms of the named round. While it is open, only its announced cohort is admitted."""

@@ -3,19 +3,31 @@
 import asyncio
 import collections
 import contextlib
+import errno
 import itertools
+import logging
 import shutil
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from fedlap.protocol.errors import UnavailableError
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import BlobStore, verify_file
 
 Producer = Callable[[], Awaitable[str]]
 """Writes a blob to the cache's store and returns its digest."""
 
 _MIN_ENTRY_BYTES = 4096
+# A file is hashed before its use, at intervals of a multiple of the time that this takes.
+_MIN_VERIFICATION_INTERVAL_SECONDS = 1.0
+_MAX_VERIFICATION_INTERVAL_SECONDS = 60.0
+_VERIFICATION_INTERVAL_FACTOR = 50
+_MAX_RUNNING_VERIFICATIONS = 2
+# A longer wait would look like a stall. The client detects wrong bytes too, and its retry gets the new file.
+_VERIFICATION_WAIT_SECONDS = 0.25
+
+logger = logging.getLogger(__name__)
 
 
 class CacheEntry(NamedTuple):
@@ -32,12 +44,17 @@ class FileCache:
         shutil.rmtree(directory, ignore_errors=True)
         self.store = BlobStore(directory, is_durable=False)
         self.limit_bytes = 0
-        self.initial_free_bytes = shutil.disk_usage(directory).free
         self.size_bytes = 0
+        self.corrupt_count = 0
+        self.write_failure: tuple[str, float] | None = None
+        """The latest error and its time, unless a file has been written since."""
         self._entries: dict[str, CacheEntry] = {}
         """Least recently used first."""
         self._file_numbers = itertools.count()
         self._productions: dict[str, asyncio.Task[None]] = {}
+        self._verifications: dict[str, asyncio.Task[None]] = {}
+        self._verification_slots = asyncio.Semaphore(_MAX_RUNNING_VERIFICATIONS)
+        self._verified_until: dict[str, float] = {}
         self._user_counts: collections.Counter[str] = collections.Counter()
 
     def set_limit(self, limit_bytes: int) -> None:
@@ -52,9 +69,13 @@ class FileCache:
 
     @contextlib.asynccontextmanager
     async def open_entry(self, key: str, produce: Producer) -> AsyncIterator[CacheEntry]:
-        """Yield the entry of `key`. A production outlives its cancelled callers."""
+        """Yield the entry of `key`. A damaged file is produced again. That outlives its cancelled callers."""
         self._user_counts[key] += 1
         try:
+            if key in self._entries and time.monotonic() >= self._verified_until[key]:
+                if key not in self._verifications:
+                    self._verifications[key] = asyncio.create_task(self._verify_entry(key))
+                await asyncio.wait([self._verifications[key]], timeout=_VERIFICATION_WAIT_SECONDS)
             while key not in self._entries:
                 await asyncio.shield(self.start_production(key, produce))
             entry = self._entries[key] = self._entries.pop(key)
@@ -74,21 +95,56 @@ class FileCache:
     def delete_entry(self, key: str) -> None:
         if entry := self._entries.pop(key, None):
             self.size_bytes -= entry.size_bytes
-            asyncio.get_running_loop().run_in_executor(None, lambda: entry.path.unlink(missing_ok=True))
+            del self._verified_until[key]
+            asyncio.get_running_loop().run_in_executor(None, _delete_file, entry.path)
 
     def close(self) -> None:
-        for task in self._productions.values():
+        for task in (*self._productions.values(), *self._verifications.values()):
             task.cancel()
+
+    async def _verify_entry(self, key: str) -> None:
+        try:
+            async with self._verification_slots:
+                if (entry := self._entries.get(key)) is None:
+                    return
+                start_time = time.monotonic()
+                is_intact = await asyncio.to_thread(verify_file, entry.path, entry.digest)
+        except OSError as error:
+            logger.warning("the cached file of %s cannot be verified: %s", key, error)
+            return
+        finally:
+            del self._verifications[key]
+        if self._entries.get(key) is not entry:
+            return
+        if is_intact:
+            self._schedule_verification(key, time.monotonic() - start_time)
+        else:
+            logger.error("the cached file %s is missing or damaged, and is replaced", entry.path)
+            self.corrupt_count += 1
+            self.delete_entry(key)
+
+    def _schedule_verification(self, key: str, duration_seconds: float) -> None:
+        seconds = _VERIFICATION_INTERVAL_FACTOR * duration_seconds
+        self._verified_until[key] = time.monotonic() + min(
+            max(seconds, _MIN_VERIFICATION_INTERVAL_SECONDS), _MAX_VERIFICATION_INTERVAL_SECONDS
+        )
 
     async def _produce_entry(self, key: str, produce: Producer) -> None:
         try:
+            # A cleaner may have deleted the whole directory.
+            await asyncio.to_thread(self.store.directory.mkdir, 0o700, exist_ok=True)
             entry = await asyncio.to_thread(self._rename_blob, key, await produce())
         except OSError as error:
+            logger.warning("the download cache failed: %s", error)
+            self.write_failure = str(error.strerror), time.monotonic()
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                self._evict_entries(0)
             raise UnavailableError(f"the download cache failed: {error.strerror}") from error
         finally:
             del self._productions[key]
         self._evict_entries(self.limit_bytes - entry.size_bytes)
-        self._entries[key] = entry
+        self._entries[key], self.write_failure = entry, None
+        self._schedule_verification(key, 0.0)
         self.size_bytes += entry.size_bytes
 
     def _rename_blob(self, key: str, digest: str) -> CacheEntry:
@@ -101,3 +157,8 @@ class FileCache:
             if self.size_bytes <= limit_bytes:
                 return
             self.delete_entry(key)
+
+
+def _delete_file(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()

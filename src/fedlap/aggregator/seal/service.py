@@ -7,6 +7,7 @@ a small part travels under a pad whose seed only the leader gets, and the leader
 import asyncio
 import dataclasses
 import secrets
+import time
 
 import aiohttp
 from aiohttp import web
@@ -74,6 +75,7 @@ class SealService:
         open_round = self._get_round(label)
         await open_round.wait_for_verdicts(list(open_round.unchecked), _VERDICT_WAIT_SECONDS)
         candidates = state.fence.freeze_round(label, self._get_round(label).contributions)
+        open_round.frozen_at = time.monotonic()
         # The freeze may have replaced the seal of another round.
         state.changed.notify()
         self._metrics.seals.inc()

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Executor
@@ -50,8 +51,9 @@ class OpenRound:
         self.reference = RoundReference(chain.descriptor_digest, number)
         self._scheme = create_scheme(self.job, chain.descriptor_digest)
         self.sum_count = self._scheme.count_sums(self.job.count_parameters(number))
-        self.max_update_size_bytes = self._scheme.compute_update_size(
-            self.job.count_parameters(number), self._scheme.widths[0]
+        self.max_update_size_bytes, self.min_update_size_bytes = (
+            self._scheme.compute_update_size(self.job.count_parameters(number), self._scheme.widths[end])
+            for end in (0, -1)
         )
         self.uploads: dict[str, SpooledUpload] = {}
         self.unchecked: dict[SpooledUpload, float] = {}
@@ -62,9 +64,14 @@ class OpenRound:
         """By update digest."""
         self.transfers: dict[str, dict[asyncio.Transport, range]] = {}
         """The connections on which each client's body is arriving, with their byte ranges."""
-        self.redirected_ids: set[str] = set()
-        """Clients whose upload was damaged here. Their next request is refused, so they try another disk."""
+        self.redirections: dict[str, str] = {}
+        """The next request of these clients is refused with this reason, so they try another aggregator."""
         self.refusal_counts: collections.Counter[str] = collections.Counter()
+        self.last_refusal = (0, -math.inf)
+        """The size of the latest upload for which the spool had no capacity, and the time."""
+        self.is_preempted = False
+        """The round has lost its uploads to an older one, and gets no others until that one closes."""
+        self.frozen_at = -math.inf
         self.selection_size = 0
         """The updates of all aggregators in the latest selection. It outlives the seal and its leader."""
         self.changed = ChangeSignal()
@@ -77,6 +84,11 @@ class OpenRound:
         self._segments = create_segments(self.sum_count, self._scheme)
         self._discarded: list[SpooledUpload] = []
         self._selection: tuple[Collection[str], UploadSet] = ((), frozenset())
+
+    @property
+    def discarded_bytes(self) -> int:
+        """The reservations that are about to end."""
+        return sum(upload.size_bytes for upload in self._discarded)
 
     def get_progress(self, cursor: int, waiting_count: int) -> RoundProgress:
         now = time.monotonic()
@@ -91,7 +103,9 @@ class OpenRound:
             check_delay_seconds=now - next(iter(self.unchecked.values()), now),
         )
 
-    def start_upload(self, client_id: str, digest: str, size_bytes: int, queue: UploadQueue) -> SpooledUpload:
+    def start_upload(
+        self, client_id: str, digest: str, size_bytes: int, require_capacity: Callable[[], None]
+    ) -> SpooledUpload:
         """Replace the client's incomplete upload, if any, with an empty one."""
         terms = UpdateTerms(round=self.number, base_digest=self.base_digest)
         validator = self._scheme.create_validator(terms, size_bytes)
@@ -99,9 +113,7 @@ class OpenRound:
             self._discard_upload(self.uploads[client_id])
         if sum(upload.client_id == client_id for upload in self._discarded) > 1:
             raise UnavailableError("this client's earlier uploads are being deleted", RETRY_AFTER_SECONDS)
-        if not self._spool.has_capacity(size_bytes):
-            self._discard_interrupted_upload(queue)
-            raise UnavailableError(f"the spool has no capacity for {size_bytes} bytes", RETRY_AFTER_SECONDS)
+        require_capacity()
         self._spool.reserve_bytes(size_bytes)
         sampler = None if self.job.masking is None else RangeSampler(self._sample_key)
         upload = SpooledUpload(self._spool, client_id, digest, size_bytes, validator, sampler)
@@ -219,6 +231,12 @@ class OpenRound:
             self._verdicts_recorded.notify()
             self._spool.report_lost_updates()
 
+    def drop_duplicates(self, client_ids: Iterable[str]) -> None:
+        """Free the space of the complete updates of `client_ids`, which another aggregator also holds."""
+        duplicate_ids = self.contributions.keys() & client_ids
+        self.redirections |= dict.fromkeys(duplicate_ids, "another aggregator holds this update")
+        self.drop_uploads([self.uploads[client_id] for client_id in duplicate_ids])
+
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""
         uploads = [*self.uploads.values(), *self._discarded]
@@ -238,7 +256,7 @@ class OpenRound:
             logger.error(
                 "the upload of %s to round %d is dropped: %s", upload.client_id, self.number, upload.error
             )
-            self.redirected_ids.add(upload.client_id)
+            self.redirections[upload.client_id] = "this aggregator's disk damaged the upload"
         self._spool.corrupt_count += len(damaged)
         self.drop_uploads(damaged)
 
@@ -247,7 +265,7 @@ class OpenRound:
         self._discarded.append(self.uploads.pop(upload.client_id))
         self.changed.notify()
 
-    def _discard_interrupted_upload(self, queue: UploadQueue) -> None:
+    def discard_interrupted_upload(self, queue: UploadQueue) -> None:
         """Free the reservation of the least advanced upload that has neither a connection nor a slot."""
         interrupted = [
             upload

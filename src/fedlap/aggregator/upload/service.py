@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+import time
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -12,6 +14,7 @@ from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
+from fedlap.aggregator.upload.capacity import require_capacity
 from fedlap.aggregator.upload.contributors import ContributorCache
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, SpooledUpload, UploadClosedError
@@ -147,9 +150,8 @@ class UploadService:
         if upload := open_round.uploads.get(ticket.client_id):
             # The connection that delivered its last bytes may have been lost.
             open_round.record_validation(upload)
-        if ticket.client_id in open_round.redirected_ids:
-            open_round.redirected_ids.remove(ticket.client_id)
-            raise UnavailableError("this aggregator's disk damaged the upload", RETRY_AFTER_SECONDS)
+        if reason := open_round.redirections.pop(ticket.client_id, None):
+            raise UnavailableError(reason, RETRY_AFTER_SECONDS)
         # A complete upload is never replaced.
         if upload and (upload.is_discarded or (upload.digest != digest and upload.contribution is None)):
             upload = None
@@ -182,8 +184,11 @@ class UploadService:
     def _start_upload(
         self, open_round: OpenRound, ticket: Ticket, digest: str, size_bytes: int
     ) -> SpooledUpload:
+        check_capacity = functools.partial(
+            require_capacity, self._state, self._check_ins.announcement, open_round, size_bytes
+        )
         try:
-            return open_round.start_upload(ticket.client_id, digest, size_bytes, self._state.upload_queue)
+            return open_round.start_upload(ticket.client_id, digest, size_bytes, check_capacity)
         except UnavailableError:
             self._count_refusal("overloaded")
             raise
@@ -210,13 +215,15 @@ class UploadService:
         finally:
             self._metrics.upload_bytes.inc(offset - extent.start)
         if isinstance(upload.error, OSError):
-            open_round.redirected_ids.discard(upload.client_id)
+            open_round.redirections.pop(upload.client_id, None)
             logger.warning("spool write failed", extra={"error": str(upload.error)})
+            self._state.spool.write_failure = str(upload.error.strerror), time.monotonic()
             self._count_refusal("overloaded")
             raise UnavailableError(f"the spool failed: {upload.error.strerror}", RETRY_AFTER_SECONDS)
         if upload.error is not None:
             raise upload.error
         if upload.contribution is not None:
+            self._state.spool.write_failure = None
             # The range check needs no slot.
             self._state.upload_queue.remove_upload((open_round.number, upload.client_id))
             await reach_step("upload.validated", open_round.number)

@@ -42,6 +42,8 @@ class Spool:
         """The size of the files that exist."""
         self.corrupt_count = 0
         """Uploads that were dropped because their file was damaged."""
+        self.write_failure: tuple[str, float] | None = None
+        """The latest error and its time, unless an upload has been completed since."""
         self.report_lost_updates = report_lost_updates
         """Call it on the event loop after dropping updates whose clients may have been told "received"."""
         self._directory = directory

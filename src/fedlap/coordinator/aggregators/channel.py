@@ -141,6 +141,7 @@ class AggregatorChannels:
             invited_ids=session.invited_ids,
             idle_check_ins_per_second=self._compute_idle_rate(),
             cursors=pool.get_cursors(address.node_id, job_id),
+            duplicate_ids=pool.list_duplicate_ids(address.node_id),
         )
         reply = await self._node.http.request_json(
             "POST", address.url + EXCHANGE_PATH, request, ExchangeReply, timeout_seconds=timeout_seconds

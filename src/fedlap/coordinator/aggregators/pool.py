@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS
-from fedlap.coordinator.scheduling.round_machine import ProgressReported
+from fedlap.coordinator.scheduling.round_machine import ProgressReported, Reason
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.node_messages import AggregatorStatus, RoundProgress
@@ -62,6 +62,8 @@ class AggregatorPool:
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""
         self.timeout_seconds = UNMEASURED_SECONDS
+        self.incomplete_round: tuple[str, int] | None = None
+        """The job and the number of the oldest round, while it lacks updates for min_updates."""
         self.progress_count = 0
         """Increases whenever the deliveries or the live aggregators may have changed."""
         self.changed = ChangeSignal()
@@ -98,11 +100,34 @@ class AggregatorPool:
         """Return the live aggregators whose uploads await the key holders for over a stall timeout."""
         return [key for key, item in self.live.items() if item.check_delay_seconds > self.timeout_seconds]
 
-    def sum_spool_limits(self) -> int | None:
-        """Return the spool capacity of the aggregators that take uploads, or None if it is unknown."""
-        draining_ids = self.draining_ids
-        limits = [item.status.spool_limit_bytes for key, item in self.live.items() if key not in draining_ids]
-        return None if None in limits or not limits else sum(filter(None, limits))
+    def list_spool_limits(self) -> list[int]:
+        """Return the spool capacities of the aggregators that take uploads, or none if one is unknown."""
+        limits = [item.status.spool_limit_bytes for item in self._list_accepting().values()]
+        return [] if None in limits else [limit or 0 for limit in limits]
+
+    def find_storage_outage(self) -> Reason | None:
+        """Return why no aggregator can store the updates that `incomplete_round` lacks, if that is so."""
+        if not (problems := self._list_storage_problems()):
+            return None
+        causes = "; ".join(f"{node_id}: {problem}" for node_id, problem in sorted(problems.items()))
+        return Reason(
+            "aggregators_full",
+            f"no aggregator can store another update ({causes}); "
+            "free disk space, raise spool_limit_bytes or add an aggregator",
+        )
+
+    def list_duplicate_ids(self, node_id: str) -> dict[int, tuple[str, ...]]:
+        """Return what `node_id` must drop during a storage outage. The lowest id keeps its copy."""
+        if self.incomplete_round is None or node_id not in self._list_storage_problems():
+            return {}
+        job_id, number = self.incomplete_round
+        arrivals = {
+            key: item.arrivals[number]
+            for key, item, entry in self._list_rounds(job_id)
+            if entry.round == number
+        }
+        held_ids = set().union(*(client_ids for key, client_ids in arrivals.items() if key < node_id))
+        return {number: tuple(held_ids.intersection(arrivals.get(node_id, ())))}
 
     def get_progress(self, job_id: str, round_number: int) -> ProgressReported:
         entries = [
@@ -176,6 +201,16 @@ class AggregatorPool:
     def _record_change(self) -> None:
         self.progress_count += 1
         self.changed.notify()
+
+    def _list_accepting(self) -> dict[str, LiveAggregator]:
+        draining_ids = self.draining_ids
+        return {node_id: item for node_id, item in self.live.items() if node_id not in draining_ids}
+
+    def _list_storage_problems(self) -> dict[str, str]:
+        """Return the problem of each aggregator, or nothing if one of them can still store an update."""
+        accepting = self._list_accepting() if self.incomplete_round else {}
+        problems = {key: text for key, item in accepting.items() if (text := item.status.storage_problem)}
+        return problems if len(problems) == len(accepting) else {}
 
     def _list_rounds(self, job_id: str) -> Iterator[tuple[str, LiveAggregator, RoundProgress]]:
         for node_id, item in self.live.items():

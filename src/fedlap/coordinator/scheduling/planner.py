@@ -3,7 +3,9 @@
 journal/planner.md has the alternatives and the measurements behind the constants.
 """
 
+import bisect
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -170,16 +172,20 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
 
 
 def count_storable_stripes(
-    job: JobDescriptor, round_number: int, member_count: int, spool_bytes: int | None
+    job: JobDescriptor, round_number: int, member_count: int, spool_limits: Sequence[int]
 ) -> int | None:
-    """Return the most stripes per member that `spool_bytes` hold, or None if that is all."""
-    if (masking := job.masking) is None or spool_bytes is None:
+    """Return the most stripes at which the spools hold one update per member, or None if that is all."""
+    if (masking := job.masking) is None or not spool_limits:
         return None
     scheme, parameter_count = create_scheme(job, "0" * 64), job.count_parameters(round_number)
-    share = spool_bytes / (
-        max(member_count, 1) * scheme.compute_update_size(parameter_count, masking.max_stripes)
-    )
-    return max(int(share * masking.max_stripes), masking.min_stripes) if share < 1 else None
+
+    def exceeds_spools(stripe_count: int) -> bool:
+        size_bytes = scheme.compute_update_size(parameter_count, stripe_count)
+        return sum(limit_bytes // size_bytes for limit_bytes in spool_limits) < member_count
+
+    wider_counts = range(masking.min_stripes + 1, masking.max_stripes + 1)
+    stripe_count = masking.min_stripes + bisect.bisect_left(wider_counts, True, key=exceeds_spools)
+    return stripe_count if stripe_count < masking.max_stripes else None
 
 
 def _count_releasable_stripes(
