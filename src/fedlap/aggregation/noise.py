@@ -62,8 +62,8 @@ def list_draw_weights(job: JobDescriptor, round_number: int) -> dict[int, float]
 
 
 def list_draw_rounds(job: JobDescriptor, round_number: int) -> list[int]:
-    """Return the rounds whose draws enter the noise of `round_number`."""
-    return list(list_draw_weights(job, round_number)) if job.guarantee else []
+    """Return the rounds whose draws enter the noise of the values or the statistics of `round_number`."""
+    return sorted({round_number, *list_draw_weights(job, round_number)}) if job.guarantee else []
 
 
 def generate_noise(
