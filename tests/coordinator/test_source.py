@@ -5,6 +5,7 @@ from fedlap.codec.stripes import get_trained_values
 from fedlap.coordinator.commit.source import SourceReader
 from fedlap.protocol.errors import IntegrityError
 from fedlap.storage.blobs import BlobStore
+from tests.support.disk_faults import make_unreadable
 
 VALUES = np.arange(10, dtype=np.float32)
 
@@ -21,3 +22,13 @@ def test_the_last_range_is_returned_only_if_all_bytes_match_the_digest(tmp_path,
         else:
             with pytest.raises(IntegrityError):
                 source.read_range(6, 10)
+
+
+def test_a_read_error_is_corruption(tmp_path):
+    store = BlobStore(tmp_path)
+    make_unreadable(store.get_path(digest := store.write_blob(VALUES.tobytes())))
+    with (
+        SourceReader(store, get_trained_values(VALUES.size, 256), "0" * 64, digest) as source,
+        pytest.raises(IntegrityError, match="unreadable"),
+    ):
+        source.read_range(0, 6)

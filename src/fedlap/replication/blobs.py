@@ -1,7 +1,8 @@
 """Reads and writes of blobs on a node's own replica."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import AsyncIterator, Callable
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
 from fedlap.replication.service import ReplicationService
@@ -9,25 +10,40 @@ from fedlap.storage.blobs import BlobWriter
 
 # Protects a blob from garbage collection between its write and the record that names it.
 COMMIT_PIN_SECONDS = 120.0
+# Half of the time for which a download waits for its first byte.
+_DOWNLOAD_WAIT_SECONDS = 30.0
 
 
 class ReplicaBlobs:
     def __init__(self, replication: ReplicationService) -> None:
         self._replication = replication
         self.store = replication.blobs
+        self._verifications: dict[str, asyncio.Task[None]] = {}
 
     async def read_blob(self, digest: str) -> bytes:
-        """Return verified bytes. A corrupt or missing local copy is first replaced from a peer."""
-        try:
-            return await asyncio.to_thread(self.store.read_blob, digest)
-        except (IntegrityError, NotFoundError):
-            await self._replication.repair_blob(digest)
-            return await asyncio.to_thread(self.store.read_blob, digest)
+        """Return verified bytes. A damaged or missing local copy is first replaced from a peer."""
+        async with self._report_disk_errors("read from"):
+            try:
+                return await asyncio.to_thread(self.store.read_blob, digest)
+            except (IntegrityError, NotFoundError):
+                await self._replication.repair_blob(digest)
+                return await asyncio.to_thread(self.store.read_blob, digest)
 
     async def ensure_blob(self, digest: str) -> None:
-        """Replace a corrupt or missing local copy from a peer, in constant memory."""
-        if not await asyncio.to_thread(self.store.verify_blob, digest):
-            await self._replication.repair_blob(digest)
+        """Replace a damaged or missing local copy from a peer, in constant memory."""
+        async with self._report_disk_errors("read from"):
+            if not await asyncio.to_thread(self.store.verify_blob, digest):
+                await self._replication.repair_blob(digest)
+
+    async def prepare_download(self, digest: str) -> None:
+        """Like `ensure_blob` for a blob that the record names, but return before the reader gives up."""
+        if digest not in self._verifications and self._replication.is_blob_live(digest):
+            task = self._verifications[digest] = asyncio.create_task(self.ensure_blob(digest))
+            task.add_done_callback(lambda _: self._verifications.pop(digest).cancelled() or task.exception())
+        if verification := self._verifications.get(digest):
+            await asyncio.wait([verification], timeout=_DOWNLOAD_WAIT_SECONDS)
+            if verification.done():
+                verification.result()
 
     async def write_blob(self, data: bytes | memoryview, pin_seconds: float = COMMIT_PIN_SECONDS) -> str:
         return self.pin_blob(await self._run_write(lambda: self.store.write_blob(data)), pin_seconds)
@@ -40,9 +56,14 @@ class ReplicaBlobs:
         return digest
 
     async def _run_write(self, write: Callable[[], str]) -> str:
-        """A leader that cannot write a blob can commit nothing, so it leaves the retry to a successor."""
-        try:
+        async with self._report_disk_errors("write to"):
             return await asyncio.to_thread(write)
+
+    @contextlib.asynccontextmanager
+    async def _report_disk_errors(self, access: str) -> AsyncIterator[None]:
+        """A leader that cannot use its blobs can commit nothing, so it leaves the retry to a successor."""
+        try:
+            yield
         except OSError as error:
             await self._replication.report_disk_failure(error)
-            raise UnavailableError(f"the leader cannot write to its disk: {error}") from error
+            raise UnavailableError(f"the leader cannot {access} its disk: {error}") from error

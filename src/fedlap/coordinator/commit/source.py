@@ -2,7 +2,8 @@
 
 import contextlib
 import hashlib
-from typing import Any, BinaryIO, Self
+import io
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -10,22 +11,24 @@ from numpy.typing import DTypeLike, NDArray
 from fedlap.codec.stripes import TrainedValues
 from fedlap.coordinator.commit.version_builder import SourceRange
 from fedlap.protocol.errors import IntegrityError
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import BlobStore, convert_read_errors
 
 
 class _BlobReader:
     """Hashes what it returns, so that the bytes in use are the bytes that are verified."""
 
-    def __init__(self, file: BinaryIO, digest: str, dtype: DTypeLike) -> None:
+    def __init__(self, file: io.BufferedReader, digest: str, dtype: DTypeLike) -> None:
         self._file = file
         self._digest = digest
         self._dtype = dtype
         self._hash = hashlib.sha256()
 
     def read_values(self, value_count: int, is_last: bool) -> NDArray[Any]:
-        values = np.fromfile(self._file, self._dtype, value_count)
+        values = np.empty(value_count, self._dtype)
+        with convert_read_errors(self._digest):
+            size_bytes = self._file.readinto(values.data)
         self._hash.update(values.data)
-        if values.size < value_count or (is_last and self._hash.hexdigest() != self._digest):
+        if size_bytes < values.nbytes or (is_last and self._hash.hexdigest() != self._digest):
             raise IntegrityError(f"blob {self._digest} does not match its digest")
         return values
 
@@ -46,9 +49,7 @@ class SourceReader:
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
             self._initial, self._master = (
-                _BlobReader(stack.enter_context(self._store.get_path(digest).open("rb")), digest, dtype)
-                if digest
-                else None
+                _BlobReader(stack.enter_context(self._open_blob(digest)), digest, dtype) if digest else None
                 for digest, dtype in ((self._initial_digest, np.uint16), (self._master_digest, np.float32))
             )
             self._stack = stack.pop_all()
@@ -67,3 +68,7 @@ class SourceReader:
             self._initial.read_values(stop - start, is_last) if self._initial else None,
             self._master.read_values(trained_count, is_last) if self._master else None,
         )
+
+    def _open_blob(self, digest: str) -> io.BufferedReader:
+        with convert_read_errors(digest):
+            return self._store.get_path(digest).open("rb")

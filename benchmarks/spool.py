@@ -1,0 +1,71 @@
+"""An aggregator's CPU time to spool, fold and delete one update, without the network.
+
+Usage: python benchmarks/spool.py [--parameters N] [--updates N] [--directory PATH]
+"""
+
+import argparse
+import hashlib
+import time
+from pathlib import Path
+
+import numpy as np
+
+from fedlap.aggregation.plain import PlainScheme
+from fedlap.aggregation.scheme import UpdateTerms
+from fedlap.aggregator.upload.accumulator import create_segments
+from fedlap.aggregator.upload.spool import Spool, SpooledUpload
+from fedlap.codec.update import UpdateHeader, encode_update
+from fedlap.codec.warm_up import compile_kernels
+from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.layout import BlockLayout, ModelLayout
+
+BASE_DIGEST = "0" * 64
+RECEIVE_SIZE_BYTES = 2**20
+REPEAT_COUNT = 5
+
+
+def measure_round(
+    scheme: PlainScheme, spool: Spool, payload: bytearray, count: int, sum_count: int
+) -> np.ndarray:
+    """Return the CPU milliseconds per update of the three steps."""
+    digest, terms = hashlib.sha256(payload).hexdigest(), UpdateTerms(round=1, base_digest=BASE_DIGEST)
+    uploads = [
+        SpooledUpload(spool, str(index), digest, len(payload), scheme.create_validator(terms, len(payload)))
+        for index in range(count)
+    ]
+    times = [time.thread_time()]
+    for upload in uploads:
+        for offset in range(0, len(payload), RECEIVE_SIZE_BYTES):
+            upload.write(offset, memoryview(payload)[offset : offset + RECEIVE_SIZE_BYTES])
+    times.append(time.thread_time())
+    for segment in create_segments(sum_count, scheme):
+        segment.set_uploads(frozenset(uploads))
+    times.append(time.thread_time())
+    for upload in uploads:
+        upload.close()
+    return 1000 * np.diff([*times, time.thread_time()]) / count
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--parameters", type=int, default=100_000_000)
+    parser.add_argument("--updates", type=int, default=16)
+    parser.add_argument("--directory", type=Path, default=Path(), help="on the disk to be measured")
+    arguments = parser.parse_args()
+    compile_kernels()
+    layout = ModelLayout("synthetic", "bfloat16", 0.02, (BlockLayout("block", arguments.parameters, ()),) * 2)
+    scheme = PlainScheme(create_descriptor("benchmark", JobSpec(rounds=1, clients_per_round=2), layout))
+    delta = np.random.default_rng(1).standard_normal(arguments.parameters, np.float32) * np.float32(2.7e-4)
+    payload = encode_update(delta, UpdateHeader(4, arguments.parameters, BASE_DIGEST, 20, 20), 0)
+    spool = Spool(arguments.directory, 0)
+    rounds = [
+        measure_round(scheme, spool, payload, arguments.updates, arguments.parameters)
+        for _ in range(REPEAT_COUNT)
+    ]
+    print(f"CPU ms per update of {len(payload) / 1e6:.0f} MB, median (range)")
+    for name, times in zip(("validate and spool", "fold", "delete"), np.transpose(rounds), strict=True):
+        print(f"{name:20} {np.median(times):6.1f} ({times.min():.1f} to {times.max():.1f})")
+
+
+if __name__ == "__main__":
+    main()

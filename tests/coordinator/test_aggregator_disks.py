@@ -1,0 +1,74 @@
+"""Jobs whose aggregators have damaged or full disks."""
+
+import contextlib
+import re
+from pathlib import Path
+from types import SimpleNamespace
+
+from fedlap import failpoints
+from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.aggregators.registry import AggregatorRegistry
+from fedlap.protocol.device_messages import AggregatorAddress
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.node_messages import AggregatorStatus, RoundProgress
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
+from tests.support.disk_faults import flip_bit
+from tests.support.trainer import TinyTrainer, submit_tiny_job
+
+SPEC = JobSpec(rounds=1, clients_per_round=3, min_updates=3, local_steps=4)
+
+
+def create_trainers():
+    return [TinyTrainer(step_seconds=0.01) for _ in range(3)]
+
+
+async def test_clients_send_their_updates_again_after_the_spools_were_damaged(tmp_path, monkeypatch, caplog):
+    damaged_paths = []
+
+    async def damage_spools(step, round_number):
+        for path in Path("/proc/self/fd").iterdir() if step == "seal.frozen" and not damaged_paths else ():
+            with contextlib.suppress(OSError):
+                if re.fullmatch(
+                    rf"{tmp_path}/nodes/aggregator-./data/[^/]* \(deleted\)", str(path.readlink())
+                ):
+                    flip_bit(path, path.stat().st_size - 1)
+                    damaged_paths.append(path)
+
+    monkeypatch.setattr(failpoints, "_handler", damage_spools)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
+        await submit_tiny_job(operator, tmp_path / "model", SPEC)
+        status = await wait_for_phase(operator, "tiny", "finished")
+    assert status.history[0].counted_count == 3
+    assert damaged_paths and "do not match their checksum" in caplog.text
+
+
+async def test_job_status_names_the_spools_that_hold_no_update(tmp_path):
+    async with (
+        run_servers(tmp_path, spool_limit_bytes=100) as operator,
+        run_clients(tmp_path, create_trainers()),
+    ):
+        await submit_tiny_job(operator, tmp_path / "model", SPEC)
+        status = await wait_for_status(
+            operator, "tiny", lambda status: status.reason_code == "aggregators_full"
+        )
+    assert "aggregator-1: its spool holds 0 updates" in status.reason
+    assert "the 100 bytes that spool_limit_bytes allows" in status.reason
+
+
+def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_that_needs_it():
+    pool = AggregatorPool(AggregatorRegistry(), SimpleNamespace(state=SimpleNamespace(draining_node_ids=())))
+
+    def record_status(node_id, client_ids, problem):
+        status = AggregatorStatus("1", (RoundProgress(1, client_ids, 0),), storage_problem=problem)
+        pool.record_status(AggregatorAddress(node_id, "", "1"), "job", status)
+
+    def get_decisions():
+        return pool.find_storage_outage() is not None, *map(pool.list_duplicate_ids, ("first", "second"))
+
+    record_status("first", ("a", "b"), "full")
+    record_status("second", ("b", "c"), "full")
+    assert get_decisions() == (False, {}, {})
+    pool.incomplete_round = ("job", 1)
+    assert get_decisions() == (True, {1: ()}, {1: ("b",)})
+    record_status("first", (), None)
+    assert get_decisions() == (False, {}, {})
