@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import datetime
 import json
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -129,6 +131,21 @@ def test_automatic_pause_is_logged_with_its_reason_and_other_transitions_are_not
 def set_signature(directory, signature):
     path = directory / PROVENANCE_FILE_NAME
     path.write_text(json.dumps(json.loads(path.read_text()) | {"signature": signature}))
+
+
+async def test_expired_key_cannot_backdate_a_signature(tmp_path, node_directory, run_command, monkeypatch):
+    directory, today = tmp_path / "export", datetime.date.today()
+    async with open_users(node_directory) as (_, alice, _, _):
+        await submit_job(alice, tmp_path, "first")
+        await export_job(alice, "first", directory, lambda *progress: None)
+    later_unix_seconds = time.time() + 1000 * 86_400
+    monkeypatch.setattr(time, "time", lambda: later_unix_seconds)
+    command = ("verify", directory, "--authority", tmp_path / "authorities.pem")
+    for options in ((), ("--received", today + datetime.timedelta(days=900))):
+        with pytest.raises(IntegrityError, match="certificate expired"):
+            run_command(*command, *options)
+    assert "(trusted)" in run_command(*command, "--received", today).stdout
+    assert "NOT checked" in run_command("verify", directory).stdout
 
 
 async def test_export_proves_its_cluster_also_after_a_rotation(tmp_path, node_directory, run_command):

@@ -1,5 +1,6 @@
 """`fedlap verify` and `fedlap eval`: checks of exported models."""
 
+from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -48,13 +49,17 @@ def verify_model(
             help="A cluster's authorities.pem or ca.pem. Fail unless that cluster signed the export."
         ),
     ] = None,
+    received: Annotated[
+        datetime | None,
+        typer.Option(help="Since when you have this copy, if the signer's certificate has expired since."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check an export against its job's whole manifest chain and its signature, offline."""
     from fedlap.operations.verification import verify_export
 
     trusted_authorities = None if authority is None else authority.read_text(errors="replace")
-    print_result(verify_export(directory, trusted_authorities), _format_verification, as_json)
+    print_result(verify_export(directory, trusted_authorities, received), _format_verification, as_json)
 
 
 def _format_evaluations(evaluations: dict[str, "Evaluation"], baseline: str | None) -> str:

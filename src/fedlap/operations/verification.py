@@ -1,6 +1,8 @@
 """Offline verification of an export's content and of the cluster that it came from."""
 
+import time
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 
 from fedlap.aggregation.planning import describe_privacy
@@ -20,15 +22,18 @@ class Verification(provenance.VerifiedExport):
     """The signer belongs to one of the given authorities. Anybody can sign with an authority of their own."""
 
 
-def verify_export(directory: Path, trusted_authorities: str | None = None) -> Verification:
+def verify_export(
+    directory: Path, trusted_authorities: str | None = None, received_at: datetime | None = None
+) -> Verification:
     """Raise IntegrityError unless the files, the privacy statement and any signature match the manifests.
 
-    With `trusted_authorities`, which is PEM text, a coordinator of one of them must have signed the export.
+    With `trusted_authorities`, which is PEM text, a coordinator of one of them must have signed the export,
+    with a certificate that had not expired when the caller got it, at `received_at` or by default now.
     """
     chain, signature = provenance.read_provenance(directory), provenance.read_signature(directory)
     signer = None if signature is None else verify_manifest_signature(signature, chain.head_digest)
     if trusted_authorities is not None:
-        _require_trusted_signer(signer, trusted_authorities)
+        _require_trusted_signer(signer, trusted_authorities, received_at)
     verify_statement(chain, provenance.read_statement(directory), is_signed=signature is not None)
     return Verification(
         **vars(provenance.verify_export(directory)),
@@ -38,7 +43,9 @@ def verify_export(directory: Path, trusted_authorities: str | None = None) -> Ve
     )
 
 
-def _require_trusted_signer(signer: Signer | None, trusted_authorities: str) -> None:
+def _require_trusted_signer(
+    signer: Signer | None, trusted_authorities: str, received_at: datetime | None
+) -> None:
     fingerprints = [get_fingerprint(each) for each in load_certificates(trusted_authorities)]
     if not fingerprints:
         raise InvalidInputError("the trusted authorities are empty")
@@ -48,4 +55,11 @@ def _require_trusted_signer(signer: Signer | None, trusted_authorities: str) -> 
         raise IntegrityError(
             f"the signer's authority {signer.authority_fingerprint} is not a trusted one; "
             "after a rotation, the cluster's authorities.pem also has its former authorities"
+        )
+    if (received_at.timestamp() if received_at else time.time()) > signer.expiry_unix_seconds:
+        expired_at = datetime.fromtimestamp(signer.expiry_unix_seconds, UTC)
+        raise IntegrityError(
+            f"the signer's certificate expired on {expired_at:%F}, "
+            "and whoever has its key can backdate a signature: export the version again, or if you have had "
+            "this copy since an earlier date, give that date with --received"
         )

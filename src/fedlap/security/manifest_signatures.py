@@ -45,6 +45,9 @@ class Signer:
     authority_fingerprint: str
     """SHA-256 of the authority's certificate."""
     signed_unix_seconds: int
+    """The signer's own claim."""
+    expiry_unix_seconds: int
+    """Of the signing certificate."""
 
 
 def sign_manifest(key: KeyPair, manifest_digest: str) -> str:
@@ -60,7 +63,7 @@ def sign_manifest(key: KeyPair, manifest_digest: str) -> str:
 def verify_manifest_signature(signature: str, manifest_digest: str) -> Signer:
     """Return who signed `manifest_digest`. The caller decides whether it trusts that authority.
 
-    The signing certificate may have expired since: exports outlive it.
+    It also decides whether the signature existed before the certificate's expiry: `iat` cannot prove that.
     """
     try:
         chain = jwt.get_unverified_header(signature)["x5c"]
@@ -83,7 +86,9 @@ def verify_manifest_signature(signature: str, manifest_digest: str) -> Signer:
     if claims.manifest_digest != manifest_digest:
         raise IntegrityError(f"the signature is for manifest {claims.manifest_digest}, not {manifest_digest}")
     node_id = certificate.subject.rfc4514_string().removeprefix("CN=")
-    return Signer(node_id, get_fingerprint(authority), claims.iat)
+    return Signer(
+        node_id, get_fingerprint(authority), claims.iat, int(certificate.not_valid_after_utc.timestamp())
+    )
 
 
 def get_fingerprint(certificate: x509.Certificate) -> str:
