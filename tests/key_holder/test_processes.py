@@ -212,7 +212,8 @@ def test_demo_policy_does_not_leave_loopback(tmp_path, command):
     run_command("cluster", "init", "--cluster", tmp_path)
     with pytest.raises(ConflictError, match="loopback only"):
         run_command("cluster", *command, "--cluster", tmp_path)
-    run_command("key-holder", "set-policy", "--max-epsilon", 8, "--directory", tmp_path / "key-holders")
+    options = ("--min-sum-size", 100, "--max-epsilon", 8, "--directory", tmp_path / "key-holders")
+    run_command("key-holder", "set-policy", *options)
     run_command("cluster", *command, "--cluster", tmp_path)
     assert not load_topology(tmp_path).is_loopback
 

@@ -1,6 +1,7 @@
 """The commands that change a cluster directory, checked through the files that nodes load."""
 
 import shutil
+import sqlite3
 import stat
 import time
 
@@ -10,6 +11,7 @@ from aiohttp import web
 
 from fedlap.operations import changes
 from fedlap.operations.device_profiles import read_client_ids
+from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime.config import load_node_config, update_node_settings
@@ -261,3 +263,11 @@ def test_files_for_a_list_of_devices_are_synced(tmp_path, run_command, command):
 
     paths = [tmp_path, tmp_path / "out", tmp_path / "out" / "phone-1.toml", tmp_path / "out" / "phone-2.toml"]
     assert [path for path in paths if path.stat().st_ino not in inodes] == []
+
+
+def test_enrolment_registry_passes_only_its_path_to_sqlite_by_position(tmp_path, monkeypatch):
+    """Python 3.15 accepts no other positional argument."""
+    connect = sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", lambda database, **options: connect(database, **options))
+    record_enrolments(tmp_path, ["phone"])
+    assert count_enrolments(tmp_path) == 1

@@ -116,7 +116,7 @@ async def test_rolling_restart_and_replacement_during_a_job(tmp_path, run_in_thr
             return fixes.get("recovery_waiting")
 
         assert await wait_until(get_fix) == "Start or replace coordinator-2."
-        await run_in_thread(
+        steps = await run_in_thread(
             "cluster", "replace", "coordinator-2", "--address", f"127.0.0.1:{reserve_port(3)}"
         )
         assert load_topology(tmp_path).get_peer("coordinator-2").url != old_url
@@ -126,7 +126,7 @@ async def test_rolling_restart_and_replacement_during_a_job(tmp_path, run_in_thr
             cluster.start_node(node_id)
         await cluster.wait_until_ready()
         await cluster.reconnect_operator()
-        await run_in_thread("token", "revoke", "token:coordinator-2.0")
+        await run_in_thread("token", "revoke", re.search(r"token:coordinator-2[^`]+", steps.stdout)[0])
         cluster.kill_node("coordinator-1")  # Every commit now needs the replacement.
         await clients.wait_for_progress("tiny")
         await verify_job(cluster, clients, "tiny")
@@ -288,3 +288,13 @@ async def test_status_names_a_dead_key_holder_and_aggregators_cannot_read_master
         cluster.start_node("key-holder-1")
         await cluster.wait_until_ready()
         assert (await run_in_thread("cluster", "status")).exit_code == 0
+
+
+async def test_cluster_starts_and_renews_after_its_operator_subject_is_revoked(tmp_path, run_in_thread):
+    async with run_cluster(tmp_path) as cluster:
+        await run_in_thread("token", "revoke", "subject:operator")
+        await cluster.restart_node("coordinator-1")
+        options = ("--role", "operator", "--output", tmp_path / "operator.toml")
+        await run_in_thread("token", "issue", "alice", *options)
+        await run_in_thread("cluster", "renew")
+        assert (await run_in_thread("job", "list")).exit_code == 0

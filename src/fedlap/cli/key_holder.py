@@ -25,10 +25,15 @@ _DEFAULT_DIRECTORY = DEFAULT_CLUSTER_DIRECTORY / "key-holders"
 _DIRECTORY_HINT = "set --directory or FEDLAP_KEY_HOLDERS to the key holders' directory"
 _REDEPLOY_INSTRUCTION = "Copy each key holder's directory to its host and restart them one at a time."
 _NEXT_ROTATION_STEPS = {
-    ("identity", "add"): "enrol every client again",
-    ("identity", "activate"): "wait until the jobs that exist now have ended",
-    ("certificate", "add"): "give the cluster's operator a new grant",
-    ("token", "activate"): "enrol every client again, and give the cluster's operator a new grant",
+    ("identity", "add"): "Before the next step, enrol every client again.",
+    ("identity", "activate"): "Before the next step, let the jobs that exist now end, because it stops "
+    "them. If the old key was stolen, cancel them instead, queued ones too.",
+    ("identity", "retire"): "Then enrol every client again: clients trust the old key until then.",
+    ("certificate", "add"): "Before the next step, give the cluster's operator a new grant.",
+    ("certificate", "retire"): "Then give the cluster's operator a new grant: the cluster's nodes trust "
+    "the old key until then.",
+    ("token", "activate"): "Before the next step, enrol every client again, and give the cluster's "
+    "operator a new grant.",
 }
 DirectoryOption = Annotated[
     Path, typer.Option("--directory", envvar="FEDLAP_KEY_HOLDERS", help="The key holders' directory.")
@@ -59,18 +64,23 @@ def initialise_key_holders(
 @app.command("grant")
 def write_grant(
     output: Annotated[Path, typer.Argument(help="The file to write. It holds tokens: keep it secret.")],
+    replaces_earlier: Annotated[
+        bool, typer.Option("--replace", help="Use a new token id, so that earlier grants can be revoked.")
+    ] = False,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Write the file with which a cluster's operator runs `cluster add-key-holders --grant`."""
-    from fedlap.operations.key_holders import load_policy
-    from fedlap.operations.provisioning import ProfileIssuer
-    from fedlap.storage.toml_files import write_toml_file
+    from fedlap.operations import key_holders
 
-    load_policy(directory)
-    write_toml_file(output, ProfileIssuer(directory).create_grant())
+    token_id = key_holders.write_grant(directory, output, replaces_earlier=replaces_earlier)
     typer.echo(
         f"Wrote {output}. The cluster's operator passes it to `fedlap cluster add-key-holders --grant`."
     )
+    if replaces_earlier:
+        typer.echo(
+            f"Revoke the earlier grants: `fedlap key-holder revoke token:{token_id}`. "
+            "Masked jobs wait from then until the cluster's nodes have the new one."
+        )
 
 
 @app.command("enrol")
@@ -117,6 +127,7 @@ def set_policy(
 
     options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
     typer.echo(f"{describe_policy(change_policy(directory, options))}\n{_REDEPLOY_INSTRUCTION}")
+    typer.echo("They then refuse every masked job that it forbids, running and queued ones too.")
     typer.echo("Clients keep the previous policy until `fedlap key-holder enrol` enrols them again.")
 
 
@@ -164,7 +175,7 @@ def rotate_key(
     changes.rotate_key(directory, kind, step)
     typer.echo(_REDEPLOY_INSTRUCTION)
     if next_step := _NEXT_ROTATION_STEPS.get((kind, step)):
-        typer.echo(f"Before the next step, {next_step}.")
+        typer.echo(next_step)
 
 
 @app.command("replace")

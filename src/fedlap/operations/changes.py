@@ -16,15 +16,17 @@ from fedlap.operations.addresses import (
 from fedlap.operations.key_holders import PolicyOptions, plan_key_holders
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
-    Topology,
+    KEY_HOLDER_GRANT_NAME,
     add_key_holders,
     create_cluster_directory,
     get_node_directory,
     has_topology,
     load_authority,
     load_topology,
+    refuse_demo_policy,
     write_cluster,
 )
+from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
 from fedlap.security.authority import KeyKind, RotationStep
@@ -93,6 +95,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     if address is not None:
         new_peer = create_peer(role, node_id, address, [peer for peer in topology.peers if peer != old_peer])
         topology = topology.replace_peer(new_peer)
+        refuse_demo_policy(directory, topology)
         if (node_directory / NODE_FILE_NAME).exists():
             listen_host = choose_listen_host(new_peer.host)
             update_node_settings(
@@ -114,11 +117,29 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
             "Give the cluster's operator a new `fedlap key-holder grant`."
         ]
     revoke_command = "key-holder revoke" if role == "key_holder" else "token revoke"
-    return [
-        f"Make sure that the old {node_id} is stopped and cannot start again.",
-        *steps,
-        f"Revoke the old token: `fedlap {revoke_command} token:{authority.get_token_id(node_id)}`.",
-    ]
+    token_id = authority.get_token_id(node_id)
+    steps.append(f"Revoke the old token: `fedlap {revoke_command} token:{token_id}`.")
+    if role == "key_holder":
+        steps.append(
+            "If the old machine was stolen, it has the key of every job that has not ended: cancel them all, "
+            'queued ones first, and follow "A token or a machine is stolen" in the runbook.'
+        )
+    elif (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
+        _revoke_at_key_holders(directory / KEY_HOLDER_DIRECTORY_NAME, token_id)
+        steps.append(f"Revoke it at the key holders too: `fedlap key-holder revoke token:{token_id}`.")
+    elif (directory / KEY_HOLDER_GRANT_NAME).exists():
+        steps.append(
+            "If the old machine was stolen, it has the key holders' grant: "
+            "have them run `fedlap key-holder grant --replace`, which prints the further steps."
+        )
+    return [f"Make sure that the old {node_id} is stopped and cannot start again.", *steps]
+
+
+def _revoke_at_key_holders(directory: Path, token_id: str) -> None:
+    """Each key holder refuses `token_id` from its next deployment on, even if it loses its data."""
+    authority = load_authority(directory)
+    token_ids = (*authority.revoked_token_ids, token_id)
+    write_cluster(directory, load_topology(directory), replace(authority, revoked_token_ids=token_ids))
 
 
 def set_public_url(directory: Path, public_url: str | None) -> None:

@@ -13,7 +13,7 @@ _LOCK_TIMEOUT_SECONDS = 60.0
 
 
 def _open_registry(directory: Path) -> contextlib.closing[sqlite3.Connection]:
-    connection = sqlite3.connect(directory / _REGISTRY_FILE_NAME, _LOCK_TIMEOUT_SECONDS)
+    connection = sqlite3.connect(directory / _REGISTRY_FILE_NAME, timeout=_LOCK_TIMEOUT_SECONDS)
     connection.execute("PRAGMA synchronous = EXTRA")  # Also syncs the journal's deletion, which commits.
     connection.execute("CREATE TABLE IF NOT EXISTS clients_v1 (id TEXT PRIMARY KEY) WITHOUT ROWID")
     return contextlib.closing(connection)

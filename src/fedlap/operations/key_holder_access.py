@@ -4,11 +4,13 @@ from typing import Literal
 
 import msgspec
 
+from fedlap.operations.demo_policy import DemoTerm
 from fedlap.protocol.privacy import Enrolment, PrivacyPolicy
 from fedlap.security.authority import Authority
 from fedlap.security.certificates import NODE_LIFETIME
 from fedlap.security.roles import Role
 from fedlap.security.signing_keys import encode_raw_public_key
+from fedlap.security.tokens import GRANT_SUBJECTS
 from fedlap.transport.config import AccessProfile, HttpsUrl
 
 
@@ -20,19 +22,31 @@ class KeyHolderGrant(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     ca_certificate: str
     coordinator_token: str
     aggregator_token: str
+    demo_terms: tuple[DemoTerm, ...] | None = None
+    """As in the key holders' Topology. None in a grant from before release 0.4.0."""
 
     def create_profile(self, role: Role) -> AccessProfile:
         token = self.coordinator_token if role == "coordinator" else self.aggregator_token
         return AccessProfile(self.urls, self.ca_certificate, token)
 
 
-def create_grant(urls: tuple[str, ...], ca_certificate: str, authority: Authority) -> KeyHolderGrant:
-    issuer, lifetime_seconds = authority.create_token_issuer(), NODE_LIFETIME.total_seconds()
+def create_grant(
+    urls: tuple[str, ...],
+    ca_certificate: str,
+    authority: Authority,
+    demo_terms: tuple[DemoTerm, ...],
+    token_id: str,
+) -> KeyHolderGrant:
+    def issue_token(role: Role) -> str:
+        issuer = authority.create_token_issuer()
+        return issuer.issue_token(role, GRANT_SUBJECTS[role], NODE_LIFETIME.total_seconds(), token_id)
+
     return KeyHolderGrant(
         urls=urls,
         ca_certificate=ca_certificate,
-        coordinator_token=issuer.issue_token("coordinator", "coordinators", lifetime_seconds),
-        aggregator_token=issuer.issue_token("aggregator", "aggregators", lifetime_seconds),
+        coordinator_token=issue_token("coordinator"),
+        aggregator_token=issue_token("aggregator"),
+        demo_terms=demo_terms,
     )
 
 

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host, parse_peers
+from fedlap.operations.demo_policy import DemoTerm, find_demo_terms, refuse_demo_terms
 from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
@@ -19,7 +20,7 @@ from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
     OPERATOR_PROFILE_NAME,
-    Topology,
+    ProfileIssuer,
     create_cluster_directory,
     has_topology,
     is_inside_cluster,
@@ -27,10 +28,11 @@ from fedlap.operations.provisioning import (
     load_topology,
     write_cluster,
 )
+from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
-from fedlap.security.tokens import read_unverified_claims
+from fedlap.security.tokens import GRANT_NAME, read_unverified_claims
 from fedlap.storage.toml_files import load_toml_file, write_toml_file, write_toml_files
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
 
@@ -58,6 +60,10 @@ class PolicyOptions:
         except msgspec.ValidationError as error:
             raise InvalidInputError(f"invalid privacy policy: {error}") from error
 
+    def list_unstated_terms(self, terms: Iterable[DemoTerm], policy: PrivacyPolicy) -> tuple[DemoTerm, ...]:
+        """Return those of `terms` that these options omit, and that have the demo's value in `policy`."""
+        return tuple(term for term in terms if vars(self)[term] is None and term in find_demo_terms(policy))
+
 
 def plan_key_holders(
     addresses: str | None,
@@ -82,12 +88,15 @@ def plan_key_holders(
     is_demo = topology.is_loopback and (cluster is None or cluster.is_loopback)
     if cluster and not is_demo and not operator_holds_keys:
         raise InvalidInputError(_SEPARATION_ERROR)
-    return replace(topology, key_holder_policy=options.apply_to(DEMO_POLICY if is_demo else PrivacyPolicy()))
+    policy = options.apply_to(default_policy := DEMO_POLICY if is_demo else PrivacyPolicy())
+    demo_terms = options.list_unstated_terms(find_demo_terms(default_policy), policy)
+    return replace(topology, key_holder_policy=policy, demo_terms=demo_terms)
 
 
 def create_separate_key_holders(directory: Path, addresses: str, options: PolicyOptions) -> None:
     topology = plan_key_holders(addresses, options, None)
-    if not topology.is_loopback and is_inside_cluster(directory):
+    clusters = [load_topology(parent) for parent in directory.resolve().parents if has_topology(parent)]
+    if clusters and not all(item.is_loopback for item in (topology, *clusters)):
         raise InvalidInputError(f"{directory} is inside a cluster's directory: {_SEPARATION_ERROR}")
     create_cluster_directory(directory, topology)
 
@@ -99,8 +108,20 @@ def connect_key_holders(directory: Path, grant_path: Path) -> None:
         raise ConflictError(
             f"{directory} has key holders of its own; move {KEY_HOLDER_DIRECTORY_NAME} out of it"
         )
+    if not topology.is_loopback:
+        refuse_demo_terms(grant.demo_terms or (), is_granted=True)
     write_toml_file(directory / KEY_HOLDER_GRANT_NAME, grant)
     write_cluster(directory, topology, load_authority(directory))
+
+
+def write_grant(directory: Path, output_path: Path, *, replaces_earlier: bool = False) -> str:
+    """Write a grant. Return the token id of the earlier ones, which it shares unless `replaces_earlier`."""
+    load_policy(directory)
+    authority = load_authority(directory)
+    if replaces_earlier:
+        write_cluster(directory, load_topology(directory), authority.increment_generation(GRANT_NAME))
+    write_toml_file(output_path, ProfileIssuer(directory).create_grant())
+    return authority.get_grant_token_id()
 
 
 def load_policy(directory: Path) -> PrivacyPolicy:
@@ -110,10 +131,10 @@ def load_policy(directory: Path) -> PrivacyPolicy:
 
 
 def change_policy(directory: Path, options: PolicyOptions) -> PrivacyPolicy:
-    policy = options.apply_to(load_policy(directory))
-    write_cluster(
-        directory, replace(load_topology(directory), key_holder_policy=policy), load_authority(directory)
-    )
+    policy, topology = options.apply_to(load_policy(directory)), load_topology(directory)
+    demo_terms = options.list_unstated_terms(topology.list_demo_terms(), policy)
+    topology = replace(topology, key_holder_policy=policy, demo_terms=demo_terms)
+    write_cluster(directory, topology, load_authority(directory))
     return policy
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -14,12 +15,11 @@ from fedlap.operations.addresses import is_loopback_host
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
-    OPERATOR_PROFILE_NAME,
+    create_access_profile,
     get_node_directory,
     list_topologies,
 )
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableError
-from fedlap.transport.config import load_access_profile
 
 _STOP_TIMEOUT_SECONDS = 15.0
 _POLL_SECONDS = 0.05
@@ -90,7 +90,9 @@ class NodeProcesses:
             await self._wait_for_nodes(self.directory, set(self.processes), deadline)
 
     async def _wait_for_nodes(self, directory: Path, node_ids: set[str], deadline: float) -> None:
-        async with OperatorClient(load_access_profile(directory / OPERATOR_PROFILE_NAME)) as client:
+        # The token of the operator's profile may be revoked or expired.
+        profile = create_access_profile(directory, "viewer", f"readiness-{secrets.token_hex(4)}")
+        async with OperatorClient(profile) as client:
             while True:
                 statuses = (await client.get_node_statuses()).values()
                 if exits := self.reap_exited_nodes():

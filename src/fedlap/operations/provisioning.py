@@ -1,16 +1,19 @@
 """The cluster directory: the topology, the authority, and the files generated from both."""
 
+import contextlib
+import secrets
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Literal
 from urllib.parse import urlsplit
 
 import msgspec
 
-from fedlap.operations.addresses import choose_listen_host, is_loopback_host
+from fedlap.operations.addresses import choose_listen_host
+from fedlap.operations.demo_policy import find_demo_terms, refuse_demo_terms
 from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.node_certificates import build_trust_bundle, write_node_certificates
+from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.config import (
@@ -18,18 +21,18 @@ from fedlap.runtime.config import (
     NodeConfig,
     NodeSettings,
     PeerConfig,
-    PublicUrl,
     format_public_url,
     load_node_config,
     update_node_settings,
 )
+from fedlap.runtime.key_holders import derive_legacy_sample_key
 from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file
-from fedlap.security.roles import NodeRole, Role
-from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
+from fedlap.security.roles import Role
+from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
 from fedlap.storage.durable import write_file_durably
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
-from fedlap.transport.config import AccessProfile, write_access_profile
+from fedlap.transport.config import AccessProfile, load_access_profile, write_access_profile
 
 OPERATOR_PROFILE_NAME = "operator.toml"
 KEY_HOLDER_DIRECTORY_NAME = "key-holders"
@@ -39,57 +42,6 @@ KEY_HOLDER_GRANT_NAME = "key_holder_grant.toml"
 _TOPOLOGY_FILE_NAME = "cluster.toml"
 _AUTHORITIES_FILE_NAME = "authorities.pem"
 _AUTHORITY_FILE_NAME = "authority.toml"
-
-
-class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The content of cluster.toml."""
-
-    format_version: Literal[1] = 1
-    coordinators: tuple[PeerConfig, ...]
-    aggregators: tuple[PeerConfig, ...]
-    public_url: PublicUrl | None = None
-    key_holder_policy: PrivacyPolicy | None = None
-    """Set in the key holders' own directory, whose replicas, `coordinators`, are key holders."""
-
-    def __post_init__(self) -> None:
-        if self.key_holder_policy is not None and (len(self.coordinators) not in (1, 3) or self.aggregators):
-            raise InvalidInputError("there are 1 or 3 key holders, and their directory has no aggregators")
-        if len(self.coordinators) not in (1, 3, 5):
-            raise InvalidInputError(f"a cluster has 1, 3 or 5 coordinators, not {len(self.coordinators)}")
-        addresses = [(peer.host, port) for peer in self.peers for port in peer.ports]
-        for host, port in addresses:
-            if addresses.count((host, port)) > 1:
-                raise InvalidInputError(f"two listeners share port {port} on host {host}")
-
-    @property
-    def peers(self) -> tuple[PeerConfig, ...]:
-        return self.coordinators + self.aggregators
-
-    @property
-    def is_loopback(self) -> bool:
-        return self.public_url is None and all(is_loopback_host(peer.host) for peer in self.peers)
-
-    def get_role(self, peer: PeerConfig) -> NodeRole:
-        if self.key_holder_policy is not None:
-            return "key_holder"
-        return "coordinator" if peer in self.coordinators else "aggregator"
-
-    def replace_peer(self, new_peer: PeerConfig) -> "Topology":
-        def replace_in_role(peers: Sequence[PeerConfig]) -> tuple[PeerConfig, ...]:
-            return tuple(new_peer if peer.node_id == new_peer.node_id else peer for peer in peers)
-
-        return msgspec.structs.replace(
-            self,
-            coordinators=replace_in_role(self.coordinators),
-            aggregators=replace_in_role(self.aggregators),
-        )
-
-    def get_peer(self, node_id: str) -> PeerConfig:
-        for peer in self.peers:
-            if peer.node_id == node_id:
-                return peer
-        node_ids = ", ".join(peer.node_id for peer in self.peers)
-        raise NotFoundError(f"the cluster has no node {node_id!r}; it has {node_ids}")
 
 
 def initialise_cluster(
@@ -105,7 +57,10 @@ def initialise_cluster(
     )
     if key_holders:
         key_holder_topology = Topology(
-            coordinators=tuple(key_holders), aggregators=(), key_holder_policy=policy or PrivacyPolicy()
+            coordinators=tuple(key_holders),
+            aggregators=(),
+            key_holder_policy=policy or PrivacyPolicy(),
+            demo_terms=(),
         )
         add_key_holders(directory, key_holder_topology)
 
@@ -131,27 +86,27 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
 
     An existing node.toml keeps its settings except for those of `topology`. Node data is not touched.
     """
-    if has_topology(directory) and not topology.is_loopback:
-        old_topologies = list_topologies(directory)
-        if old_topologies[0].is_loopback and old_topologies[-1].key_holder_policy == DEMO_POLICY:
-            raise ConflictError(
-                "the demo policy has no noise, and is for loopback only: create a new cluster, or first run "
-                "`fedlap key-holder set-policy --min-sum-size 100 --max-epsilon 8`"
-            )
+    refuse_demo_policy(directory, topology)
+    grant = _load_grant(directory)
+    if authority.sample_key is None and topology.key_holder_policy is None:
+        authority = msgspec.structs.replace(authority, sample_key=_find_sample_key(directory, topology))
+    has_key_holders = (directory / KEY_HOLDER_DIRECTORY_NAME).exists()
+    grant_issuer = ProfileIssuer(directory / KEY_HOLDER_DIRECTORY_NAME) if has_key_holders else None
     write_toml_file(directory / _AUTHORITY_FILE_NAME, authority)
     write_toml_file(directory / _TOPOLOGY_FILE_NAME, topology)
     all_authorities = authority.ca_certificate + authority.retired_certificates
     write_file_durably(directory / _AUTHORITIES_FILE_NAME, all_authorities.encode())
     configs = [_write_settings(directory, peer, topology) for peer in topology.peers]
     trust_bundle = build_trust_bundle(configs, authority)
-    grant = _load_grant(directory)
     for peer, config in zip(topology.peers, configs, strict=True):
         hosts = [peer.host, urlsplit(config.url).hostname or peer.host, "localhost", "127.0.0.1"]
         write_node_certificates(config, hosts, authority, trust_bundle)
         write_toml_file(config.credentials_path, authority.create_node_credentials(config.role, peer.node_id))
+        if grant_issuer is not None:
+            grant = grant_issuer.create_grant(authority.get_token_id(peer.node_id))
         if grant is not None:
             write_access_profile(config.key_holder_profile_path, grant.create_profile(config.role))
-    operator_profile = create_access_profile(directory, "operator", "operator")
+    operator_profile = create_access_profile(directory, "operator", _read_operator_subject(directory))
     write_access_profile(directory / OPERATOR_PROFILE_NAME, operator_profile)
 
 
@@ -221,10 +176,12 @@ class ProfileIssuer:
         if self._enroller:
             record_enrolments(self._key_holder_directory, client_ids)
 
-    def create_grant(self) -> KeyHolderGrant:
-        """The directory must be that of key holders."""
+    def create_grant(self, token_id: str | None = None) -> KeyHolderGrant:
+        """The directory must be that of key holders. A grant for one node has that node's `token_id`."""
         urls = tuple(peer.url for peer in self._topology.coordinators)
-        return create_grant(urls, self._trust_bundle, self._authority)
+        token_id = token_id or self._authority.get_grant_token_id()
+        terms = self._topology.list_demo_terms()
+        return create_grant(urls, self._trust_bundle, self._authority, terms, token_id)
 
 
 def create_access_profile(
@@ -238,10 +195,49 @@ def create_access_profile(
 
 
 def _load_grant(directory: Path) -> KeyHolderGrant | None:
-    if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
-        return ProfileIssuer(directory / KEY_HOLDER_DIRECTORY_NAME).create_grant()
+    """Return the grant of another party's key holders."""
     path = directory / KEY_HOLDER_GRANT_NAME
-    return load_toml_file(path, KeyHolderGrant) if path.exists() else None
+    is_granted = path.exists() and not (directory / KEY_HOLDER_DIRECTORY_NAME).exists()
+    return load_toml_file(path, KeyHolderGrant) if is_granted else None
+
+
+def refuse_demo_policy(directory: Path, new_topology: Topology) -> None:
+    """Raise ConflictError if `new_topology` is off loopback, and the key holders have the demo policy."""
+    if new_topology.is_loopback or not has_topology(directory):
+        return
+    topologies, grant = list_topologies(directory), _load_grant(directory)
+    is_leaving, key_holders = topologies[0].is_loopback, topologies[-1]
+    if grant is not None:
+        if is_leaving and grant.demo_terms is None:
+            raise ConflictError(
+                "the grant is from before release 0.4.0, and does not say whether the key holders have the "
+                "demo policy: first connect a new one with `fedlap cluster add-key-holders --grant`"
+            )
+        terms = grant.demo_terms or ()
+    elif is_leaving and key_holders.key_holder_policy == DEMO_POLICY:
+        terms = find_demo_terms(DEMO_POLICY)
+    else:
+        terms = key_holders.list_demo_terms() if is_leaving else key_holders.demo_terms or ()
+    refuse_demo_terms(terms, is_granted=grant is not None)
+
+
+def _find_sample_key(directory: Path, topology: Topology) -> str:
+    """Return the key that the aggregators of a directory from before release 0.4.0 use, or a new one."""
+    for peer in topology.aggregators:
+        if ((node_directory := get_node_directory(directory, peer.node_id)) / NODE_FILE_NAME).exists() and (
+            path := load_node_config(node_directory).key_holder_profile_path
+        ).exists():
+            return derive_legacy_sample_key(load_access_profile(path).token)
+    return secrets.token_hex(32)
+
+
+def _read_operator_subject(directory: Path) -> str:
+    """The operator's profile keeps its subject, because the default one may be revoked."""
+    with contextlib.suppress(FileNotFoundError, InvalidInputError):
+        claims = read_unverified_claims(load_access_profile(directory / OPERATOR_PROFILE_NAME).token)
+        if claims.role == "operator":
+            return claims.sub
+    return "operator"
 
 
 def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> NodeConfig:

@@ -30,6 +30,11 @@ _MAX_LEADER_POLL_SECONDS = 0.5
 logger = logging.getLogger(__name__)
 
 
+def derive_legacy_sample_key(grant_token: str) -> str:
+    """Return the range check's secret of an aggregator whose directory is from before release 0.4.0."""
+    return hashlib.sha256(b"fedlap range check 1" + grant_token.encode()).hexdigest()
+
+
 class KeyHolderClient:
     """Calls retry through a failover, and then raise UnavailableError.
 
@@ -37,15 +42,15 @@ class KeyHolderClient:
     gets twice `timeout_seconds`, which doubles with each retry.
     """
 
-    def __init__(self, profile: AccessProfile | None) -> None:
+    def __init__(self, profile: AccessProfile | None, sample_key: str | None = None) -> None:
         self._http: HttpClient | None = None
         self._start_times: list[float] = []
         urls = profile.coordinator_urls if profile else ()
         self.urls = {f"key-holder-{number}": url for number, url in enumerate(urls, start=1)}
         self.sample_key = b""
-        """The range check's secret, which all nodes with one grant share."""
+        """The range check's secret, which all aggregators share."""
         if profile is not None:
-            self.sample_key = hashlib.sha256(b"fedlap range check 1" + profile.token.encode()).digest()
+            self.sample_key = bytes.fromhex(sample_key or derive_legacy_sample_key(profile.token))
             self._http = HttpClient(create_client_context(profile.ca_certificate), profile.token)
             self._leader_finder = LeaderFinder(urls, "key holder")
 

@@ -47,7 +47,8 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     config = load_node_config(directory)
     credentials = load_node_credentials(config.credentials_path)
     profile_path = config.key_holder_profile_path
-    key_holders = KeyHolderClient(load_access_profile(profile_path) if profile_path.exists() else None)
+    profile = load_access_profile(profile_path) if profile_path.exists() else None
+    key_holders = KeyHolderClient(profile, credentials.sample_key)
     with lock_data_directory(config):
         async with (
             HttpClient(
@@ -113,6 +114,7 @@ def _create_verifier(config: NodeConfig, credentials: NodeCredentials) -> TokenV
         credentials.token_keys,
         coordinator_ids=[peer.node_id for peer in config.coordinators],
         origins=sorted(set(map(get_origin, own_urls))),
+        revoked_token_ids=credentials.revoked_token_ids,
     )
 
 

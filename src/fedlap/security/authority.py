@@ -1,10 +1,12 @@
 """The cluster's secret keys, their rotation, and the credentials derived from them for a node."""
 
+import secrets
 from typing import Literal, Self
 
 import msgspec
 
-from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.protocol.privacy import Key
 from fedlap.security.certificates import (
     NODE_LIFETIME,
     create_certificate_authority,
@@ -12,7 +14,7 @@ from fedlap.security.certificates import (
 )
 from fedlap.security.roles import ROLES, NodeRole
 from fedlap.security.signing_keys import KeyPair, create_signing_key
-from fedlap.security.tokens import TokenIssuer, TokenKey
+from fedlap.security.tokens import GRANT_NAME, TokenIssuer, TokenKey
 
 KeyKind = Literal["certificate", "token", "identity"]
 """Only the key holders' authority has identity keys, which certify envelope keys."""
@@ -31,6 +33,9 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     identity_private_key: str = ""
     manifest_key: KeyPair | None = None
     """Only coordinators have it, and not with credentials of format 1."""
+    sample_key: Key | None = None
+    """Only aggregators have it, and not with credentials from before release 0.4.0."""
+    revoked_token_ids: tuple[str, ...] = ()
 
 
 class KeyRing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -60,6 +65,12 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     """How often each node was replaced."""
     retired_certificates: str = ""
     """Identifies the cluster's former authorities, in node directories and in the signatures of exports."""
+    token_id_suffix: str = ""
+    """Random, so that revocations that are restored from another cluster match no node of this one."""
+    sample_key: Key | None = None
+    """The range check's secret. A second query about an update under another one reveals its sums."""
+    revoked_token_ids: tuple[str, ...] = ()
+    """For key holders inside a cluster's directory: the ids of that cluster's replaced nodes."""
 
     @property
     def ca_certificate(self) -> str:
@@ -70,7 +81,10 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     def get_token_id(self, node_id: str) -> str:
         """Return the id that all tokens of a node's current machine share, so that one entry revokes them."""
-        return f"{node_id}.{self.generations.get(node_id, 0)}"
+        return f"{node_id}.{self.generations.get(node_id, 0)}{self.token_id_suffix}"
+
+    def get_grant_token_id(self) -> str:
+        return f"{GRANT_NAME}.{self.generations.get(GRANT_NAME, 0)}"
 
     def increment_generation(self, node_id: str) -> Self:
         generations = self.generations | {node_id: self.generations.get(node_id, 0) + 1}
@@ -92,11 +106,14 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             manifest_key=issue_signing_certificate(self.rings["certificate"].active_key, node_id)
             if role == "coordinator"
             else None,
+            sample_key=self.sample_key if role == "aggregator" else None,
+            revoked_token_ids=self.revoked_token_ids,
         )
 
     def rotate_key(self, kind: KeyKind, step: RotationStep) -> Self:
         """Apply one step. Nodes that are one step apart accept each other, so they can restart in turn."""
-        ring = self.rings[kind]
+        if (ring := self.rings.get(kind)) is None:
+            raise InvalidInputError(f"this authority has no {kind} key; it has {' and '.join(self.rings)}")
         if step != ring.next_step:
             raise ConflictError(f"the next rotation step of the {kind} key is {ring.next_step}, not {step}")
         if step == "add":
@@ -115,7 +132,11 @@ def create_authority(*, has_identity_key: bool = False) -> Authority:
     kinds: tuple[KeyKind, ...] = (
         ("certificate", "token", "identity") if has_identity_key else ("certificate", "token")
     )
-    return Authority(rings={kind: KeyRing((_create_key(kind),)) for kind in kinds})
+    return Authority(
+        rings={kind: KeyRing((_create_key(kind),)) for kind in kinds},
+        token_id_suffix=f".{secrets.token_hex(4)}",
+        sample_key=None if has_identity_key else secrets.token_hex(32),
+    )
 
 
 def _create_key(kind: KeyKind) -> KeyPair:

@@ -18,6 +18,9 @@ from fedlap.security.roles import NODE_ROLES, Role
 
 AUDIENCE = "fedlap"
 DEFAULT_LIFETIME_SECONDS = 365 * 86_400
+GRANT_NAME = "grant"
+"""The tokens of the key holders' grants have the id grant.GENERATION."""
+GRANT_SUBJECTS: dict[Role, str] = {"coordinator": "coordinators", "aggregator": "aggregators"}
 _MAX_CACHED_TOKENS = 65_536
 _MIN_RSA_KEY_BITS = 2048
 _PROOF_SEPARATOR = "~"
@@ -136,7 +139,9 @@ class TokenVerifier:
         *,
         coordinator_ids: Collection[str] = (),
         origins: Sequence[str] = (),
+        revoked_token_ids: Collection[str] = (),
     ) -> None:
+        self._revoked_token_ids = revoked_token_ids
         self._origins = list(origins)
         self._coordinator_ids = coordinator_ids
         self._keys = [(key, load_public_key(key.public_key)) for key in keys]
@@ -163,6 +168,12 @@ class TokenVerifier:
         return identity
 
     def _is_revoked(self, identity: Identity) -> bool:
+        if identity.token_id in self._revoked_token_ids:
+            return True
+        # Grants from before release 0.4.0 have random ids that nobody recorded. They count as generation 0.
+        is_old_grant = GRANT_SUBJECTS.get(identity.role) == identity.subject and "." not in identity.token_id
+        if is_old_grant and f"token:{GRANT_NAME}.0" in self._revocations:
+            return True
         # A subject entry skips nodes: revoking a device that shares a node's name must not stop that node.
         return f"token:{identity.token_id}" in self._revocations or (
             identity.role not in NODE_ROLES and f"subject:{identity.subject}" in self._revocations

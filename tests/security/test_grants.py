@@ -1,0 +1,118 @@
+"""The nodes' access to the key holders, and the range check's key, through renewals and replacements."""
+
+import hashlib
+import re
+import shutil
+
+import pytest
+from typer.testing import CliRunner
+
+from fedlap.cli.main import app
+from fedlap.operations import changes
+from fedlap.operations.key_holders import PolicyOptions, connect_key_holders, create_separate_key_holders
+from fedlap.operations.provisioning import ProfileIssuer, get_node_directory, load_authority
+from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
+from fedlap.runtime.node import open_node
+from fedlap.security.tokens import read_unverified_claims
+from fedlap.storage.toml_files import write_toml_file
+from fedlap.transport.config import load_access_profile
+from tests.support.cluster import provision_cluster
+
+
+def read_grant_token(directory, node_id):
+    return load_access_profile(get_node_directory(directory, node_id) / "key_holders.toml").token
+
+
+async def load_sample_key(directory, node_id="aggregator-1"):
+    async with open_node(get_node_directory(directory, node_id)) as node:
+        return node.key_holders.sample_key
+
+
+async def is_token_accepted(directory, token, revocations=()):
+    async with open_node(get_node_directory(directory, "key-holder-1")) as node:
+        node.verifier.set_revocations(revocations)
+        try:
+            return bool(node.verifier.verify_token(token))
+        except UnauthenticatedError:
+            return False
+
+
+def create_granted_cluster(cluster, holders):
+    provision_cluster(cluster, aggregator_count=2, key_holder_count=0)
+    create_separate_key_holders(holders, "1", PolicyOptions())
+    connect_new_grant(cluster, holders)
+
+
+def connect_new_grant(cluster, holders):
+    write_toml_file(holders / "grant.toml", ProfileIssuer(holders).create_grant())
+    connect_key_holders(cluster, holders / "grant.toml")
+
+
+@pytest.mark.parametrize("is_old_directory", [False, True])
+@pytest.mark.parametrize("is_granted", [False, True])
+async def test_no_command_changes_the_range_check_s_key(tmp_path, is_granted, is_old_directory):
+    cluster = tmp_path / "cluster"
+    holders = tmp_path / "holders" if is_granted else cluster / "key-holders"
+    create_granted_cluster(cluster, holders) if is_granted else provision_cluster(cluster)
+    if is_old_directory:
+        for path in cluster.rglob("*.toml"):
+            path.write_text(re.sub(r"sample_key = .*\n", "", path.read_text()))
+    key = await load_sample_key(cluster)
+    token = read_grant_token(cluster, "aggregator-1")
+    assert (key == hashlib.sha256(b"fedlap range check 1" + token.encode()).digest()) == is_old_directory
+    for step in ("add", "activate", "retire"):
+        changes.rotate_key(holders, "token", step)
+    connect_new_grant(cluster, holders) if is_granted else changes.renew_credentials(cluster)
+    assert await load_sample_key(cluster) == key
+    changes.replace_node(cluster, "aggregator-1")
+    node_id = changes.add_aggregator(cluster, "127.0.0.1:1").name
+    assert await load_sample_key(cluster) == await load_sample_key(cluster, node_id) == key
+    assert key.hex() not in (get_node_directory(cluster, "coordinator-1") / "credentials.toml").read_text()
+
+
+@pytest.mark.parametrize("node_id", ["coordinator-1", "aggregator-1"])
+async def test_replaced_node_alone_loses_its_access_to_the_key_holders(tmp_path, node_id):
+    cluster = tmp_path / "cluster"
+    provision_cluster(cluster, coordinator_count=3, aggregator_count=2)
+    old_tokens = [read_grant_token(cluster, node_id)]
+    changes.renew_credentials(cluster)
+    old_tokens.append(read_grant_token(cluster, node_id))
+    other_tokens = [read_grant_token(cluster, name) for name in ("coordinator-2", "aggregator-2")]
+    running_key_holders = shutil.copytree(cluster, tmp_path / "deployed")
+    steps = " ".join(changes.replace_node(cluster, node_id))
+    other_tokens.append(read_grant_token(cluster, node_id))
+    revocations = re.findall(r"key-holder revoke ([^`]+)", steps)
+    for directory, entries in ((cluster, ()), (running_key_holders, revocations)):
+        results = [await is_token_accepted(directory, item, entries) for item in old_tokens + other_tokens]
+        assert results == [False, False, True, True, True]
+
+
+async def test_one_entry_revokes_all_earlier_grants_also_those_of_0_3_0(tmp_path):
+    cluster, holders = tmp_path / "cluster", tmp_path / "holders"
+    create_granted_cluster(cluster, holders)
+    issuer = load_authority(holders).create_token_issuer()
+    old_tokens = [issuer.issue_token(role, f"{role}s") for role in ("coordinator", "aggregator")]
+    old_tokens += [read_grant_token(cluster, name) for name in ("coordinator-1", "aggregator-1")]
+    assert all([await is_token_accepted(holders, token) for token in old_tokens])
+    assert "key-holder grant --replace" in changes.replace_node(cluster, "coordinator-1")[-1]
+    arguments = ["key-holder", "grant", str(holders / "grant.toml"), "--replace", "--directory", str(holders)]
+    output = CliRunner().invoke(app, arguments).output
+    connect_key_holders(cluster, holders / "grant.toml")
+    revocations = re.findall(r"key-holder revoke ([^`]+)", output)
+    assert not any([await is_token_accepted(holders, token, revocations) for token in old_tokens])
+    for token in (read_grant_token(cluster, "coordinator-1"), issuer.issue_token("device", "coordinators")):
+        assert await is_token_accepted(holders, token, revocations)
+
+
+async def test_revocation_of_a_node_matches_no_node_of_another_cluster(tmp_path):
+    for name in ("old", "new"):
+        provision_cluster(tmp_path / name, key_holder_count=0)
+    entry = re.search(r"revoke ([^`]+)", " ".join(changes.replace_node(tmp_path / "old", "aggregator-1")))[1]
+    async with open_node(get_node_directory(tmp_path / "new", "aggregator-1")) as node:
+        assert entry != f"token:{read_unverified_claims(node.credentials.token).jti}"
+
+
+def test_cluster_has_no_identity_key_to_rotate(tmp_path):
+    provision_cluster(tmp_path)
+    with pytest.raises(InvalidInputError, match="no identity key"):
+        changes.rotate_key(tmp_path, "identity", "add")
