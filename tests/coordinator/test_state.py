@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from fedlap.coordinator.state.encoding import StateCodec
 from fedlap.coordinator.state.service_state import (
@@ -65,11 +66,22 @@ def test_a_repeated_submission_adds_no_job_and_the_queue_is_bounded():
         add_job(state, create_job("excess", phase="queued")[1], 10)
 
 
-def test_retention_deletes_untrained_jobs_before_results():
+def test_retention_deletes_untrained_imports_before_results():
     result = commit_round(create_job("result", rounds=1)[1])
-    cancelled = [create_job(f"cancelled-{index}", phase="cancelled")[1] for index in range(2)]
+    cancelled = [
+        replace(create_job(f"cancelled-{index}", phase="cancelled")[1], has_imported_model=True)
+        for index in range(2)
+    ]
     state = add_job(ServiceState(jobs=(result, *cancelled)), create_job("new", phase="queued")[1], 2)
     assert [job.job_id for job in state.jobs] == ["result", "cancelled-1", "new"]
+
+
+def test_jobs_expire_in_the_order_of_their_ends():
+    state = ServiceState(jobs=(create_job("long", rounds=1)[1], create_job("short", phase="queued")[1]))
+    state = state.replace_job(control_job(state.get_job("short"), "cancel"))
+    state = state.replace_job(commit_round(state.get_job("long")))
+    state = add_job(state, create_job("new", phase="queued")[1], 1)
+    assert [job.job_id for job in state.jobs] == ["long", "new"]
 
 
 def test_the_id_of_an_expired_job_is_not_given_to_another():

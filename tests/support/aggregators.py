@@ -14,6 +14,7 @@ import numpy as np
 from aiohttp import web
 
 from fedlap.aggregation import create_scheme
+from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.partial_sums import add_encoded_sums, generate_pad
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregator.server import run_aggregator
@@ -132,7 +133,8 @@ class ScriptedLeader:
             layout,
         )
         if self.job.spec.secure_aggregation:
-            self.job = await register_job(self.job, self.node.key_holders, None)
+            self.job = plan_job(self.job, await self.node.key_holders.get_policy())
+            self.job = await register_job(self.job, self.node.key_holders, lambda: asyncio.sleep(0))
         else:
             # Below what a spec permits, so that a test can read back one update.
             self.job = msgspec.structs.replace(self.job, min_updates=self.job.spec.min_updates or 1)

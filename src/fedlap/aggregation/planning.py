@@ -39,6 +39,14 @@ _MIN_CLIP_LEVELS: dict[RingBits, float] = {12: 5.0, 16: 2.0, 20: 2.0, 24: 2.0, 3
 _MAX_CLIP_LEVEL = 2**10
 
 
+def require_min_sum_size(job: JobDescriptor, policy: PrivacyPolicy) -> None:
+    if job.spec.clients_per_round < policy.min_sum_size:
+        raise InvalidInputError(
+            f"clients_per_round ({job.spec.clients_per_round}) is below the key holders' minimum sum size "
+            f"({policy.min_sum_size}): raise it, or ask the key holders for a lower --min-sum-size"
+        )
+
+
 def add_masking(
     job: JobDescriptor,
     policy: PrivacyPolicy,
@@ -49,11 +57,7 @@ def add_masking(
 ) -> JobDescriptor:
     """Return `job` with secure aggregation. Raise InvalidInputError, with the fix, if none meets `policy`."""
     spec = job.spec
-    if spec.clients_per_round < policy.min_sum_size:
-        raise InvalidInputError(
-            f"clients_per_round ({spec.clients_per_round}) is below the key holders' minimum sum size "
-            f"({policy.min_sum_size}): raise it, or ask the key holders for a lower --min-sum-size"
-        )
+    require_min_sum_size(job, policy)
     # Noise exists only with a guarantee.
     max_epsilon = (
         DEFAULT_EPSILON if policy.min_noise and policy.job_epsilon == math.inf else policy.job_epsilon

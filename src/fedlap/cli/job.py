@@ -69,6 +69,8 @@ def submit_job(
             lambda client: submit_job_file(client, job_file, origin, display.show_stage, inspect_model),
         )
     typer.echo(f"Privacy: {escape_text(status.privacy)}", err=True)
+    for job_id in status.expired_job_ids:
+        typer.echo(f"Deleted job {job_id} and its versions, because of retained_job_count.", err=True)
     print_result(status, lambda status: status.job_id, as_json)
 
 

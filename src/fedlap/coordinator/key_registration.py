@@ -1,48 +1,55 @@
 """A job's registration with the key holders, from its submission to its end."""
 
 import asyncio
-import contextlib
 import logging
+from collections.abc import Awaitable, Callable
 
-from fedlap.aggregation.budget import Origin
-from fedlap.aggregation.planning import add_masking
-from fedlap.aggregation.policy import find_policy_violation
+from msgspec.structs import replace
+
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, pause_for_lost_key
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError, UnavailableError
+from fedlap.protocol.errors import (
+    ConflictError,
+    FedlapError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.retry import Backoff
 from fedlap.runtime.tasks import run_until_first_exit
 
-_ADVISORY_TIMEOUT_SECONDS = 0.2
-
 logger = logging.getLogger(__name__)
 
 
 async def register_job(
-    job: JobDescriptor, key_holders: KeyHolderClient, origin: Origin | None
+    job: JobDescriptor, key_holders: KeyHolderClient, confirm_leadership: Callable[[], Awaitable[None]]
 ) -> JobDescriptor:
-    """Return `job` with its masking parameters. Raise InvalidInputError if the policy forbids it."""
-    if job.spec.secure_aggregation:
-        reply, key = await key_holders.get_policy(), await key_holders.create_key(job.job_id)
-        job = await asyncio.to_thread(
-            add_masking, job, reply.policy, key, reply.enrolled_count, origin, reply.operator_holds_keys
-        )
-        await key_holders.register_job(encode_message(job))
-    elif key_holders.is_configured:
-        # Clients enforce the policy themselves, so a plain job need not wait for unreachable key holders.
-        with contextlib.suppress(UnavailableError):
-            policy = (await key_holders.get_policy(_ADVISORY_TIMEOUT_SECONDS)).policy
-            if violation := find_policy_violation(job, policy, ()):
-                raise InvalidInputError(
-                    f"{violation}: remove that setting, or use a cluster made with --allow-plain-updates"
-                )
-    return job
+    """Return the masked `job` with a registered key. No job of the leader's state may have its id."""
+    while True:
+        key = await key_holders.create_key(job.job_id)
+        job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
+        try:
+            await key_holders.register_job(encode_message(job))
+            return job
+        except ConflictError:
+            # Descriptors have a nonce, so the key is bound to an attempt that can no longer be committed,
+            # unless it is that of a later leader.
+            await confirm_leadership()
+            await key_holders.end_jobs([key])
+        except NotFoundError as error:
+            raise UnavailableError(
+                f"the key of job {job.job_id} was deleted during its submission"
+            ) from error
+        except InvalidInputError:
+            await confirm_leadership()
+            await key_holders.end_jobs([key])
+            raise
 
 
 class RegistrationKeeper:
@@ -53,6 +60,8 @@ class RegistrationKeeper:
     ) -> None:
         self.error: str | None = None
         """Why the key holders do not answer for the running job."""
+        self.lock = asyncio.Lock()
+        """Held by a submission from its last check, through the creation of its key, to its commit."""
         self._store = store
         self._blobs = blobs
         self._pool = pool
@@ -73,7 +82,12 @@ class RegistrationKeeper:
         def has_stopped() -> bool:
             return (job := self._get_running_job()) is None or job.job_id != job_id
 
-        descriptor = await self._load_descriptor(descriptor_digest)
+        try:
+            descriptor = await self._load_descriptor(descriptor_digest)
+        except FedlapError:
+            # JobSupervisor reports the error as that of the job.
+            await self._store.changed.wait_until(has_stopped, self._pool.timeout_seconds)
+            return
         # No round has this number, so the answer is short.
         reference = RoundReference(descriptor_digest, descriptor.spec.rounds + 1)
         while not await self._store.changed.wait_until(
@@ -103,8 +117,10 @@ class RegistrationKeeper:
             await self._store.changed.wait_until(list_unreported_digests)
             digests = list_unreported_digests()
             try:
-                jobs = [await self._load_descriptor(digest) for digest in digests]
-                if envelope_keys := [job.masking.envelope_key for job in jobs if job.masking]:
+                jobs = await self._blobs.load_descriptors(
+                    job for job in self._store.state.jobs if job.descriptor_digest in digests
+                )
+                if envelope_keys := [job.masking.envelope_key for _, job in jobs if job.masking]:
                     await self._key_holders.end_jobs(envelope_keys)
             except FedlapError as error:
                 logger.warning("the key holders were not told that a job has ended: %s", error)

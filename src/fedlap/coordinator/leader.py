@@ -1,6 +1,5 @@
 """One term of leadership: runs the job queue and answers for the service."""
 
-import contextlib
 from collections.abc import Callable
 
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
@@ -10,14 +9,15 @@ from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.feedback.losses import find_divergence
 from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
 from fedlap.coordinator.links.monitor import LinkMonitor
 from fedlap.coordinator.scheduling.round_machine import Reason
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState, start_next_job
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
-from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
 from fedlap.replication.service import Leadership
 from fedlap.runtime.node import NodeContext
@@ -38,11 +38,16 @@ class Leader:
         self.store = store
         self.key_holders = node.key_holders
         self.pool = AggregatorPool(registry, store)
-        self.runner: JobRunner | None = None
-        self._channels = AggregatorChannels(node, self.pool, store, lambda: self.runner)
+        self._supervisor = JobSupervisor(store, blobs, self._create_runner)
+        self._channels = AggregatorChannels(node, self.pool, store, self._supervisor)
         self._monitor = LinkMonitor(node, leadership, self.pool)
         self._sealer = Sealer(node, store, blobs, self.pool, self._monitor)
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders)
+        self.submission_lock = self._registrations.lock
+
+    @property
+    def runner(self) -> JobRunner | None:
+        return self._supervisor.runner
 
     @property
     def client_count(self) -> int:
@@ -67,6 +72,8 @@ class Leader:
             else None
         )
         reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job, self.store.state)
+        if job.phase == "running" and not runner and (failure := self._supervisor.get_failure(job.job_id)):
+            reason += f", after this error: {failure.message}"
         refusals = runner.feedback.summarise_refusals() if runner else ()
         if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
             reason += f"; {sum(item.client_count for item in refusals)} clients cannot take part"
@@ -98,6 +105,7 @@ class Leader:
             ),
             plan_reasons=runner.scheduler.list_reasons() if runner else (),
             client_refusals=refusals,
+            expired_job_ids=job.expired_job_ids,
         )
 
     def _find_outage(self) -> Reason | None:
@@ -113,23 +121,15 @@ class Leader:
 
     async def _run_jobs(self, on_ready: Callable[["Leader"], None]) -> None:
         await upgrade_state(self.store, self.blobs)
-        while True:
-            await self.store.update_state(lambda state: start_next_job(state, get_time()))
-            job = self.store.state.get_current_job()
-            if job is not None:
-                chain = await self.blobs.load_current_chain(job)
-                self.runner = JobRunner(chain, self.store, self.pool, self._sealer, self._find_outage)
+
+        async def start_serving() -> None:
             await self._channels.start_announcements()
             on_ready(self)
-            if self.runner is not None and self.runner.job.phase == "running":
-                # A pause or a cancellation makes the runner's next transition fail.
-                with contextlib.suppress(ConflictError):
-                    await self.runner.run()
-            await self.store.changed.wait_until(self._has_job_to_run)
 
-    def _has_job_to_run(self) -> bool:
-        job = start_next_job(self.store.state).get_current_job()
-        return job is not None and job.phase == "running"
+        await self._supervisor.run(start_serving)
+
+    def _create_runner(self, chain: ManifestChain) -> JobRunner:
+        return JobRunner(chain, self.store, self.pool, self._sealer, self._find_outage)
 
 
 def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
@@ -139,6 +139,8 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
             "and submit again --from the last good version"
         )
         return "diverged", f"{job.divergence_reason}; {advice}"
+    if job.failure:
+        return "failed", f"the leader cannot run the job: {job.failure}; cancel it, or resume it to try again"
     if job.is_key_lost:
         return (
             "key_lost",

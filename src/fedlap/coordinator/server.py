@@ -68,11 +68,7 @@ class Coordinator:
             create_probe_route(self._node),
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
-            *OperatorApi(
-                self._terms.require_leader,
-                self._node.config.retained_job_count,
-                self._node.credentials.manifest_key,
-            ).routes,
+            *OperatorApi(self._node, self._blobs, self._terms.require_leader).routes,
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
             web.get(REGISTER_PATH, self._list_registrations),

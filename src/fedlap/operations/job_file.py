@@ -6,13 +6,11 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.budget import Origin
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
-from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.job_plan import plan_job
 from fedlap.model.importer import InspectModel, WriteBlob, import_checkpoint
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_descriptor
+from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_descriptor, validate_new_spec
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
@@ -30,6 +28,10 @@ class _JobFile(WrittenJobSpec, frozen=True, kw_only=True):
 def load_job_file(path: Path) -> tuple[JobSpec, str | None]:
     """Return the specification and the model: a hub name, or a directory relative to the file."""
     job_file = load_toml_file(path, _JobFile)
+    try:
+        validate_new_spec(job_file)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from None
     model = job_file.model
     if model and (directory := path.parent / os.path.expanduser(model)).exists():
         model = str(directory)
@@ -55,17 +57,6 @@ def choose_default_policy(spec: JobSpec) -> PolicyReply:
     return PolicyReply(replace(policy, allow_plain_updates=not spec.secure_aggregation), ())
 
 
-def preview_job(job: JobDescriptor, reply: PolicyReply, origin: Origin | None = None) -> JobDescriptor:
-    """Return `job`, with a blank key, as it would run under `reply`. Raise InvalidInputError if it cannot."""
-    if job.spec.secure_aggregation:
-        return add_masking(
-            job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys
-        )
-    if violation := find_policy_violation(job, reply.policy, ()):
-        raise InvalidInputError(violation)
-    return job
-
-
 def validate_job_file(
     path: Path, inspect_model: InspectModel | None = None, policy: PolicyReply | None = None
 ) -> JobDescriptor:
@@ -73,7 +64,7 @@ def validate_job_file(
     spec, _ = load_job_file(path)
     imported_model = import_job_model(path, compute_chunks_digest, inspect_model)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, imported_model.layout)
-    return preview_job(job, policy or choose_default_policy(spec))
+    return plan_job(job, policy or choose_default_policy(spec))
 
 
 def parse_version_reference(reference: str) -> tuple[str, int | None]:

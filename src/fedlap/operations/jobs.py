@@ -7,7 +7,8 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from fedlap.aggregation.budget import Origin, create_origin
+from fedlap.aggregation.budget import create_origin
+from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.importer import InspectModel
@@ -17,13 +18,13 @@ from fedlap.operations.job_file import (
     import_job_model,
     load_job_file,
     parse_version_reference,
-    preview_job,
     require_model,
 )
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.errors import InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
+from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import JobStatus, JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore
@@ -55,11 +56,11 @@ async def _resolve_version(client: OperatorClient, reference: str) -> tuple[JobS
     return status, status.latest_version if version is None else version
 
 
-async def _preview_on_cluster(
-    client: OperatorClient, job: JobDescriptor, origin: Origin | None = None
-) -> JobDescriptor:
-    """A plain job needs no key holders."""
-    return preview_job(job, await client.get_policy(), origin) if job.spec.secure_aggregation else job
+async def _get_cluster_policy(client: OperatorClient) -> PolicyReply | None:
+    try:
+        return await client.get_policy()
+    except InvalidInputError:
+        return None  # The cluster has no key holders.
 
 
 async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
@@ -69,13 +70,19 @@ async def validate_continuation(client: OperatorClient, path: Path, origin: str)
     with tempfile.TemporaryDirectory(prefix="fedlap-origin-") as directory:
         store = BlobStore(Path(directory), is_durable=False)
         for item in (await client.list_jobs()).jobs:
-            await client.download_blob(item.descriptor_digest, store)
-            descriptor = decode_message(store.read_blob(item.descriptor_digest), JobDescriptor)
-            jobs.append((descriptor, item.phase, item.latest_version))
+            try:
+                await client.download_blob(item.descriptor_digest, store)
+                descriptor = decode_message(store.read_blob(item.descriptor_digest), JobDescriptor)
+            except (InvalidInputError, NotFoundError):
+                # Like a submission, which is not blocked by another job's invalid or lost descriptor.
+                if item.job_id == status.job_id:
+                    raise
+            else:
+                jobs.append((descriptor, item.phase, item.latest_version))
     earlier = create_origin(status.job_id, jobs)
     spec, _ = load_job_file(path)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.job.layout, f"{status.job_id}@{version}")
-    return await _preview_on_cluster(client, job, earlier)
+    return plan_job(job, await _get_cluster_policy(client), earlier)
 
 
 async def submit_job_file(
@@ -112,8 +119,6 @@ async def submit_job_file(
             return store.get_path(digest)
 
         imported_model = await asyncio.to_thread(import_job_model, path, write_blob, inspect_model)
-        # A job that cannot run is refused before the upload.
-        await _preview_on_cluster(client, create_descriptor(job_id, spec, imported_model.layout))
         return await client.submit_job(JobSubmission(job_id, spec, model=imported_model), get_blob_path)
 
 

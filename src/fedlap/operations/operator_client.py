@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
@@ -20,6 +20,7 @@ from fedlap.protocol.accountability import (
 from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import AccessProfile, load_access_profile
 from fedlap.transport.http_client import HttpClient, create_client_context
@@ -29,6 +30,7 @@ ResultT = TypeVar("ResultT")
 ADVISORY_TIMEOUT_SECONDS = 3.0
 """For a request without whose answer a command continues."""
 _CALL_TIMEOUT_SECONDS = 10.0
+_LEADER_POLL_SECONDS = 1.0
 # A submission returns once a majority of coordinators holds the whole model.
 _SUBMIT_TIMEOUT_SECONDS = 1800.0
 
@@ -53,24 +55,24 @@ class OperatorClient:
     ) -> api.JobStatus:
         """Stage the model's blobs that the leader lacks, reading them from `blob_path`, and submit."""
 
-        async def submit_to(url: str) -> api.JobStatus:
-            # A quick call first, so that an unresponsive node does not hold the long one.
-            await self.http.request_json("GET", url + api.JOBS_PATH, timeout_seconds=_CALL_TIMEOUT_SECONDS)
-            if submission.model is not None and blob_path is not None:
-                asset_digests = (asset.digest for asset in submission.model.layout.assets)
-                for digest in (*submission.model.block_digests, *asset_digests):
-                    await self._stage_blob(
-                        url + api.OPERATOR_BLOB_PATH.format(digest=digest), blob_path(digest)
-                    )
+        staged_count = 0
+
+        async def post_submission(url: str, reply_type: type[ResultT] | Any = None) -> ResultT:
             return await self.http.request_json(
-                "POST",
-                url + api.JOBS_PATH,
-                submission,
-                api.JobStatus,
-                timeout_seconds=_SUBMIT_TIMEOUT_SECONDS,
+                "POST", url, submission, reply_type, timeout_seconds=_SUBMIT_TIMEOUT_SECONDS
             )
 
-        return await self._run_on_leader(submit_to)
+        async def submit_to(url: str) -> api.JobStatus:
+            nonlocal staged_count
+            if submission.model is not None and blob_path is not None:
+                # A job that cannot be accepted is refused before the upload.
+                await post_submission(url + api.SUBMISSION_CHECK_PATH)
+                for digest, _ in api.list_blob_sizes(submission.model):
+                    blob_url = url + api.OPERATOR_BLOB_PATH.format(digest=digest)
+                    staged_count += await self._stage_blob(blob_url, blob_path(digest))
+            return await post_submission(url + api.JOBS_PATH, api.JobStatus)
+
+        return await self._run_transfer(submit_to, lambda: staged_count)
 
     async def get_job(self, job_id: str) -> api.JobStatus:
         path = api.JOB_PATH.format(job_id=quote(job_id, safe=""))
@@ -118,7 +120,7 @@ class OperatorClient:
         """Download and verify a blob. After a failure it resumes at its offset, on any leader."""
         path = api.OPERATOR_BLOB_PATH.format(digest=digest)
         with store.open_writer() as writer:
-            await self._run_on_leader(
+            await self._run_transfer(
                 lambda url: self.http.append_download(url + path, writer), lambda: writer.size_bytes
             )
             await asyncio.to_thread(writer.finish, digest)
@@ -139,13 +141,37 @@ class OperatorClient:
 
         return dict(zip(self._urls, await asyncio.gather(*map(get_status, self._urls)), strict=True))
 
-    async def _stage_blob(self, url: str, path: Path) -> None:
+    async def _stage_blob(self, url: str, path: Path) -> bool:
+        """Return False if the leader had the blob."""
         with contextlib.suppress(NotFoundError):
-            return await self.http.request_json("HEAD", url, timeout_seconds=_CALL_TIMEOUT_SECONDS)
+            await self.http.request_json("HEAD", url, timeout_seconds=_CALL_TIMEOUT_SECONDS)
+            return False
         with path.open("rb") as file:
-            timeout = aiohttp.ClientTimeout(total=_SUBMIT_TIMEOUT_SECONDS)
+            timeout = aiohttp.ClientTimeout(total=api.compute_staging_timeout(path.stat().st_size))
             async with self.http.request("PUT", url, data=file, timeout=timeout):
-                pass
+                return True
+
+    async def _run_transfer(
+        self, operation: Callable[[str], Coroutine[Any, Any, ResultT]], get_progress: Callable[[], int]
+    ) -> ResultT:
+        """Retry a long `operation` as soon as its node is silent or no longer leads."""
+
+        async def raise_when_replaced(url: str) -> ResultT:
+            while True:
+                await asyncio.sleep(_LEADER_POLL_SECONDS)
+                status = await self.http.request_json(
+                    "GET",
+                    url + api.NODE_STATUS_PATH,
+                    None,
+                    api.CoordinatorStatus,
+                    timeout_seconds=_CALL_TIMEOUT_SECONDS,
+                )
+                if status.replica.role != "leader":
+                    raise UnavailableError(f"{status.replica.node_id} no longer leads")
+
+        return await self._run_on_leader(
+            lambda url: run_until_first_exit(operation(url), raise_when_replaced(url)), get_progress
+        )
 
     async def _call_leader(
         self, method: str, path: str, message: object, reply_type: type[ResultT] | Any = None

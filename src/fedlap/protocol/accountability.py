@@ -7,7 +7,9 @@ from fedlap.protocol.encoding import Message
 AUDIT_LOG_PATH = "/operator/v1/audit-log"  # GET ?start=INDEX -> AuditLogPage
 SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/signature"  # GET -> SignatureReply
 
-AuditAction = Literal["submit", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore"]
+AuditAction = Literal[
+    "submit", "expire", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore"
+]
 
 
 class Actor(Message, frozen=True):

@@ -2,6 +2,7 @@
 
 import math
 import random
+import reprlib
 from typing import Annotated, Literal
 
 import msgspec
@@ -23,6 +24,10 @@ MAX_ROUNDS = 10_000
 MAX_CLIENTS_PER_ROUND = 50_000
 MAX_UPDATE_WEIGHT = 65_536
 MAX_SELECTION_FACTOR = 1.3
+# Limits for new jobs. They are not part of JobSpec, which must decode every job that a release has stored.
+_SETTING_LIMITS = {"tenure_rounds": 10**9, "fleet_size": 10**10, "divergence_factor": 1e300}
+# The largest value of bfloat16.
+_MAX_WEIGHT_RMS = 3.39e38
 
 # Default Adam step size per unit of weight RMS. See journal/learning-rate.md.
 _RELATIVE_LEARNING_RATE = 0.005
@@ -132,6 +137,8 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     Empty for full precision throughout. This field decides, not spec.revision_precision."""
     dithers: tuple[tuple[float, ...], ...] = ()
     """Per block and tensor, the width of the dither in the first master. Empty if all are 0."""
+    nonce: str | msgspec.UnsetType = msgspec.UNSET
+    """Random, so that a job that is submitted again after a restore has another digest."""
 
     def get_masking(self) -> MaskingParameters:
         if self.masking is None:
@@ -202,10 +209,19 @@ def _choose_server_rate(spec: JobSpec, layout: ModelLayout) -> float:
     return min(max(_ONE_PASS_SERVER_RATE / math.sqrt(pass_count), _MIN_SERVER_RATE), 1.0)
 
 
+def validate_new_spec(spec: JobSpec) -> None:
+    for name, limit in _SETTING_LIMITS.items():
+        if (value := getattr(spec, name)) is not None and value > limit:
+            raise InvalidInputError(f"{name} must be at most {limit:g}; got {reprlib.repr(value)}")
+
+
 def create_descriptor(
     job_id: str, spec: JobSpec, layout: ModelLayout, origin: str | None = None
 ) -> JobDescriptor:
     """Resolve the defaults of `spec` for the model `layout`."""
+    validate_new_spec(spec)
+    if not layout.weight_rms <= _MAX_WEIGHT_RMS:
+        raise InvalidInputError(f"weight_rms must be at most {_MAX_WEIGHT_RMS:g}; got {layout.weight_rms:g}")
     if spec.overlap and len(layout.blocks) < 2:
         raise InvalidInputError("overlap = true needs a model with at least 2 blocks; this model has 1")
     learning_rate = spec.learning_rate or _RELATIVE_LEARNING_RATE * layout.weight_rms

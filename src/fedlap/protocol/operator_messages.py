@@ -11,6 +11,7 @@ from fedlap.protocol.layout import ModelLayout
 JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
 JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or cancel -> JobStatus
+SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> empty; it has no effect
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
 POLICY_PATH = "/operator/v1/policy"  # GET -> the key holders' PolicyReply
 REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty
@@ -21,11 +22,26 @@ JobPhase = Literal["queued", "running", "paused", "finished", "cancelled"]
 
 MAX_BLOB_SIZE_BYTES = 16 * 2**30
 MAX_SUBMISSION_SIZE_BYTES = 16 * 2**20
+# An upload slower than this counts as stalled.
+_MIN_STAGING_BYTES_PER_SECOND = 100_000
+_MIN_STAGING_TIMEOUT_SECONDS = 30.0
+
+
+def compute_staging_timeout(size_bytes: int) -> float:
+    return _MIN_STAGING_TIMEOUT_SECONDS + size_bytes / _MIN_STAGING_BYTES_PER_SECOND
 
 
 class ImportedModel(Message, frozen=True):
     layout: ModelLayout
     block_digests: tuple[Digest, ...]
+
+
+def list_blob_sizes(model: ImportedModel) -> list[tuple[str, int]]:
+    """Return the digest and the declared size in bytes of each block and asset."""
+    return [
+        *zip(model.block_digests, (block.size_bytes for block in model.layout.blocks), strict=False),
+        *((asset.digest, asset.size_bytes) for asset in model.layout.assets),
+    ]
 
 
 class VersionReference(Message, frozen=True):
@@ -110,6 +126,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     privacy: str = ""
     loss_error: float = 0.0
     """The standard deviation of the privacy noise on each loss of `history`, in nats."""
+    expired_job_ids: tuple[str, ...] = ()
+    """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
 
 
 class JobList(Message, frozen=True):

@@ -122,6 +122,10 @@ class ReplicationService:
         """Protect `digest` from garbage collection for `seconds`, or until a record first references it."""
         self._garbage.pin_blob(digest, seconds)
 
+    def shorten_pin(self, digest: str, seconds: float) -> None:
+        """End the protection of `digest` within `seconds`."""
+        self._garbage.shorten_pin(digest, seconds)
+
     async def repair_blob(self, digest: str) -> None:
         """Replace a corrupt or absent local copy from a peer.
 

@@ -9,10 +9,11 @@ import msgspec
 from fedlap.protocol.encoding import Count, Identifier
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.security.roles import NodeRole
-from fedlap.storage.toml_files import load_toml_file, write_toml_file
+from fedlap.storage.toml_files import convert_document, read_toml_file, write_toml_file
 from fedlap.transport.config import HttpsUrl
 
 NODE_FILE_NAME = "node.toml"
+_FORMAT_1_RETAINED_JOB_COUNT = 10
 
 PublicUrl = Annotated[str, msgspec.Meta(pattern=r"^https://(?=\S*\{node\})[^\s?#]*[^/\s?#]\Z")]
 _Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
@@ -54,7 +55,7 @@ class PeerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The content of node.toml."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     node_id: Identifier
     role: NodeRole
     listen_host: str
@@ -71,8 +72,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """The authorities that sign the certificates of `etcd_endpoints`, relative to node.toml."""
     download_urls: tuple[HttpsUrl, ...] = ()
     """Caches that clients prefer to the aggregators for downloads."""
-    retained_job_count: Annotated[int, msgspec.Meta(ge=1)] = 10
-    """Ended jobs that stay exportable. Each costs one model plus its patches on every coordinator."""
+    retained_job_count: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """Ended jobs that stay exportable; None keeps all. Each costs a model and its patches per coordinator."""
     spool_limit_bytes: Annotated[int, msgspec.Meta(ge=1)] = 256 * 2**30
     """An aggregator sheds uploads above this many spooled bytes, or earlier if its disk is smaller."""
     thread_limit: Annotated[int, msgspec.Meta(ge=0)] = 0
@@ -132,11 +133,24 @@ class NodeConfig(NodeSettings, frozen=True, kw_only=True):
         return self.directory / "credentials.toml"
 
 
+def _read_node_file(path: Path) -> dict[str, Any]:
+    """Format 1 wrote its default retained_job_count into every file, so that value is not the operator's."""
+    document = read_toml_file(path)
+    if document.get("format_version") == 1:
+        document["format_version"] = 2
+        if document.get("retained_job_count") == _FORMAT_1_RETAINED_JOB_COUNT:
+            del document["retained_job_count"]
+    return document
+
+
 def load_node_config(directory: Path) -> NodeConfig:
-    return load_toml_file(directory / NODE_FILE_NAME, NodeConfig, directory=directory.absolute())
+    path = directory / NODE_FILE_NAME
+    return convert_document(_read_node_file(path) | {"directory": directory.absolute()}, NodeConfig, path)
 
 
 def update_node_settings(directory: Path, **changes: Any) -> None:
     """Replace the NodeSettings fields `changes` in the node.toml of `directory`."""
     path = directory / NODE_FILE_NAME
-    write_toml_file(path, load_toml_file(path, NodeSettings, **msgspec.to_builtins(changes)))
+    write_toml_file(
+        path, convert_document(_read_node_file(path) | msgspec.to_builtins(changes), NodeSettings, path)
+    )

@@ -4,12 +4,11 @@ import asyncio
 import dataclasses
 import itertools
 import time
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
-from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.links.verdict import is_aggregator_lost
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
@@ -47,12 +46,12 @@ class AggregatorChannels:
         node: NodeContext,
         pool: AggregatorPool,
         store: StateStore,
-        get_runner: Callable[[], JobRunner | None],
+        supervisor: JobSupervisor,
     ) -> None:
         self._node = node
         self._pool = pool
         self._store = store
-        self._get_runner = get_runner
+        self._supervisor = supervisor
         self._sessions: dict[str, _Session] = {}
         self._request_numbers = itertools.count(1)
         self._is_announcing = False
@@ -86,7 +85,7 @@ class AggregatorChannels:
 
         if not self._is_announcing:
             end_time = time.monotonic() + self._pool.timeout_seconds / 4
-            while self._get_runner() and not has_all_reports() and time.monotonic() < end_time:
+            while self._supervisor.runner and not has_all_reports() and time.monotonic() < end_time:
                 await asyncio.sleep(_DECISION_INTERVAL_SECONDS / 2)
             self._is_announcing = True
             self._pool.changed.notify()
@@ -118,6 +117,10 @@ class AggregatorChannels:
                     pool.drop_aggregator(node_id, error)
                     self._sessions[node_id] = _Session(has_failed=True)
                     await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
+            except Exception as error:
+                # Announcements and reports pass through the runner.
+                self._supervisor.interrupt_runner(error)
+                await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             else:
                 failure_count = 0
                 await pool.changed.wait_for_change(wait_seconds)
@@ -125,11 +128,12 @@ class AggregatorChannels:
 
     async def _exchange_messages(self, address: AggregatorAddress, timeout_seconds: float) -> float:
         """Return the time until the next exchange is due."""
-        pool, session, runner = self._pool, self._sessions[address.node_id], self._get_runner()
+        pool, session, runner = self._pool, self._sessions[address.node_id], self._supervisor.runner
         view = self._create_view()
         job_id = view.job.job_id if view.job else None
         # Between two jobs the view is ahead of the runner.
-        is_current = job_id is None if runner is None else session.has_reported and runner.job_id == job_id
+        is_idle = job_id is None or self._supervisor.has_stopped_job(job_id)
+        is_current = is_idle if runner is None else session.has_reported and runner.job_id == job_id
         number = self._update_announcement_number() if self._is_announcing and is_current else 0
         request = ExchangeRequest(
             epoch=self._store.epoch,
@@ -152,7 +156,7 @@ class AggregatorChannels:
             self._sessions[address.node_id] = _Session()
             return 0.0
         pool.record_status(address, job_id, reply.status)
-        runner = self._get_runner()
+        runner = self._supervisor.runner
         session.view, session.idle_count = view, reply.idle_count
         session.announcement_number = number or session.announcement_number
         session.invited_ids = tuple(runner.record_reports(reply.reports)) if runner else ()
@@ -166,7 +170,8 @@ class AggregatorChannels:
 
     def _create_view(self) -> ClusterView:
         state, job_view = self._store.state, None
-        if (job := state.get_current_job()) is not None:
+        # An aggregator adopts no view whose job it cannot load.
+        if (job := state.get_current_job()) is not None and not self._supervisor.is_unreadable(job.job_id):
             open_rounds = tuple(cohort.round for cohort in job.cohorts)
             job_view = JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, open_rounds)
         return ClusterView(
@@ -175,7 +180,7 @@ class AggregatorChannels:
 
     def _update_announcement_number(self) -> int:
         """The number increases when the job or the aggregators have changed."""
-        runner = self._get_runner()
+        runner = self._supervisor.runner
         announced = (
             runner and (runner, runner.change_count),
             self._pool.list_addresses(runner.weights if runner else {}),
@@ -186,7 +191,7 @@ class AggregatorChannels:
         return self._announcement_number
 
     def _create_announcement(self) -> Announcement:
-        runner, config = self._get_runner(), self._node.config
+        runner, config = self._supervisor.runner, self._node.config
         return replace(
             runner.create_announcement() if runner else Announcement(position=self._store.position, number=0),
             number=self._announcement_number,
@@ -198,7 +203,7 @@ class AggregatorChannels:
         )
 
     def _compute_idle_rate(self) -> float:
-        (lowest, highest), runner = _IDLE_RATE_RANGE, self._get_runner()
+        (lowest, highest), runner = _IDLE_RATE_RANGE, self._supervisor.runner
         rate = runner.scheduler.invitations.idle_check_ins_per_second if runner else None
         if rate is None or runner is None or runner.job.phase != "running":
             return highest

@@ -1,47 +1,41 @@
 """The operator API: jobs, blobs, revocations, drains and the audit log."""
 
-import asyncio
 import contextlib
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedlap.coordinator.api.submission import create_job_record
+from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.staging import BlobStaging
+from fedlap.coordinator.api.submission import Submission
 from fedlap.coordinator.leader import Leader
-from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState, add_job, control_job
+from fedlap.coordinator.state.local_blobs import LocalBlobs
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import AUDIT_LOG_PATH, SIGNATURE_PATH, Actor, AuditLogPage, SignatureReply
-from fedlap.protocol.errors import ForbiddenError, InvalidInputError, NotFoundError
+from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
+from fedlap.runtime.node import NodeContext
 from fedlap.security.manifest_signatures import sign_manifest
 from fedlap.security.roles import USER_ROLES
-from fedlap.security.signing_keys import KeyPair
 from fedlap.security.tokens import validate_revocation
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
-from fedlap.transport.streams import copy_to_blob
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
-# An upload slower than this counts as stalled.
-_MIN_STAGING_BYTES_PER_SECOND = 100_000
-_MIN_STAGING_TIMEOUT_SECONDS = 30.0
 
 
 class OperatorApi:
-    def __init__(
-        self,
-        require_leader: Callable[[], Leader],
-        retained_job_count: int,
-        manifest_key: KeyPair | None,
-    ) -> None:
+    def __init__(self, node: NodeContext, blobs: LocalBlobs, require_leader: Callable[[], Leader]) -> None:
         self._require_leader = require_leader
-        self._retained_job_count = retained_job_count
-        self._manifest_key = manifest_key
-        self._continuation_lock = asyncio.Lock()
+        self._retained_job_count = node.config.retained_job_count
+        self._manifest_key = node.credentials.manifest_key
+        self._space = DiskSpace(node, blobs)
+        self._staging = BlobStaging(blobs, self._space)
         self.routes = [
+            *self._space.routes,
             web.get(api.JOBS_PATH, self._list_jobs, roles=USER_ROLES),
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
             web.get(api.OPERATOR_BLOB_PATH, self._send_blob, roles=USER_ROLES),
@@ -49,6 +43,7 @@ class OperatorApi:
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
             web.post(api.JOBS_PATH, self._submit_job, roles=_JOB_ROLES),
+            web.post(api.SUBMISSION_CHECK_PATH, self._check_submission, roles=_JOB_ROLES),
             web.post(api.JOB_ACTION_PATH, self._control_job, roles=_JOB_ROLES),
             web.put(api.OPERATOR_BLOB_PATH, self._stage_blob, roles=_JOB_ROLES),
             web.post(api.REVOCATIONS_PATH, self._add_revocation, roles=["operator"]),
@@ -61,17 +56,30 @@ class OperatorApi:
         await leader.store.confirm_state()
         return leader
 
+    async def _check_submission(self, request: web.Request) -> web.Response:
+        leader = await self._confirm_leader()
+        message = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
+        with self._release_blobs_on_refusal(message, get_identity(request).subject):
+            await Submission(message, leader, self._space).check_job()
+        return create_response()
+
     async def _submit_job(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
-        submission = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
-        actor, store = _get_actor(request), leader.store
-        # A continuation is planned with the privacy budget that the earlier ones leave.
-        async with self._continuation_lock if submission.origin else contextlib.nullcontext():
-            job = await create_job_record(submission, store.state, leader.blobs, leader.key_holders)
-            job = replace(job, submitter=actor.subject)
-            await store.prefetch_blobs(job.permanent_blobs)
-            await store.update_state(lambda state: add_job(state, job, self._retained_job_count), actor)
-        return create_response(leader.describe_job(leader.store.state.get_job(job.job_id)))
+        message = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
+        actor = _get_actor(request)
+        with self._release_blobs_on_refusal(message, actor.subject):
+            submission = Submission(message, leader, self._space)
+            await submission.submit_job(self._staging, actor, self._retained_job_count)
+        return create_response(leader.describe_job(leader.store.state.get_job(message.job_id)))
+
+    @contextlib.contextmanager
+    def _release_blobs_on_refusal(self, message: api.JobSubmission, subject: str) -> Iterator[None]:
+        try:
+            yield
+        except (InvalidInputError, ConflictError, NotFoundError):
+            if message.model is not None:
+                self._staging.release_blobs(subject, dict(api.list_blob_sizes(message.model)))
+            raise
 
     async def _get_policy(self, request: web.Request) -> web.Response:
         return create_response(await self._require_leader().key_holders.get_policy())
@@ -99,19 +107,15 @@ class OperatorApi:
         return create_response(leader.describe_job(leader.store.state.get_job(job_id)))
 
     async def _stage_blob(self, request: web.Request) -> web.Response:
-        blobs = (await self._confirm_leader()).blobs
+        leader = await self._confirm_leader()
         digest, size_bytes = request.match_info["digest"], request.content_length
-        blobs.store.get_path(digest)
+        leader.blobs.store.get_path(digest)
         if size_bytes is None or size_bytes > api.MAX_BLOB_SIZE_BYTES:
             raise InvalidInputError(
                 f"a blob needs a Content-Length of at most {api.MAX_BLOB_SIZE_BYTES} bytes"
             )
-        with blobs.store.open_writer() as writer:
-            async with asyncio.timeout(
-                _MIN_STAGING_TIMEOUT_SECONDS + size_bytes / _MIN_STAGING_BYTES_PER_SECOND
-            ):
-                await copy_to_blob(request.content, writer)
-            await asyncio.to_thread(writer.finish, blobs.pin_blob(digest, STAGING_PIN_SECONDS))
+        subject = get_identity(request).subject
+        await self._staging.stage_blob(subject, digest, size_bytes, request.content, leader.store.state)
         return create_response()
 
     async def _send_blob(self, request: web.Request) -> web.StreamResponse:
@@ -122,7 +126,7 @@ class OperatorApi:
             raise NotFoundError(f"blob {digest} does not exist")
         if request.method == "HEAD" and get_identity(request).role in _JOB_ROLES:
             # A submission skips the blobs that exist, so they must outlast the staging of the others.
-            blobs.pin_blob(digest, STAGING_PIN_SECONDS)
+            self._staging.pin_blobs(get_identity(request).subject, [digest])
         return await send_file(request, blobs.store.get_path(digest), digest)
 
     async def _add_revocation(self, request: web.Request) -> web.Response:
@@ -141,7 +145,11 @@ class OperatorApi:
     async def _drain_aggregator(self, request: web.Request) -> web.Response:
         drain = await read_message(request, api.DrainRequest)
         leader = await self._confirm_leader()
-        if drain.is_draining and all(health.node_id != drain.node_id for health in leader.pool.list_health()):
+        known_ids = {
+            *leader.store.state.draining_node_ids,
+            *(item.node_id for item in leader.pool.list_health()),
+        }
+        if drain.node_id not in known_ids:
             raise NotFoundError(f"no aggregator {drain.node_id!r} has registered")
 
         def set_draining(state: ServiceState) -> ServiceState:

@@ -1,108 +1,189 @@
-"""Validates a job submission and writes its descriptor and version 0."""
+"""A job submission: first every check, then the model's replication, the job's key and its record."""
 
 import asyncio
 import math
+import secrets
 import time
+from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
-from fedlap.aggregation.budget import create_origin
+from fedlap.aggregation.budget import Origin, create_origin
+from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.aggregation.statistics import estimate_loss_error
 from fedlap.codec.grid import add_grid
+from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.key_registration import register_job
-from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS, LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState
-from fedlap.model.history import rebuild_revision, require_version
+from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS
+from fedlap.coordinator.state.service_state import JobRecord, add_job, require_queue_slot
+from fedlap.model.history import find_delta_chain, rebuild_revision, require_version
+from fedlap.protocol.accountability import Actor
 from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
-from fedlap.protocol.operator_messages import ImportedModel, JobSubmission
-from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, list_blob_sizes
 
 
-async def create_job_record(
-    submission: JobSubmission, state: ServiceState, blobs: LocalBlobs, key_holders: KeyHolderClient
-) -> JobRecord:
-    origin, continued = submission.origin, None
-    if origin is not None and submission.model is None:
-        chain = await blobs.load_chain(state.get_job(origin.job_id))
-        model = await _rebuild_model(chain, origin.version, blobs)
-        jobs = [(await _load_descriptor(job, blobs), job.phase, job.latest_version) for job in state.jobs]
-        continued = create_origin(origin.job_id, jobs)
-    elif origin is None and submission.model is not None:
-        model = submission.model
-    else:
-        raise InvalidInputError("a submission needs exactly one of model and origin")
-    model_digests = await asyncio.to_thread(_check_staged_blobs, model, blobs)
-    for digest in model_digests:
-        blobs.pin_blob(digest, STAGING_PIN_SECONDS)
+@dataclass(frozen=True)
+class _CheckedJob:
+    descriptor: JobDescriptor
+    """Without the policy's terms."""
+    model: ImportedModel
+    origin_chain: ManifestChain | None
 
-    origin_name = None if origin is None else f"{origin.job_id}@{origin.version}"
-    descriptor = create_descriptor(submission.job_id, submission.spec, model.layout, origin_name)
-    if existing := next((job for job in state.jobs if job.job_id == submission.job_id), None):
-        # A repeated submission must not create a key, which may be that of a job that has ended.
-        recorded = await _load_descriptor(existing, blobs)
-        if (recorded.spec, recorded.layout, recorded.origin) != (
-            descriptor.spec,
-            descriptor.layout,
-            origin_name,
+
+class Submission:
+    """One request. It has no effect if it is refused, or if it repeats the submission of an existing job."""
+
+    def __init__(self, message: JobSubmission, leader: Leader, space: DiskSpace) -> None:
+        if (message.model is None) == (message.origin is None):
+            raise InvalidInputError("a submission needs exactly one of model and origin")
+        self._message = message
+        origin = message.origin
+        self._origin_name = None if origin is None else f"{origin.job_id}@{origin.version}"
+        self._leader = leader
+        self._store = leader.store
+        self._blobs = leader.blobs
+        self._space = space
+
+    async def check_job(self) -> _CheckedJob | None:
+        """Make every check that needs no staged blob. Return None if the job exists."""
+        async with self._leader.submission_lock:
+            if await self._is_repeated():
+                return None
+        message, model, chain = self._message, self._message.model, None
+        if message.origin is not None:
+            chain = await self._blobs.load_chain(self._store.state.get_job(message.origin.job_id))
+            require_version(chain, message.origin.version)
+            model = ImportedModel(chain.descriptor.layout, chain.manifests[message.origin.version].blocks)
+        assert model is not None
+        _check_layout(model)
+        descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)
+        planned = await self._plan_job(descriptor)
+        await self._space.require_cluster_space(self._store.state, planned, dict(list_blob_sizes(model)))
+        return _CheckedJob(descriptor, model, chain)
+
+    async def submit_job(self, staging: BlobStaging, actor: Actor, retained_job_count: int | None) -> None:
+        try:
+            await self._create_job(staging, actor, retained_job_count)
+        except NotFoundError:
+            # A concurrent copy of the request may have created the job, and expired its origin.
+            if not await self._is_repeated():
+                raise
+
+    async def _create_job(self, staging: BlobStaging, actor: Actor, retained_job_count: int | None) -> None:
+        if (job := await self.check_job()) is None:
+            return
+        digests = dict(list_blob_sizes(job.model))
+        with staging.hold_blobs(actor.subject, digests):
+            await self._store_model(job)
+            descriptor = await asyncio.to_thread(
+                add_grid,
+                job.descriptor,
+                lambda block: np.memmap(
+                    self._blobs.store.get_path(job.model.block_digests[block]), np.uint16, "r"
+                ),
+            )
+            await self._store.prefetch_blobs(digests)
+            # A caller that disconnects must not leave a key without its job.
+            task = asyncio.create_task(self._record_job(descriptor, job.model, actor, retained_job_count))
+            task.add_done_callback(lambda _: task.cancelled() or task.exception())
+            await asyncio.shield(task)
+
+    async def _is_repeated(self) -> bool:
+        """Raise ConflictError if another job has the id, or if the queue is full."""
+        message, state = self._message, self._store.state
+        if (existing := next((job for job in state.jobs if job.job_id == message.job_id), None)) is None:
+            require_queue_slot(state, message.job_id)
+            return False
+        recorded = await self._blobs.load_descriptor(existing)
+        manifest = decode_message(await self._blobs.read_blob(existing.manifest_digests[0]), Manifest)
+        if (
+            recorded.origin != self._origin_name
+            or message.model not in (None, ImportedModel(recorded.layout, manifest.blocks))
+            or recorded.spec != create_descriptor(message.job_id, message.spec, recorded.layout).spec
         ):
-            raise ConflictError(f"another job already has the id {submission.job_id!r}")
-        return existing
-    descriptor = await asyncio.to_thread(
-        add_grid,
-        descriptor,
-        lambda block: np.memmap(blobs.store.get_path(model.block_digests[block]), np.uint16, "r"),
-    )
-    descriptor = await register_job(descriptor, key_holders, continued)
-    # The record is written only once a majority holds the model, which can take many minutes.
-    descriptor_digest = await blobs.write_blob(encode_message(descriptor), STAGING_PIN_SECONDS)
-    manifest = Manifest(
-        job_id=submission.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests
-    )
-    return JobRecord(
-        job_id=submission.job_id,
-        spec=descriptor.spec,
-        submitted_unix_seconds=time.time(),
-        privacy=describe_privacy(descriptor),
-        loss_error=estimate_loss_error(descriptor),
-        descriptor_digest=descriptor_digest,
-        manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest), STAGING_PIN_SECONDS)]),
-        permanent_blobs=BlobLog([descriptor_digest, *model_digests]),
-    )
+            raise ConflictError(f"another job already has the id {message.job_id!r}")
+        return True
+
+    async def _plan_job(self, descriptor: JobDescriptor) -> JobDescriptor:
+        key_holders = self._leader.key_holders
+        policy = await key_holders.get_policy() if key_holders.is_configured else None
+        return await asyncio.to_thread(plan_job, descriptor, policy, await self._load_origin())
+
+    async def _load_origin(self) -> Origin | None:
+        if (origin := self._message.origin) is None:
+            return None
+        state = self._store.state
+        await self._blobs.load_descriptor(state.get_job(origin.job_id))
+        jobs = await self._blobs.load_descriptors(state.jobs)
+        return create_origin(origin.job_id, [(item, job.phase, job.latest_version) for job, item in jobs])
+
+    async def _store_model(self, job: _CheckedJob) -> None:
+        """Verify each blob. An origin's blocks keep their digests, so clients reuse them."""
+        blobs, origin = self._blobs, self._message.origin
+        if job.origin_chain is not None and origin is not None:
+            for block, digest in enumerate(job.model.block_digests):
+                if not await asyncio.to_thread(blobs.store.verify_blob, digest):
+                    for source in find_delta_chain(job.origin_chain, block, origin.version).list_digests():
+                        await blobs.ensure_blob(source)
+                    bits = await asyncio.to_thread(
+                        rebuild_revision, job.origin_chain, block, origin.version, blobs.store.read_blob
+                    )
+                    await blobs.write_blob(bits.data.cast("B"), STAGING_PIN_SECONDS)
+        for digest, size_bytes in list_blob_sizes(job.model):
+            path = blobs.store.get_path(digest)
+            if path.exists() or blobs.is_live(digest):
+                try:
+                    await blobs.ensure_blob(digest)
+                except NotFoundError as error:
+                    if origin is not None:
+                        raise
+                    # The corrupt copy is deleted, so the caller's retry stages the blob again.
+                    raise UnavailableError(f"blob {digest} is corrupt, and must be staged again") from error
+            if not path.exists() or path.stat().st_size != size_bytes:
+                raise InvalidInputError(f"blob {digest} of {size_bytes} bytes is not staged")
+
+    async def _record_job(
+        self, descriptor: JobDescriptor, model: ImportedModel, actor: Actor, retained_job_count: int | None
+    ) -> None:
+        """Check and plan again: other jobs may have taken the id, the queue or the privacy budget."""
+        blobs, store = self._blobs, self._store
+        async with self._leader.submission_lock:
+            if await self._is_repeated():
+                return
+            descriptor = await self._plan_job(replace(descriptor, nonce=secrets.token_hex(8)))
+            if descriptor.masking is not None:
+                descriptor = await register_job(descriptor, self._leader.key_holders, store.confirm_state)
+            descriptor_digest = await blobs.write_blob(encode_message(descriptor))
+            manifest = Manifest(
+                job_id=descriptor.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests
+            )
+            job = JobRecord(
+                job_id=descriptor.job_id,
+                spec=descriptor.spec,
+                submitted_unix_seconds=time.time(),
+                submitter=actor.subject,
+                has_imported_model=descriptor.origin is None,
+                privacy=describe_privacy(descriptor),
+                loss_error=estimate_loss_error(descriptor),
+                descriptor_digest=descriptor_digest,
+                manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
+                permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model))]),
+            )
+            await store.update_state(lambda state: add_job(state, job, retained_job_count), actor)
 
 
-async def _load_descriptor(job: JobRecord, blobs: LocalBlobs) -> JobDescriptor:
-    return decode_message(await blobs.read_blob(job.descriptor_digest), JobDescriptor)
-
-
-def _check_staged_blobs(model: ImportedModel, blobs: LocalBlobs) -> list[str]:
-    """Return the digests of the model's blobs, each of which must exist with its declared size."""
+def _check_layout(model: ImportedModel) -> None:
     layout = model.layout
     if len(model.block_digests) != len(layout.blocks):
         raise InvalidInputError(f"{len(model.block_digests)} block_digests for {len(layout.blocks)} blocks")
     for block in layout.blocks:
         if sum(math.prod(tensor.shape) for tensor in block.tensors) != block.parameter_count:
             raise InvalidInputError(f"the tensors of block {block.name!r} do not add up to parameter_count")
-    sizes = [
-        *zip(model.block_digests, (block.size_bytes for block in layout.blocks), strict=True),
-        *((asset.digest, asset.size_bytes) for asset in layout.assets),
-    ]
-    for digest, size_bytes in sizes:
-        if not blobs.store.has_blob(digest) or blobs.store.get_path(digest).stat().st_size != size_bytes:
-            raise InvalidInputError(f"blob {digest} of {size_bytes} bytes is not staged")
-    return [digest for digest, _ in sizes]
-
-
-async def _rebuild_model(chain: ManifestChain, version: int, blobs: LocalBlobs) -> ImportedModel:
-    """Store the blocks of an earlier job's version as blobs. Their digests stay, so clients reuse them."""
-    require_version(chain, version)
-    block_digests = chain.manifests[version].blocks
-    for block, digest in enumerate(block_digests):
-        if not blobs.store.has_blob(blobs.pin_blob(digest, STAGING_PIN_SECONDS)):
-            bits = await asyncio.to_thread(rebuild_revision, chain, block, version, blobs.store.read_blob)
-            await blobs.write_blob(bits.data.cast("B"), STAGING_PIN_SECONDS)
-    return ImportedModel(chain.descriptor.layout, block_digests)

@@ -1,11 +1,15 @@
 """A coordinator's blobs on its own replica, and what it keeps decoded from them."""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Iterable
 
 from fedlap.coordinator.state.encoding import StateCodec
 from fedlap.coordinator.state.service_state import JobRecord
-from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.log import BlobLog, LogSet
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.replication.blobs import ReplicaBlobs
@@ -38,12 +42,14 @@ class LocalBlobs(ReplicaBlobs):
                 state = await self.codec.decode_state(payload)
                 if payload is self._replication.get_payload():
                     self.revocations.follow_log(state.revocations)
-                if (job := state.get_current_job()) is not None:
-                    await self._update_current_chain(job)
             except (FedlapError, OSError) as error:
                 logger.warning("decoding the record failed and is retried: %s", error)
                 await asyncio.sleep(_RETRY_SECONDS)
             else:
+                if (job := state.get_current_job()) is not None:
+                    # The leader reads the chain again, and reports the error as that of the job.
+                    with contextlib.suppress(Exception):
+                        await self._update_current_chain(job)
                 await self._replication.wait_for_other_payload(payload)
 
     def is_live(self, digest: str) -> bool:
@@ -56,6 +62,20 @@ class LocalBlobs(ReplicaBlobs):
             jobs = (await self.codec.decode_state(payload)).jobs
             self._working_blobs = payload, {item for job in jobs for item in job.list_working_blobs()}
         return is_live and digest not in self._working_blobs[1]
+
+    def shorten_pin(self, digest: str, seconds: float) -> None:
+        self._replication.shorten_pin(digest, seconds)
+
+    async def load_descriptor(self, job: JobRecord) -> JobDescriptor:
+        return decode_message(await self.read_blob(job.descriptor_digest), JobDescriptor)
+
+    async def load_descriptors(self, jobs: Iterable[JobRecord]) -> list[tuple[JobRecord, JobDescriptor]]:
+        """Omit a job whose descriptor is invalid or lost: it cannot run, and must not block the others."""
+        entries = []
+        for job in jobs:
+            with contextlib.suppress(InvalidInputError, NotFoundError):
+                entries.append((job, await self.load_descriptor(job)))
+        return entries
 
     async def load_chain(self, job: JobRecord) -> ManifestChain:
         chain = ManifestChain(await self.read_blob(job.descriptor_digest))

@@ -52,6 +52,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The subject of the submission's token. Format 1 did not record it."""
     started_unix_seconds: float | None = None
     """When the job left the queue. Format 1 did not record it."""
+    has_imported_model: bool = False
+    """Version 0 came from the submitter, not from another job. Releases before 0.4.0 did not record it."""
+    expired_job_ids: tuple[str, ...] = ()
+    """The jobs that its submission deleted."""
     privacy: str = PLAIN_PRIVACY
     """The descriptor's privacy settings in words."""
     loss_error: float = 0.0
@@ -66,6 +70,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The subject that last paused, resumed or cancelled the job. Format 2 did not record it."""
     is_key_lost: bool = False
     """The job is paused because the key holders no longer have its key, or are past its open round."""
+    failure: str | None = None
+    """The error with which the leader paused the job."""
     resumed_version: int = 0
     """The divergence check ignores the rounds up to this version."""
     masters: dict[int, str] = msgspec.field(default_factory=dict)
@@ -123,22 +129,39 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, jobs=jobs)
 
 
-def add_job(state: ServiceState, job: JobRecord, retained_job_count: int) -> ServiceState:
-    """Queue `job`, and delete the oldest ended jobs beyond `retained_job_count`."""
+def require_queue_slot(state: ServiceState, job_id: str) -> None:
+    """Raise ConflictError unless a new job with `job_id` can be queued."""
+    if job_id in state.ended_job_ids:
+        raise ConflictError(f"an expired job had the id {job_id!r}")
+    if sum(existing.phase == "queued" for existing in state.jobs) >= MAX_QUEUED_JOBS:
+        raise ConflictError(f"{MAX_QUEUED_JOBS} jobs are already queued")
+
+
+def add_job(state: ServiceState, job: JobRecord, retained_job_count: int | None) -> ServiceState:
+    """Queue `job`, and delete the ended jobs beyond `retained_job_count`. None keeps all."""
     for existing in state.jobs:
         if existing.job_id == job.job_id:
             if existing.descriptor_digest != job.descriptor_digest:
                 raise ConflictError(f"another job already has the id {job.job_id!r}")
             return state
-    if job.job_id in state.ended_job_ids:
-        raise ConflictError(f"an expired job had the id {job.job_id!r}")
-    if sum(existing.phase == "queued" for existing in state.jobs) >= MAX_QUEUED_JOBS:
-        raise ConflictError(f"{MAX_QUEUED_JOBS} jobs are already queued")
-    # Cancelled jobs without a trained version go first, so that they never displace a result.
-    ended_jobs = sorted((old for old in state.jobs if old.has_ended), key=lambda old: old.latest_version > 0)
-    expired_ids = {old.job_id for old in ended_jobs[: max(len(ended_jobs) - retained_job_count, 0)]}
-    expired_ids -= {state.current_job_id}
-    return replace(state, jobs=(*(old for old in state.jobs if old.job_id not in expired_ids), job))
+    require_queue_slot(state, job.job_id)
+    expired_ids = () if retained_job_count is None else _list_expired_ids(state, retained_job_count)
+    retained_jobs = (old for old in state.jobs if old.job_id not in expired_ids)
+    return replace(state, jobs=(*retained_jobs, replace(job, expired_job_ids=expired_ids)))
+
+
+def _list_expired_ids(state: ServiceState, retained_job_count: int) -> tuple[str, ...]:
+    """Jobs expire in the order of their ends. Those that hold only their submitter's model go first."""
+    end_indexes = {job_id: index for index, job_id in enumerate(state.ended_job_ids)}
+    ended_jobs = sorted(
+        (job for job in state.jobs if job.has_ended),
+        key=lambda job: (
+            job.latest_version > 0 or not job.has_imported_model,
+            end_indexes.get(job.job_id, 0),
+        ),
+    )
+    expired_jobs = ended_jobs[: max(len(ended_jobs) - retained_job_count, 0)]
+    return tuple(job.job_id for job in expired_jobs if job.job_id != state.current_job_id)
 
 
 def start_next_job(state: ServiceState, unix_seconds: float | None = None) -> ServiceState:
@@ -165,7 +188,12 @@ def control_job(
     if action == "cancel":
         divergence_reason = job.divergence_reason
     job = replace(
-        job, phase=phase, divergence_reason=divergence_reason, controller=controller, is_key_lost=False
+        job,
+        phase=phase,
+        divergence_reason=divergence_reason,
+        controller=controller,
+        is_key_lost=False,
+        failure=None,
     )
     if action == "resume":
         return replace(job, resumed_version=job.latest_version + len(job.cohorts))
@@ -174,6 +202,10 @@ def control_job(
 
 def pause_for_lost_key(job: JobRecord) -> JobRecord:
     return replace(control_job(job, "pause"), is_key_lost=True) if job.phase == "running" else job
+
+
+def pause_for_failure(job: JobRecord, failure: str) -> JobRecord:
+    return replace(control_job(job, "pause"), failure=failure) if job.phase == "running" else job
 
 
 def record_seal(job: JobRecord, sealed_round: SealedRound | None) -> JobRecord:

@@ -33,6 +33,10 @@ class GarbageCollector:
         expiry_time = time.monotonic() + seconds
         self._pin_expiry_times[digest] = max(expiry_time, self._pin_expiry_times.get(digest, 0.0))
 
+    def shorten_pin(self, digest: str, seconds: float) -> None:
+        if digest in self._pin_expiry_times:
+            self._pin_expiry_times[digest] = min(time.monotonic() + seconds, self._pin_expiry_times[digest])
+
     async def run(self) -> None:
         while True:
             await asyncio.sleep(INTERVAL_SECONDS)

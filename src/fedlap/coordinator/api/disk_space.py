@@ -1,0 +1,131 @@
+"""The refusal of a model that would take the disk space which the jobs need."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import Mapping
+
+from aiohttp import web
+
+from fedlap.coordinator.state.local_blobs import LocalBlobs
+from fedlap.coordinator.state.service_state import ServiceState
+from fedlap.protocol.encoding import Count, Digest, Message
+from fedlap.protocol.errors import ConflictError, FedlapError
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.operator_messages import MAX_SUBMISSION_SIZE_BYTES
+from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.runtime.node import NodeContext
+from fedlap.transport.server import create_response, read_message
+
+SPACE_PATH = "/node/v1/disk-space"  # POST SpaceRequest -> SpaceReply
+
+MIN_RESERVE_BYTES = 16 * 2**20
+# For the blobs of the commits in progress, and the patches of the next rounds.
+_RESERVED_BLOCK_COUNT = 16
+_MASTER_BYTES_PER_PARAMETER = 4
+_PEER_TIMEOUT_SECONDS = 2.0
+
+
+class SpaceRequest(Message, frozen=True):
+    blob_sizes: dict[Digest, Count]
+
+
+class SpaceReply(Message, frozen=True):
+    free_bytes: int
+    missing_bytes: int
+    """The total size of the requested blobs that the coordinator lacks."""
+
+
+def estimate_working_bytes(job: JobDescriptor, stored_master_blocks: Mapping[int, str]) -> int:
+    """Return the space that `job` needs on a coordinator besides what it has stored."""
+    blocks = job.layout.blocks
+    master_parameter_count = sum(
+        blocks[index].parameter_count for index in set(job.schedule).difference(stored_master_blocks)
+    )
+    block_count = min(_RESERVED_BLOCK_COUNT, 4 * job.spec.rounds)
+    return master_parameter_count * _MASTER_BYTES_PER_PARAMETER * job.stripe_count // STRIPE_COUNT + (
+        block_count * max(block.size_bytes for block in blocks)
+    )
+
+
+def find_space_shortage(
+    replies: Mapping[str, SpaceReply], leader_id: str, coordinator_count: int, reserve_bytes: int
+) -> str | None:
+    """Return a coordinator whose lack of space forbids the blobs.
+
+    A minority of followers that is below the reserve already counts as failed disks, which are tolerated.
+    """
+    short_ids = [
+        node_id
+        for node_id, reply in replies.items()
+        if reply.missing_bytes and reply.free_bytes < reply.missing_bytes + reserve_bytes
+    ]
+    is_minority = 2 * len(short_ids) < coordinator_count
+    return next(
+        (
+            node_id
+            for node_id in short_ids
+            if node_id == leader_id or not is_minority or replies[node_id].free_bytes >= reserve_bytes
+        ),
+        None,
+    )
+
+
+class DiskSpace:
+    def __init__(self, node: NodeContext, blobs: LocalBlobs) -> None:
+        self._node = node
+        self._blobs = blobs
+        self.routes = [web.post(SPACE_PATH, self._handle_request)]
+
+    async def require_cluster_space(
+        self, state: ServiceState, job: JobDescriptor, blob_sizes: dict[str, int]
+    ) -> None:
+        """Raise ConflictError unless the coordinators that answer can store the blobs and then run `job`."""
+        config, request = self._node.config, SpaceRequest(blob_sizes)
+        replies = {config.node_id: await asyncio.to_thread(self._measure_space, request)}
+
+        async def ask_peer(node_id: str, url: str) -> None:
+            with contextlib.suppress(FedlapError):
+                replies[node_id] = await self._node.http.request_json(
+                    "POST", url + SPACE_PATH, request, SpaceReply, timeout_seconds=_PEER_TIMEOUT_SECONDS
+                )
+
+        await asyncio.gather(*(ask_peer(peer.node_id, peer.url) for peer in config.other_coordinators))
+        self._require_space(replies, max(await self._compute_reserve(state), estimate_working_bytes(job, {})))
+
+    async def require_local_space(self, state: ServiceState, size_bytes: int) -> None:
+        """Raise ConflictError unless this coordinator can write `size_bytes`."""
+        reply = SpaceReply(await asyncio.to_thread(self._measure_free_bytes), size_bytes)
+        self._require_space({self._node.config.node_id: reply}, await self._compute_reserve(state))
+
+    def _require_space(self, replies: Mapping[str, SpaceReply], reserve_bytes: int) -> None:
+        config = self._node.config
+        if node_id := find_space_shortage(replies, config.node_id, len(config.coordinators), reserve_bytes):
+            reply = replies[node_id]
+            raise ConflictError(
+                f"the model does not fit the disk of {node_id}: it has {reply.free_bytes / 2**20:,.0f} MiB "
+                f"free, and needs {reply.missing_bytes / 2**20:,.0f} MiB for the model and "
+                f"{reserve_bytes / 2**20:,.0f} MiB for rounds; see 'A disk fills up' in the runbook"
+            )
+
+    async def _compute_reserve(self, state: ServiceState) -> int:
+        """One job runs at a time, so the largest need of an unended job suffices."""
+        sizes = [
+            estimate_working_bytes(descriptor, job.masters)
+            for job, descriptor in await self._blobs.load_descriptors(
+                job for job in state.jobs if not job.has_ended
+            )
+        ]
+        return max([MIN_RESERVE_BYTES, *sizes])
+
+    def _measure_free_bytes(self) -> int:
+        return shutil.disk_usage(self._blobs.store.directory).free
+
+    def _measure_space(self, request: SpaceRequest) -> SpaceReply:
+        has_blob = self._blobs.store.has_blob
+        missing_bytes = sum(size for digest, size in request.blob_sizes.items() if not has_blob(digest))
+        return SpaceReply(self._measure_free_bytes(), missing_bytes)
+
+    async def _handle_request(self, request: web.Request) -> web.Response:
+        message = await read_message(request, SpaceRequest, MAX_SUBMISSION_SIZE_BYTES)
+        return create_response(await asyncio.to_thread(self._measure_space, message))

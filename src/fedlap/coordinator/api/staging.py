@@ -1,0 +1,91 @@
+"""The blobs that submitters upload ahead of a submission, and their protection from garbage collection."""
+
+import asyncio
+import contextlib
+import errno
+import time
+from collections import Counter
+from collections.abc import Collection, Iterator
+
+from aiohttp import StreamReader
+
+from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS, LocalBlobs
+from fedlap.coordinator.state.service_state import ServiceState
+from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.operator_messages import compute_staging_timeout
+from fedlap.replication.blobs import COMMIT_PIN_SECONDS
+from fedlap.transport.streams import copy_to_blob
+
+_MAX_RENEWAL_SECONDS = 86_400.0
+
+
+class BlobStaging:
+    """A subject's blobs stay until STAGING_PIN_SECONDS after its latest upload, or until a refusal."""
+
+    def __init__(self, blobs: LocalBlobs, space: DiskSpace) -> None:
+        self._blobs = blobs
+        self._space = space
+        self._staged_times: dict[tuple[str, str], float] = {}
+        """By subject and digest, when a request last named the blob."""
+        self._submitted_counts: Counter[str] = Counter()
+        self._incoming_bytes = 0
+
+    def pin_blobs(self, subject: str, digests: Collection[str], extra_seconds: float = 0.0) -> None:
+        """Pin `digests`, and renew the pins of the subject's earlier blobs that no record references."""
+        now = time.monotonic()
+        self._staged_times = {
+            (owner, digest): staged_time
+            for (owner, digest), staged_time in self._staged_times.items()
+            if now < staged_time + _MAX_RENEWAL_SECONDS and not self._blobs.is_live(digest)
+        } | {(subject, digest): now for digest in digests}
+        for owner, digest in self._staged_times:
+            if owner == subject:
+                self._blobs.pin_blob(digest, STAGING_PIN_SECONDS + extra_seconds)
+
+    def release_blobs(self, subject: str, digests: Collection[str] | None = None) -> None:
+        """Let `digests`, or all blobs of `subject`, expire like any blob without a reference."""
+        released_digests = {
+            digest
+            for owner, digest in self._staged_times
+            if owner == subject and (digests is None or digest in digests)
+        }
+        for digest in released_digests:
+            del self._staged_times[subject, digest]
+        needed_digests = {digest for _, digest in self._staged_times}.union(self._submitted_counts)
+        for digest in released_digests - needed_digests:
+            self._blobs.shorten_pin(digest, COMMIT_PIN_SECONDS)
+
+    @contextlib.contextmanager
+    def hold_blobs(self, subject: str, digests: Collection[str]) -> Iterator[None]:
+        """Keep the blobs of a submission in progress, whichever other request is refused."""
+        self.pin_blobs(subject, digests)
+        self._submitted_counts += Counter(digests)
+        try:
+            yield
+        finally:
+            self._submitted_counts -= Counter(digests)
+
+    async def stage_blob(
+        self, subject: str, digest: str, size_bytes: int, content: StreamReader, state: ServiceState
+    ) -> None:
+        """Raise ConflictError, which callers do not retry, if the disk has no space for the blob."""
+        self._incoming_bytes += size_bytes
+        try:
+            await self._space.require_local_space(state, self._incoming_bytes)
+            self.pin_blobs(subject, (), timeout_seconds := compute_staging_timeout(size_bytes))
+            with self._blobs.store.open_writer() as writer:
+                async with asyncio.timeout(timeout_seconds):
+                    await copy_to_blob(content, writer)
+                self.pin_blobs(subject, [digest])
+                await asyncio.to_thread(writer.finish, digest)
+        except ConflictError:
+            self.release_blobs(subject)
+            raise
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            self.release_blobs(subject)
+            raise ConflictError(f"the model does not fit the leader's disk: {error.strerror}") from error
+        finally:
+            self._incoming_bytes -= size_bytes

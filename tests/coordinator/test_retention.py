@@ -1,0 +1,86 @@
+"""Which ended jobs a submission deletes, and how the operator learns of it."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+from typer.testing import CliRunner
+
+from fedlap.cli.job import app
+from fedlap.operations.provisioning import create_access_profile
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.runtime.config import load_node_config, update_node_settings
+from fedlap.transport.config import write_access_profile
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.support.trainer import TinyTrainer, submit_tiny_job
+
+SPEC = JobSpec(rounds=1, clients_per_round=2, local_steps=2)
+
+
+async def continue_job(operator, job_id, origin_id, version=0):
+    return await operator.submit_job(JobSubmission(job_id, SPEC, origin=VersionReference(origin_id, version)))
+
+
+async def list_job_ids(operator):
+    return [job.job_id for job in (await operator.list_jobs()).jobs]
+
+
+async def test_every_job_is_kept_by_default(tmp_path):
+    job_ids = [f"job-{index}" for index in range(14)]
+    async with run_servers(tmp_path) as operator:
+        for job_id in job_ids:
+            await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id)
+            await operator.control_job(job_id, "cancel")
+        assert await list_job_ids(operator) == job_ids
+
+
+async def test_a_continuation_without_a_round_outlives_older_jobs(tmp_path):
+    async with run_servers(tmp_path, retained_job_count=2) as operator:
+        async with run_clients(tmp_path, [TinyTrainer(), TinyTrainer()]):
+            for job_id in ("first", "second"):
+                await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id)
+                await wait_for_phase(operator, job_id, "finished")
+        await continue_job(operator, "running", "second", 1)
+        await wait_for_phase(operator, "running", "running")
+        await continue_job(operator, "copy", "first", 1)
+        await operator.control_job("copy", "cancel")
+        await continue_job(operator, "new", "second", 1)
+        assert await list_job_ids(operator) == ["second", "running", "copy", "new"]
+
+
+async def test_an_expiry_is_printed_and_audited_and_its_submission_can_be_repeated(tmp_path):
+    async with run_servers(tmp_path, retained_job_count=1) as operator:
+        for job_id in ("first", "second"):
+            await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id)
+            await wait_for_phase(operator, job_id, "running")
+            await operator.control_job(job_id, "cancel")
+        statuses = [await continue_job(operator, "third", "first") for _ in range(2)]
+        assert [status.expired_job_ids for status in statuses] == [("first",), ("first",)]
+        await wait_for_phase(operator, "third", "running")
+        await operator.control_job("third", "cancel")
+
+        (job_path := tmp_path / "job.toml").write_text("rounds = 1\nclients_per_round = 2\n")
+        write_access_profile(path := tmp_path / "a.toml", create_access_profile(tmp_path, "operator", "a"))
+        arguments = ["submit", str(job_path), "--from", "third", "--profile", str(path)]
+        assert "Deleted job second" in (await asyncio.to_thread(CliRunner().invoke, app, arguments)).stderr
+        entries = [entry for entry in await operator.read_audit_log() if entry.action == "expire"]
+        assert [(item.target, item.actor.subject) for item in entries] == [
+            ("first", "operator"),
+            ("second", "a"),
+        ]
+
+
+@pytest.mark.parametrize(("stored_count", "expected_count"), [(10, None), (3, 3)])
+def test_the_default_that_earlier_releases_wrote_is_no_limit(tmp_path, stored_count, expected_count):
+    source = Path(__file__).parents[1] / "security/format_1/nodes/coordinator-1/node.toml"
+    path = Path(shutil.copy(source, tmp_path))
+    path.write_text(
+        path.read_text().replace("retained_job_count = 10", f"retained_job_count = {stored_count}")
+    )
+    assert load_node_config(tmp_path).retained_job_count == expected_count
+    update_node_settings(tmp_path, thread_limit=1)
+    assert load_node_config(tmp_path).retained_job_count == expected_count
+    update_node_settings(tmp_path, retained_job_count=10)
+    assert load_node_config(tmp_path).retained_job_count == 10

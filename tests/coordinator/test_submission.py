@@ -1,0 +1,262 @@
+"""A submission has no effect before its checks, and is safe to repeat."""
+
+import asyncio
+import shutil
+import signal
+import time
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.coordinator.state import service_state
+from fedlap.key_holder.store import KeyHolderStore
+from fedlap.operations.job_file import load_job_file
+from fedlap.operations.jobs import validate_continuation
+from fedlap.operations.provisioning import get_node_directory
+from fedlap.protocol.encoding import compute_digest, decode_message
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from fedlap.protocol.job import JobDescriptor, JobSpec
+from fedlap.protocol.operator_messages import OPERATOR_BLOB_PATH, JobSubmission, VersionReference
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.replication.storage import garbage
+from fedlap.runtime.config import load_node_config
+from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.storage.blobs import BlobStore
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.support.cluster import run_cluster
+from tests.support.trainer import TinyTrainer, create_tiny_model, submit_tiny_job
+
+SPEC = JobSpec(rounds=2, clients_per_round=2, local_steps=2)
+
+
+def load_coordinator_config(directory):
+    return load_node_config(get_node_directory(directory, "coordinator-1"))
+
+
+def list_stored_digests(directory):
+    return {path.name for path in (load_coordinator_config(directory).data_directory / "blobs").iterdir()}
+
+
+async def stage_bytes(operator, directory, data):
+    url = load_coordinator_config(directory).url + OPERATOR_BLOB_PATH.format(digest=compute_digest(data))
+    async with operator.http.request("PUT", url, data=data):
+        return compute_digest(data)
+
+
+@pytest.fixture
+def key_tables(monkeypatch):
+    """The job ids in each state that the key holder writes."""
+    tables, write_state = [], KeyHolderStore.write_state
+
+    async def record_table(store, state):
+        await write_state(store, state)
+        tables.append(set(state.jobs))
+
+    monkeypatch.setattr(KeyHolderStore, "write_state", record_table)
+    return tables
+
+
+@pytest.fixture
+def collect_garbage(monkeypatch):
+    """Returns a function that collects garbage as if `seconds` had passed."""
+    collectors, pin_blob = set(), garbage.GarbageCollector.pin_blob
+    clock = SimpleNamespace(offset_seconds=0.0)
+    clock.time = lambda: time.time() + clock.offset_seconds
+    clock.monotonic = lambda: time.monotonic() + clock.offset_seconds
+
+    def record_pin(collector, digest, seconds):
+        collectors.add(collector)
+        pin_blob(collector, digest, seconds)
+
+    async def collect_after(seconds):
+        clock.offset_seconds += seconds
+        for collector in [*collectors, *collectors]:  # The first scan may continue an older listing.
+            await collector.collect_garbage()
+
+    monkeypatch.setattr(garbage.GarbageCollector, "pin_blob", record_pin)
+    monkeypatch.setattr(garbage, "time", clock)
+    return collect_after
+
+
+async def test_a_reused_id_with_other_weights_is_refused(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        model = await submit_tiny_job(operator, tmp_path / "model", SPEC, "nightly")
+        await operator.submit_job(JobSubmission("nightly", SPEC, model))
+        other_model = replace(model, block_digests=model.block_digests[::-1])
+        with pytest.raises(ConflictError, match="another job"):
+            await operator.submit_job(JobSubmission("nightly", SPEC, other_model))
+
+
+async def test_concurrent_copies_of_a_submission_create_one_job(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        model = await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        statuses = await asyncio.gather(
+            *(operator.submit_job(JobSubmission("job", SPEC, model)) for _ in range(5))
+        )
+        assert len({status.descriptor_digest for status in statuses}) == 1
+
+
+async def test_a_refused_submission_leaves_no_key_and_no_blob(tmp_path, monkeypatch, key_tables):
+    monkeypatch.setattr(service_state, "MAX_QUEUED_JOBS", 1)
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "running")
+        await wait_for_phase(operator, "running", "running")
+        with pytest.raises(InvalidInputError, match="overlap"):
+            await submit_tiny_job(
+                operator, tmp_path / "model", SPEC, "invalid", block_count=1, parameter_count=100
+            )
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "queued")
+        with pytest.raises(ConflictError, match="already queued"):
+            await submit_tiny_job(operator, tmp_path / "other", SPEC, "excess", parameter_count=4000)
+    assert set().union(*key_tables) == {"running", "queued"}
+    refused_model = create_tiny_model(BlobStore(tmp_path / "other"), parameter_count=4000)
+    assert list_stored_digests(tmp_path).isdisjoint(refused_model.block_digests)
+
+
+async def test_a_retry_succeeds_although_its_first_attempt_registered_another_plan(tmp_path, monkeypatch):
+    register_job, get_policy, attempts = KeyHolderClient.register_job, KeyHolderClient.get_policy, []
+
+    async def lose_first_reply(client, descriptor_bytes):
+        attempts.append(descriptor_bytes)
+        await register_job(client, descriptor_bytes)
+        if len(attempts) == 1:
+            raise UnavailableError("the reply is lost")
+
+    async def enrol_between_attempts(client, *arguments):
+        return replace(await get_policy(client, *arguments), enrolled_count=11 if attempts else 10)
+
+    monkeypatch.setattr(KeyHolderClient, "register_job", lose_first_reply)
+    monkeypatch.setattr(KeyHolderClient, "get_policy", enrol_between_attempts)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, [TinyTrainer(), TinyTrainer()]):
+        await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, privacy_epsilon=8.0), "job")
+        await wait_for_phase(operator, "job", "finished")
+    assert attempts[0] != attempts[-1]
+
+
+async def test_equal_submissions_to_two_histories_get_different_descriptors(tmp_path):
+    digests = set()
+    for name in ("first", "second"):
+        async with run_servers(tmp_path / name) as operator:
+            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, secure_aggregation=False))
+            digests.add((await operator.get_job("tiny")).descriptor_digest)
+    assert len(digests) == 2
+
+
+async def test_a_model_that_would_fill_the_disk_is_refused_before_it_is_stored(tmp_path, monkeypatch):
+    async with run_servers(tmp_path) as operator:
+        model = await submit_tiny_job(operator, tmp_path / "model", SPEC, "running")
+        usage = shutil.disk_usage(tmp_path)._replace(free=17 * 2**20)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+        with pytest.raises(ConflictError, match="does not fit the disk of coordinator-1"):
+            await submit_tiny_job(operator, tmp_path / "large", SPEC, "large", parameter_count=2**18)
+        large_model = create_tiny_model(BlobStore(tmp_path / "large"), parameter_count=2**18)
+        assert list_stored_digests(tmp_path).isdisjoint(large_model.block_digests)
+
+        usage = usage._replace(free=2**20)
+        with pytest.raises(ConflictError, match="does not fit"):
+            await stage_bytes(operator, tmp_path, b"blob")
+        assert (await operator.submit_job(JobSubmission("stored", SPEC, model))).phase == "queued"
+
+
+@pytest.mark.parametrize(
+    ("free_bytes", "expected_id"),
+    [
+        ((200, 200, 200), None),
+        ((140, 200, 200), "a"),
+        ((200, 140, 200), "b"),
+        ((200, 0, 200), None),
+        ((200, 0, 0), "b"),
+    ],
+)
+def test_only_a_minority_of_followers_that_is_already_full_is_tolerated(free_bytes, expected_id):
+    from fedlap.coordinator.api.disk_space import SpaceReply, find_space_shortage
+
+    replies = {node_id: SpaceReply(size, 100) for node_id, size in zip("abc", free_bytes, strict=True)}
+    assert find_space_shortage(replies, "a", 3, reserve_bytes=50) == expected_id
+
+
+async def test_staged_blobs_outlast_a_long_upload_but_not_a_refusal(tmp_path, collect_garbage):
+    store = BlobStore(tmp_path / "model")
+    model = create_tiny_model(store, block_count=4)
+    async with run_servers(tmp_path) as operator:
+        await operator.list_jobs()
+        for digest in model.block_digests:
+            await stage_bytes(operator, tmp_path, store.read_blob(digest))
+            await collect_garbage(2000)
+        assert list_stored_digests(tmp_path).issuperset(model.block_digests)
+        with pytest.raises(InvalidInputError, match="is not staged"):
+            await operator.submit_job(JobSubmission("job", SPEC, model))
+        await collect_garbage(125)
+        assert list_stored_digests(tmp_path).isdisjoint(model.block_digests)
+
+
+async def test_a_corrupt_staged_blob_is_uploaded_again(tmp_path):
+    store = BlobStore(tmp_path / "model")
+    digest = create_tiny_model(store).block_digests[0]
+    async with run_servers(tmp_path) as operator:
+        await operator.list_jobs()
+        await stage_bytes(operator, tmp_path, data := store.read_blob(digest))
+        path = load_coordinator_config(tmp_path).data_directory / "blobs" / digest
+        path.write_bytes(data[::-1])
+        await submit_tiny_job(operator, tmp_path / "model", SPEC)
+        assert path.read_bytes() == data
+
+
+async def test_a_submission_moves_on_from_a_silent_leader(tmp_path):
+    store = BlobStore(tmp_path / "model")
+    model = create_tiny_model(store)
+    async with run_cluster(tmp_path, 3) as cluster:
+        leader = cluster.processes[await cluster.find_leader_id()]
+        stage_blob, staged_urls = cluster.operator._stage_blob, []
+
+        async def pause_leader_after_last_blob(url, path):
+            result = await stage_blob(url, path)
+            staged_urls.append(url)
+            if len(staged_urls) == len(model.block_digests) + 1:
+                leader.send_signal(signal.SIGSTOP)
+            return result
+
+        cluster.operator._stage_blob = pause_leader_after_last_blob
+        async with asyncio.timeout(120):
+            await cluster.operator.submit_job(JobSubmission("job", SPEC, model), store.get_path)
+        assert len(staged_urls) > len(model.block_digests) + 1
+
+
+async def test_a_plain_job_keeps_the_minimum_sum_size(tmp_path):
+    policy = PrivacyPolicy(min_sum_size=8, allow_plain_updates=True, max_epsilon="inf")
+    spec = replace(SPEC, secure_aggregation=False)
+    async with run_servers(tmp_path, policy=policy) as operator:
+        with pytest.raises(InvalidInputError, match="minimum sum size"):
+            await submit_tiny_job(operator, tmp_path / "model", spec)
+        await submit_tiny_job(operator, tmp_path / "model", replace(spec, clients_per_round=10))
+        digest, store = (await operator.get_job("tiny")).descriptor_digest, BlobStore(tmp_path / "model")
+        await operator.download_blob(digest, store)
+    assert decode_message(store.read_blob(digest), JobDescriptor).min_updates == 8
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "secure_aggregation = false",
+        "divergence_factor = inf",
+        f"privacy_epsilon = 8\nfleet_size = {10**18}",
+        "update_rms = 1e-320\nserver_learning_rate = 1e-320",
+    ],
+)
+async def test_validation_refuses_what_a_submission_refuses(tmp_path, settings):
+    (path := tmp_path / "job.toml").write_text(f"rounds = 2\nclients_per_round = 2\n{settings}\n")
+    async with run_servers(tmp_path, policy=PrivacyPolicy(min_sum_size=2, max_epsilon="inf")) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        with pytest.raises(InvalidInputError):
+            spec = load_job_file(path)[0]
+            await operator.submit_job(JobSubmission("second", spec, origin=VersionReference("first", 0)))
+        with pytest.raises(InvalidInputError):
+            await validate_continuation(operator, path, "first")
+
+
+async def test_drain_and_undrain_refuse_an_unknown_aggregator(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        for is_draining in (True, False):
+            with pytest.raises(NotFoundError, match="aggregator-9"):
+                await operator.drain_aggregator("aggregator-9", is_draining)
