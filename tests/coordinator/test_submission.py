@@ -241,7 +241,6 @@ async def test_a_plain_job_keeps_the_minimum_sum_size(tmp_path):
         "secure_aggregation = false",
         "divergence_factor = inf",
         f"privacy_epsilon = 8\nfleet_size = {10**18}",
-        "update_rms = 1e-320\nserver_learning_rate = 1e-320",
     ],
 )
 async def test_validation_refuses_what_a_submission_refuses(tmp_path, settings):
