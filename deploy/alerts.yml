@@ -135,7 +135,7 @@ groups:
           summary: "The {{ $labels.credential }} of {{ $labels.instance }} expires within 30 days."
           runbook: docs/runbook.md#connections-fail
       - alert: FedlapCorruptFiles
-        expr: increase(fedlap_replication_corrupt_files_total[1h]) > 0
+        expr: increase(fedlap_replication_corrupt_files_total[1h]) > 0 or increase(fedlap_aggregator_corrupt_files[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found corrupt files on its disk."

@@ -4,11 +4,11 @@ import os
 from pathlib import Path
 
 
-def flip_bit(path: Path, offset: int) -> None:
+def flip_bit(path: Path, offset: int, bit_mask: int = 4) -> None:
     """The file keeps its modification time."""
     status = path.stat()
     with path.open("r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 4]), offset)
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ bit_mask]), offset)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 

@@ -120,6 +120,8 @@ class OperatorApi:
 
     async def _send_blob(self, request: web.Request) -> web.StreamResponse:
         blobs, digest = self._require_leader().blobs, request.match_info["digest"]
+        if request.method == "GET":
+            await blobs.prepare_download(digest)
         # Bytes that match their digest are right on any node, but only the leader can deny that they exist.
         if not blobs.store.has_blob(digest):
             await self._confirm_leader()

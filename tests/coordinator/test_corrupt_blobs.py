@@ -1,0 +1,39 @@
+"""The leader's copy of a blob is damaged, and the followers' copies are intact."""
+
+from pathlib import Path
+
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.job import JobDescriptor, JobSpec
+from fedlap.storage.blobs import BlobStore
+from tests.support.cluster import run_cluster, wait_until
+from tests.support.disk_faults import flip_bit, make_unreadable
+from tests.support.trainer import submit_tiny_job
+
+SPEC = JobSpec(rounds=1000, clients_per_round=3, local_steps=4)
+
+
+async def test_downloads_and_a_new_grid_use_the_intact_copies(tmp_path):
+    downloads = BlobStore(tmp_path / "downloads")
+
+    async def read_quanta(job_id):
+        digest = (await cluster.operator.get_job(job_id)).descriptor_digest
+        await cluster.operator.download_blob(digest, downloads)
+        return decode_message(downloads.read_blob(digest), JobDescriptor).quanta
+
+    async with run_cluster(tmp_path, coordinator_count=3) as cluster:
+        digests = (await submit_tiny_job(cluster.operator, tmp_path / "model", SPEC, "first")).block_digests
+        await wait_until(lambda: len(list(tmp_path.glob(f"nodes/*/data/blobs/{digests[0]}"))) == 3)
+        directory = cluster.get_node_directory(await cluster.find_leader_id()) / "data/blobs"
+
+        for digest, damage in zip(
+            digests, (lambda path: flip_bit(path, 1001), make_unreadable, Path.unlink), strict=True
+        ):
+            damage(directory / digest)
+            await cluster.operator.download_blob(digest, downloads)
+            assert downloads.verify_blob(digest)
+
+        # The highest bit of an exponent.
+        flip_bit(directory / digests[0], 1001, 0x40)
+        make_unreadable(directory / digests[1])
+        await submit_tiny_job(cluster.operator, tmp_path / "model", SPEC, "second")
+        assert await read_quanta("second") == await read_quanta("first") != ()
