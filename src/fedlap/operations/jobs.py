@@ -155,7 +155,7 @@ async def export_job(
             for index, digest in enumerate(digests):
                 report_progress(stage, index, len(digests))
                 unused_digests.discard(digest)
-                if not store.has_blob(digest):
+                if not await asyncio.to_thread(store.verify_blob, digest):
                     await client.download_blob(digest, store)
 
         manifest_digests = status.manifest_digests[: version + 1]
