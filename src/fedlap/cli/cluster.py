@@ -249,11 +249,19 @@ def renew_credentials(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> Non
 def create_backup(
     node_directory: CoordinatorDirectory,
     backup_directory: Annotated[Path, typer.Argument(help="A new directory, or a backup to update.")],
+    include_unconfirmed: Annotated[
+        bool,
+        typer.Option(
+            "--include-unconfirmed",
+            help="If this coordinator alone survives, also save a last change that may not be committed.",
+        ),
+    ] = False,
 ) -> None:
     """Copy all jobs and versions from a coordinator, which may be running."""
     from fedlap.operations import backup
 
-    typer.echo(f"Saved:\n{backup.format_jobs(backup.create_backup(node_directory, backup_directory))}")
+    state = backup.create_backup(node_directory, backup_directory, includes_unconfirmed=include_unconfirmed)
+    typer.echo(f"Saved:\n{backup.format_jobs(state)}")
 
 
 @app.command("restore")

@@ -8,6 +8,7 @@ import msgspec
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import (
     AggregatorHealth,
+    ConflictReason,
     CoordinatorStatus,
     ReplicaReport,
     ReplicaStatus,
@@ -35,6 +36,7 @@ class _Wording:
     halt_message: str
     ports: str
     lost_majority_fix: str
+    lost_record_fix: str
 
 
 _WORDINGS = {
@@ -46,6 +48,8 @@ _WORDINGS = {
         "Jobs are halted",
         "etcd ports",
         "stop all coordinators, back this one up, move every data directory away, and restore that backup",
+        "Stop all coordinators, and try to back this one up into a new directory. Move every data directory "
+        "away, and restore the latest backup",
     ),
     "key-holder": _Wording(
         "key holder",
@@ -54,7 +58,10 @@ _WORDINGS = {
         "fedlap key-holder replace",
         "Masked jobs are halted",
         "ports",
-        "start this one with an empty data directory too, and submit the job again --from its last version",
+        "move every key holder's data directory away, restart them, repeat their revocations, cancel the job, "
+        "and submit it again --from its last version",
+        "Move every key holder's data directory away, restart them, repeat their revocations, cancel the job, "
+        "and submit it again --from its last version",
     ),
 }
 
@@ -197,14 +204,31 @@ def _find_progress_problems(
             f"{node_id} runs, but does not answer the leader {leader.node_id}, so it stores no commit.",
             _RESIGNATION_FIXES["unreachable_from_followers"],
         )
-    if any(node_id in each.restore_conflict_ids for each in replicas):
-        yield Problem(
-            "restore_conflict",
-            node_id,
-            f"{wording.halt_message}: only {node_id} still has its data, and the lost disks may have "
-            "announced later versions.",
-            f"Bring a lost disk back if you can. Otherwise {wording.lost_majority_fix}.",
+    if reasons := [each.conflict_reason for each in replicas if node_id in each.restore_conflict_ids]:
+        yield Problem("restore_conflict", node_id, *_explain_conflict(node_id, reasons[0], wording))
+
+
+def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: _Wording) -> tuple[str, str]:
+    """Return the message and the fix."""
+    if reason == "other_lineage":
+        return (
+            f"{node_id} is halted and keeps its data: most {wording.noun}s hold another history, which lacks "
+            "that data. They may have started without their disks, or from a backup.",
+            f"To continue the history of {node_id}, restart the other {wording.noun}s on the data directories "
+            f"that belong to it; if those are lost, {wording.lost_majority_fix}. To continue that of the "
+            f"others, move the data directory of {node_id} away and restart it.",
         )
+    if reason == "lost_record":
+        return (
+            f"{wording.halt_message}: the record of {node_id} is corrupt or missing, and no other "
+            f"{wording.noun} has one.",
+            f"{wording.lost_record_fix}.",
+        )
+    return (
+        f"{wording.halt_message}: {node_id} has data that most {wording.noun}s lack, and the lost disks may "
+        "have held later changes.",
+        f"Bring a lost disk back if you can. Otherwise {wording.lost_majority_fix}.",
+    )
 
 
 def _explain_missing_leader(
@@ -219,12 +243,14 @@ def _explain_missing_leader(
             f"A majority of {wording.noun}s has recovered, but none leads.",
             f"An election takes a few seconds. If this persists, check the {wording.ports} and the logs.",
         )
+    has_conflict = any(replica.restore_conflict_ids for replica in replicas)
+    recovery_fix = "Resolve the conflict below." if has_conflict else "Wait for recovery to finish."
     return Problem(
         f"{wording.code_prefix}no_majority",
         None,
         f"{wording.halt_message}: a commit needs {majority} recovered {wording.noun}s, "
         f"and {recovered_count} answered.",
-        f"Start or replace {' and '.join(missing_ids)}." if missing_ids else "Wait for recovery to finish.",
+        f"Start or replace {' and '.join(missing_ids)}." if missing_ids else recovery_fix,
     )
 
 

@@ -4,9 +4,13 @@ A backup has the layout of a data directory. Every job in it has ended: clients 
 that are newer than the backup, and a restored job would give those version numbers other content.
 """
 
+import contextlib
+import fcntl
+import math
 import os
 import socket
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
@@ -15,57 +19,77 @@ from msgspec.structs import replace
 from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.model.tensor_file import read_file_chunks
+from fedlap.operations.backup_source import BackupSource
 from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.replication import state_files
+from fedlap.replication.lineage import contains_record, create_restored_lineage, list_origins
 from fedlap.replication.messages import EMPTY_RECORD, Record
-from fedlap.replication.participant import create_fresh_epoch
 from fedlap.replication.storage.blob_graph import Links
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.node import lock_data_directory
 from fedlap.storage.blobs import BlobStore
-from fedlap.storage.durable import sync_directory
+from fedlap.storage.durable import create_directory_durably
 
-COMMIT_WAIT_SECONDS = 2.0
-"""How long a backup waits for the coordinator to learn that its latest record is committed."""
+_LOCK_FILE_NAME = ".lock"
 
 
-def create_backup(node_directory: Path, backup_directory: Path) -> ServiceState:
-    """Create or update a backup, and return its state. An interrupted update keeps the previous backup."""
+def create_backup(
+    node_directory: Path, backup_directory: Path, *, includes_unconfirmed: bool = False
+) -> ServiceState:
+    """Create or update a backup, and return its state. An interrupted update keeps the previous backup.
+
+    Raise ConflictError after saving it if another coordinator has committed more. `includes_unconfirmed`
+    saves the latest record of a coordinator that survives alone, even if no majority may have accepted it.
+    """
     config = _load_coordinator_config(node_directory)
     _check_backup_directory(backup_directory)
-    while True:
-        record = _read_committed_record(config)
-        if record.position < state_files.read_record(backup_directory).position:
-            raise ConflictError(f"{backup_directory} holds a later record than {config.data_directory}")
-        try:
-            state, ended_record, live_blobs = _copy_ended_state(
-                record, config.data_directory, backup_directory
-            )
-            break
-        except NotFoundError:
-            # A later record may have expired the job that references the blob.
-            if _read_committed_record(config) == record:
-                raise
-    state_files.write_record(backup_directory, ended_record)
-    store = BlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
-    for digest in store.list_digests() - live_blobs:
-        store.delete_blob(digest)
+    with _lock_backup(backup_directory):
+        source = BackupSource(config, includes_unconfirmed=includes_unconfirmed)
+        missing_blob_errors: set[str] = set()
+        while True:
+            record = source.read_record()
+            try:
+                _check_succession(record, config.data_directory, backup_directory)
+                state, ended_record, live_blobs = _copy_ended_state(
+                    record, config.data_directory, backup_directory
+                )
+                break
+            except NotFoundError as error:
+                # A later record may have expired the job that references the blob.
+                if str(error) in missing_blob_errors:
+                    raise
+                missing_blob_errors.add(str(error))
+        state_files.write_record(backup_directory, replace(ended_record, lineage=record.lineage))
+        store = BlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
+        for digest in store.list_digests() - live_blobs:
+            store.delete_blob(digest)
+    if peer_id := source.find_later_peer(record):
+        raise ConflictError(
+            f"the backup is outdated: {config.node_id} lacks changes that {peer_id} has committed. "
+            "Back up another coordinator, and see `fedlap cluster status`"
+        )
+    source.warn_if_unconfirmed(record)
     return state
 
 
 def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState:
     """Fill the empty data directory of a stopped coordinator, and return the restored state."""
     config = _load_coordinator_config(node_directory)
-    record = _require_state(state_files.read_record(backup_directory), backup_directory)
-    with lock_data_directory(config):
-        if state_files.read_record(config.data_directory) != EMPTY_RECORD:
-            raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
-        state, record, _ = _copy_ended_state(record, backup_directory, config.data_directory, config.node_id)
-        # The record keeps its position, so it outranks exactly the surviving disks that are older.
-        restore_epoch = max(record.epoch + 1, create_fresh_epoch())
-        state_files.write_record(config.data_directory, replace(record, restore_epoch=restore_epoch))
+    with _wait_for_backup(backup_directory):
+        backup = state_files.read_record(backup_directory)
+        if not backup.payload:
+            raise NotFoundError(f"{backup_directory} holds no service state")
+        with lock_data_directory(config):
+            if state_files.read_record(config.data_directory) != EMPTY_RECORD:
+                raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
+            state, record, _ = _copy_ended_state(
+                backup, backup_directory, config.data_directory, config.node_id
+            )
+            state_files.write_record(
+                config.data_directory, replace(record, lineage=create_restored_lineage(backup))
+            )
     return state
 
 
@@ -84,41 +108,64 @@ def _check_backup_directory(directory: Path) -> None:
     names = (
         {name for name in os.listdir(directory) if not name.startswith(".")} if directory.exists() else set()
     )
-    if names - {state_files.RECORD_FILE_NAME, state_files.BLOB_DIRECTORY_NAME}:
+    if names - {state_files.RECORD_FILE_NAME, state_files.BLOB_DIRECTORY_NAME, "lost+found"}:
         raise ConflictError(f"{directory} is neither empty nor a backup")
 
 
-def _require_state(record: Record, directory: Path) -> Record:
-    if not record.payload:
-        raise NotFoundError(f"{directory} holds no service state")
-    return record
+@contextlib.contextmanager
+def _lock_backup(directory: Path) -> Iterator[None]:
+    """Wait for other backups into `directory`, and for restores from it."""
+    create_directory_durably(directory)
+    with (directory / _LOCK_FILE_NAME).open("a") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
 
 
-def _read_committed_record(config: NodeConfig) -> Record:
-    """The latest record of a replica may be one that no majority accepted, and that another replaces."""
-    directory = config.data_directory
-    latest = _require_state(state_files.read_record(directory), directory)
-    if not config.other_coordinators:
-        sync_directory(directory)  # The record is visible just before it is durable.
-        return latest
-    deadline = time.monotonic() + COMMIT_WAIT_SECONDS
-    while True:
-        record = state_files.read_record(directory, state_files.COMMITTED_FILE_NAME)
-        if record.position >= latest.position or time.monotonic() > deadline:
-            break
-        time.sleep(0.05)
-    if not record.payload:
-        raise ConflictError(
-            f"{config.node_id} does not know which of its state is committed; start the cluster and try again"
+@contextlib.contextmanager
+def _wait_for_backup(directory: Path) -> Iterator[None]:
+    """Keep backups out of `directory`, which may be read-only. One of an earlier release has no lock file."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(FileNotFoundError):
+            fcntl.flock(stack.enter_context((directory / _LOCK_FILE_NAME).open()), fcntl.LOCK_SH)
+        yield
+
+
+def _open_blobs(directory: Path) -> BlobStore:
+    return BlobStore(directory / state_files.BLOB_DIRECTORY_NAME, is_read_only=True)
+
+
+def _check_succession(record: Record, source_directory: Path, backup_directory: Path) -> None:
+    """Raise ConflictError unless the history of `record` includes the existing backup."""
+    backup = state_files.read_record(backup_directory)
+    if not backup.payload:
+        return
+    is_included, lineage_id = contains_record(record, backup), list_origins(backup)[-1].lineage_id
+    if not is_included and lineage_id == record.lineage.id:
+        raise ConflictError(f"{backup_directory} holds a later record than {source_directory}")
+    if is_included and not lineage_id:
+        # Releases before 0.4.0 wrote no lineage, so only the content can tell two clusters apart.
+        old, new = (
+            read_state(backup, _open_blobs(backup_directory)),
+            read_state(record, _open_blobs(source_directory)),
         )
-    return record
+        versions = dict.fromkeys(new.ended_job_ids, math.inf) | {
+            job.job_id: job.latest_version for job in new.jobs
+        }
+        is_included = old.cluster_id in ("", new.cluster_id) and all(
+            versions.get(job.job_id, -1) >= job.latest_version for job in old.jobs
+        )
+    if not is_included:
+        raise ConflictError(
+            f"{backup_directory} holds a history that {source_directory} lacks, and is left unchanged. "
+            "If the coordinators have lost their data, restore it. Otherwise back up into a new directory"
+        )
 
 
 def _copy_ended_state(
     record: Record, source_directory: Path, target_directory: Path, restored_node_id: str | None = None
 ) -> tuple[ServiceState, Record, set[str]]:
     """Cancel the jobs of `record` and copy their blobs. Return the state, its record and its blobs."""
-    source = BlobStore(source_directory / state_files.BLOB_DIRECTORY_NAME)
+    source = _open_blobs(source_directory)
     target = BlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
     state = read_state(record, source)
     for job in state.jobs:

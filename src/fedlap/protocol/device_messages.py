@@ -133,16 +133,18 @@ class JobAnnouncement(Message, frozen=True):
 
 
 class RecordPosition(Message, frozen=True):
-    """The committed record that a reply describes. (epoch, sequence) orders the replies of one cluster."""
+    """The committed record that a reply describes. (epoch, sequence) orders the replies of one lineage."""
 
     epoch: Count
     sequence: Count
     cluster_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """Constant for a cluster. Positions of different clusters are not comparable."""
+    lineage_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """Names one history of the cluster. A restore begins another, whose positions are not comparable."""
 
     def precedes(self, other: "RecordPosition") -> bool:
         is_lower = (self.epoch, self.sequence) < (other.epoch, other.sequence)
-        return is_lower and self.cluster_id == other.cluster_id
+        return is_lower and (self.cluster_id, self.lineage_id) == (other.cluster_id, other.lineage_id)
 
 
 class LinkRates(Message, frozen=True):

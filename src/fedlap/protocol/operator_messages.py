@@ -172,6 +172,10 @@ class Resignation(msgspec.Struct, frozen=True):
     age_seconds: float = 0.0
 
 
+ConflictReason = Literal["minority", "other_lineage", "lost_record"]
+"""Too few disks hold the data; a majority holds another history; or no disk has an intact record."""
+
+
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     node_id: str
     role: Literal["recovering", "follower", "leader"]
@@ -189,7 +193,9 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     resignation: Resignation | None = None
     """The replica's latest resignation, if it is recent."""
     restore_conflict_ids: tuple[str, ...] = ()
-    """Replicas that halt recovery: they hold a record as late as a restored backup, but are no majority."""
+    """Replicas that halt this one's recovery: their data may be the latest, but belongs to no majority."""
+    conflict_reason: ConflictReason | None = None
+    lineage_id: str = ""
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):

@@ -4,12 +4,13 @@ import asyncio
 import logging
 from collections.abc import Callable, Collection
 
+from msgspec.structs import replace
+
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.replication.messages import Accept, Heartbeat, Prefetch, Prepare, Record, ReplicaState, Request
 from fedlap.replication.quorum import Broadcaster, DeferralRule, Replies, open_broadcaster, try_request
-from fedlap.replication.recovery import find_highest_record
 from fedlap.replication.replica import Replica
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
@@ -37,11 +38,20 @@ class LeadershipLostError(UnavailableError):
     """The epoch has ended. A write that raised this may still be committed by the next leader."""
 
 
+def _find_highest_record(replica: Replica, replies: Replies) -> tuple[Record, str]:
+    """Return the record with the highest position among `replica` and `replies`, and who holds it."""
+    records = [(replica.record, replica.membership.own_id)]
+    records += [(reply.record, peer_id) for peer_id, reply in replies.items()]
+    return max(records, key=lambda entry: entry[0].position)
+
+
 class Leadership:
     def __init__(
         self, replica: Replica, broadcaster: Broadcaster, epoch: int, observe_commit: Callable[[float], None]
     ) -> None:
         self.epoch = epoch
+        self.lineage = replace(replica.record.lineage, is_provisional=False)
+        """`epoch` is unique only within it."""
         self.payload: bytes | None = None
         """The latest committed state."""
         self.is_active = False
@@ -76,7 +86,12 @@ class Leadership:
             start_time = asyncio.get_running_loop().time()
             index = self._replica.record.index + 1
             record = Record(
-                self.epoch, index, tuple(sorted(set(blobs))), payload, tuple(sorted(set(indexes)))
+                self.epoch,
+                index,
+                tuple(sorted(set(blobs))),
+                payload,
+                tuple(sorted(set(indexes))),
+                self.lineage,
             )
             try:
                 added_bytes = await self._replica.measure_added_blobs(record)
@@ -92,6 +107,11 @@ class Leadership:
                     self._check_not_lost()
                 raise
             self._observe_commit(asyncio.get_running_loop().time() - start_time)
+
+    async def save_commit(self) -> None:
+        """Note on this disk that the latest write is committed, so that a backup of it alone includes it."""
+        for save_commit in self._replica.commit_savers:
+            await run_until_first_exit(save_commit(), self.wait_until_lost())
 
     async def confirm(self) -> None:
         """Return once a majority has shown that no later epoch had committed anything before this call.
@@ -155,10 +175,11 @@ class Leadership:
         )
 
     async def _take_over(self) -> None:
-        await self._replica.handle_request(Prepare(self.epoch))
-        promises = await self._collect_majority(Prepare(self.epoch), lambda reply: True)
-        highest, holder_id = find_highest_record(self._replica, promises)
-        record = Record(self.epoch, highest.index + 1, highest.blobs, highest.payload, highest.indexes)
+        request = Prepare(self.epoch, self.lineage.id)
+        await self._replica.handle_request(request)
+        promises = await self._collect_majority(request, lambda reply: True)
+        highest, holder_id = _find_highest_record(self._replica, promises)
+        record = replace(highest, epoch=self.epoch, index=highest.index + 1, lineage=self.lineage)
         await self._store_locally(record, holder_id)
         await self._store_on_majority(record)
         logger.info("leading epoch %d from record %s", self.epoch, highest.position)
@@ -198,7 +219,7 @@ class Leadership:
         replies = await self._collect_majority(Accept(record), is_applied, is_deferred)
         self._preferred_ids = [peer_id for peer_id, reply in replies.items() if is_applied(reply)]
         self.payload, self._committed_index = record.payload, record.index
-        self._replica.observe_commit(record.position)
+        self._replica.observe_commit(self.lineage.id, record.position)
 
     async def _collect_majority(
         self,
@@ -206,7 +227,14 @@ class Leadership:
         is_applied: Callable[[ReplicaState], bool],
         is_deferred: DeferralRule | None = None,
     ) -> Replies:
-        def is_sufficient(replies: Replies) -> bool:
+        def select_members(replies: Replies) -> Replies:
+            """A replica refuses requests of another lineage, but may change its own while it answers."""
+            return {
+                peer_id: reply for peer_id, reply in replies.items() if reply.lineage_id == self.lineage.id
+            }
+
+        def is_sufficient(all_replies: Replies) -> bool:
+            replies = select_members(all_replies)
             for reply in replies.values():
                 self._observe_promise(reply.promised_epoch)
             self._check_not_lost()
@@ -217,9 +245,10 @@ class Leadership:
             return applied_count >= self._required_peer_count
 
         # The local replica is alive throughout, so a single acknowledgement is simultaneous with it.
-        return await self._broadcaster.collect_replies(
+        replies = await self._broadcaster.collect_replies(
             request, is_sufficient, needs_confirmation=self._required_peer_count > 1, is_deferred=is_deferred
         )
+        return select_members(replies)
 
     async def _send_heartbeats(self, peer_id: str) -> None:
         def is_confirmation_requested() -> bool:
@@ -227,7 +256,7 @@ class Leadership:
 
         while True:
             sent_count = self._confirmation_count
-            heartbeat = Heartbeat(self.epoch, self.timeout_seconds, self._committed_index)
+            heartbeat = Heartbeat(self.epoch, self.lineage.id, self.timeout_seconds, self._committed_index)
             reply = await try_request(self._replica.network, peer_id, heartbeat)
             if reply is not None and reply.is_recovered:
                 self._silent_counts[peer_id] = 0

@@ -1,15 +1,36 @@
 """The replicated record, and the messages between replicas."""
 
+from typing import Literal
+
 from fedlap.protocol.encoding import Count, Digest, Message, Seconds
 from fedlap.replication.storage.blob_graph import Links
 
-# Version 1 had no index blobs. A replica that ignored them would acknowledge a record without its history.
-REPLICA_PATH = "/node/v2/replica"  # POST Envelope -> ReplicaState
+# Version 1 had no index blobs, and version 2 no lineages. A replica that ignored either would lose data.
+REPLICA_PATH = "/node/v3/replica"  # POST Envelope -> ReplicaState
 ETCD_GENERATION_PATH = "/node/v1/etcd-generation"  # POST EtcdGeneration -> EtcdGeneration
 
 
+class Fork(Message, frozen=True):
+    """The records of the lineage `lineage_id`, up to `position`."""
+
+    lineage_id: str
+    position: tuple[Count, Count]
+
+
+class Lineage(Message, frozen=True):
+    """One history of records. Epochs and positions are comparable only within it."""
+
+    id: str = ""
+    """Random. It is empty in records of releases before 0.4.0."""
+    origin: Literal["start", "restore", "upgrade"] = "start"
+    forks: tuple[Fork, ...] = ()
+    """The histories that this one continues, the oldest first."""
+    is_provisional: bool = False
+    """No leader has written a record of this lineage yet."""
+
+
 class Record(Message, frozen=True):
-    """The whole service state. A record replaces every record with a lower position."""
+    """The whole service state. A record replaces every record of its lineage with a lower position."""
 
     epoch: Count
     index: Count
@@ -17,8 +38,7 @@ class Record(Message, frozen=True):
     payload: bytes | None
     indexes: tuple[Digest, ...] = ()
     """Index blobs. Whatever they reference, transitively, is live like `blobs`."""
-    restore_epoch: Count = 0
-    """Set in a record from a backup: an epoch above all those of the cluster that was lost."""
+    lineage: Lineage = Lineage()
 
     @property
     def links(self) -> Links:
@@ -36,12 +56,15 @@ class Query(Message, frozen=True, tag="query"):
     """Read the replica's state. A recovering replica answers from its disk."""
 
     includes_record: bool = False
+    blobs: tuple[Digest, ...] = ()
+    """Asks for `has_unreferenced_blob`."""
 
 
 class Prepare(Message, frozen=True, tag="prepare"):
     """Promise durably to refuse epochs below `epoch`, and return the record."""
 
     epoch: Count
+    lineage_id: str
 
 
 class Accept(Message, frozen=True, tag="accept"):
@@ -59,6 +82,7 @@ class Prefetch(Message, frozen=True, tag="prefetch"):
 
 class Heartbeat(Message, frozen=True, tag="heartbeat"):
     epoch: Count
+    lineage_id: str
     timeout_seconds: Seconds = 0.0
     """Silence that followers tolerate from this leader, if longer than their own minimum."""
     committed_index: Count = 0
@@ -89,7 +113,10 @@ class ReplicaState(Message, frozen=True):
 
     incarnation: str
     """Changes whenever the replica may have forgotten an acknowledgement."""
+    start_id: str
+    """Random for each process."""
     is_recovered: bool
+    lineage_id: str
     promised_epoch: Count
     position: tuple[Count, Count]
     leader_epoch: Count | None
@@ -99,6 +126,10 @@ class ReplicaState(Message, frozen=True):
     disk_stall_seconds: Seconds = 0.0
     cannot_download: bool = False
     """The latest request to the leader of `leader_epoch`, or download from it, failed."""
+    committed_position: tuple[Count, Count] = (0, 0)
+    """Of the latest record of `lineage_id` that the replica knows to be committed."""
+    has_unreferenced_blob: bool = False
+    """One of the Query's `blobs` is not live in the replica's record."""
 
 
 class EtcdGeneration(Message, frozen=True):

@@ -10,13 +10,16 @@ from prometheus_client import CollectorRegistry
 
 from fedlap.protocol.errors import FedlapError, IntegrityError, NotFoundError, UnavailableError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
-from fedlap.replication.messages import REPLICA_PATH, Envelope, ReplicaState, Request
-from fedlap.runtime.node import NodeContext
+from fedlap.replication.messages import REPLICA_PATH, Envelope, Query, ReplicaState, Request
+from fedlap.runtime.config import NodeConfig, PeerConfig
+from fedlap.runtime.node import NodeContext, create_node_client
+from fedlap.security.files import load_node_credentials
 from fedlap.storage.blobs import BlobStore, BlobWriter
 from fedlap.transport.access import protect_route
 from fedlap.transport.server import create_server_context, serve_https
 
 _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
+_QUERY_TIMEOUT_SECONDS = 3.0
 _STALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=3.0, sock_read=5.0)
 
 
@@ -34,6 +37,22 @@ def serve_peers(
         config.thread_count,
         CollectorRegistry(),
     )
+
+
+async def query_replicas(config: NodeConfig) -> dict[str, ReplicaState]:
+    """Return the states of the replicas that answer, to a process on the host of the node of `config`."""
+    states = {}
+
+    async def query_replica(peer: PeerConfig) -> None:
+        url, envelope = peer.replication_url + REPLICA_PATH, Envelope(Query())
+        with contextlib.suppress(FedlapError):
+            states[peer.node_id] = await http.request_json(
+                "POST", url, envelope, ReplicaState, timeout_seconds=_QUERY_TIMEOUT_SECONDS
+            )
+
+    async with create_node_client(config, load_node_credentials(config.credentials_path)) as http:
+        await asyncio.gather(*map(query_replica, config.coordinators))
+    return states
 
 
 class HttpNetwork:

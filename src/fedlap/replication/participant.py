@@ -11,9 +11,9 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
 from fedlap.replication.environment import Election
 from fedlap.replication.leadership import Leadership
-from fedlap.replication.messages import Query, Resign
+from fedlap.replication.messages import Query, ReplicaState, Resign
 from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
-from fedlap.replication.recovery import FIRST_PROMISE, backfill_blobs, recover_replica
+from fedlap.replication.recovery import backfill_blobs, recover_replica
 from fedlap.replication.replica import Replica
 from fedlap.runtime.tasks import run_until_first_exit
 
@@ -35,9 +35,10 @@ logger = logging.getLogger(__name__)
 
 
 def create_fresh_epoch() -> int:
-    """Return an epoch above those of an earlier cluster whose disks are lost, which clients may have seen.
+    """Return the Unix time in milliseconds, at which the epochs of a lineage start.
 
-    It is the Unix time in milliseconds: no cluster uses up epochs at that rate.
+    Clients that ignore `lineage_id` then follow a restored cluster if the clocks are right. Nothing else
+    compares the epochs of two lineages.
     """
     return int(time.time() * 1000)
 
@@ -100,7 +101,9 @@ class Participant:
             else (),
             disk_stall_seconds=round(replica.disk_stall_seconds, 1),
             resignation=self._get_recent_resignation(),
-            restore_conflict_ids=replica.restore_conflict_ids,
+            restore_conflict_ids=replica.conflict.holder_ids if replica.conflict else (),
+            conflict_reason=replica.conflict.reason if replica.conflict else None,
+            lineage_id=replica.record.lineage.id,
         )
 
     def _get_recent_resignation(self) -> Resignation | None:
@@ -198,7 +201,7 @@ class Participant:
         return None if reply.leader_epoch == epoch else f"its leader_epoch is {reply.leader_epoch}"
 
     async def _repeat_campaigns(self) -> None:
-        while True:
+        while self.replica.is_recovered:
             await self.replica.changes.wait_until(lambda: self.replica.leader_epoch is None)
             if self._membership.peer_ids and self._get_recent_resignation() is not None:
                 await asyncio.sleep(CAMPAIGN_DELAY_SECONDS)
@@ -214,20 +217,39 @@ class Participant:
     async def _run_campaign(self, broadcaster: Broadcaster) -> bool:
         """Start an epoch if a majority has no leader and the lease is free. Return whether one started."""
 
-        def is_decided(replies: Replies) -> bool:
-            vote_count = 1 + sum(
-                reply.is_recovered and reply.leader_epoch is None for reply in replies.values()
+        lineage, majority_count = self.replica.record.lineage, self._membership.majority_count
+
+        def list_voters(replies: Replies) -> list[ReplicaState]:
+            return [
+                reply
+                for reply in replies.values()
+                if reply.lineage_id == lineage.id and reply.leader_epoch is None
+            ]
+
+        def is_lineage_abandoned(replies: Replies) -> bool:
+            foreign_count = sum(
+                reply.is_recovered and reply.lineage_id != lineage.id for reply in replies.values()
             )
-            return self.replica.leader_epoch is not None or vote_count >= self._membership.majority_count
+            return len(self._membership.node_ids) - foreign_count < majority_count
+
+        def is_decided(replies: Replies) -> bool:
+            vote_count = 1 + sum(reply.is_recovered for reply in list_voters(replies))
+            return (
+                self.replica.leader_epoch is not None
+                or vote_count >= majority_count
+                or is_lineage_abandoned(replies)
+            )
 
         # This pre-vote changes no state, so a node that was cut off cannot depose a working leader.
         replies = await broadcaster.collect_replies(Query(), is_decided, needs_confirmation=False)
+        if is_lineage_abandoned(replies):
+            await self.replica.restart_recovery(f"too few replicas are left in lineage {lineage.id}")
+            return False
         highest_epoch = max(
-            [self.replica.promised_epoch]
-            + [reply.promised_epoch for reply in replies.values() if reply.leader_epoch is None]
+            [self.replica.promised_epoch, *(reply.promised_epoch for reply in list_voters(replies))]
         )
         epoch = self._membership.choose_epoch(
-            highest_epoch if highest_epoch > FIRST_PROMISE else create_fresh_epoch()
+            max(highest_epoch, create_fresh_epoch()) if lineage.is_provisional else highest_epoch
         )
         if self.replica.leader_epoch is not None or not await self._acquire_lease(epoch, highest_epoch):
             return False

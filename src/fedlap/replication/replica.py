@@ -3,11 +3,12 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from contextlib import suppress
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Disk, Membership, Network
+from fedlap.replication.lineage import Conflict
 from fedlap.replication.messages import (
     EMPTY_RECORD,
     Accept,
@@ -42,11 +43,14 @@ class Replica:
         self.committed_record = EMPTY_RECORD
         """The latest record that this process has stored and knows to be committed."""
         self.disk_stall_seconds = 0.0
-        self.restore_conflict_ids: tuple[str, ...] = ()
+        self.conflict: Conflict | None = None
+        """Why recovery is halted."""
+        self.start_id = secrets.token_hex(8)
         self.live_blobs = BlobGraph()
         self.missing_blobs: set[str] = set()
         """Live blobs that are absent from the disk."""
         self.change_observers: list[Callable[[GraphChange], None]] = []
+        self.commit_savers: list[Callable[[], Coroutine[None, None, None]]] = []
         self.leader_epoch: int | None = None
         self.unreachable_epoch: int | None = None
         """The epoch whose leader did not answer this replica's latest request."""
@@ -62,7 +66,7 @@ class Replica:
 
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
-        self.promised_epoch = max(promised_epoch, self.record.epoch, self.record.restore_epoch)
+        self.promised_epoch = max(promised_epoch, self.record.epoch)
         await self.recheck_blobs(())
         self._incarnation = secrets.token_hex(8)
 
@@ -72,21 +76,27 @@ class Replica:
             isinstance(request, Prepare | Accept | Prefetch) and not self.is_recovered
         ):
             raise UnavailableError(f"{self.membership.own_id} is recovering")
-        includes_record = False
+        includes_record, queried_blobs = False, tuple[str, ...]()
         try:
             match request:
                 case Query():
-                    includes_record = request.includes_record
-                case Prepare(epoch):
+                    includes_record, queried_blobs = request.includes_record, request.blobs
+                case Prepare(epoch, lineage_id):
+                    self._require_lineage(lineage_id)
                     includes_record = True
                     self._observe_leader(epoch)
                     await self.store_promise(epoch)
-                case Accept(record) if record.epoch >= self.promised_epoch:
-                    await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
+                case Accept(record):
+                    self._require_lineage(record.lineage.id)
+                    if record.epoch >= self.promised_epoch:
+                        await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
                 case Prefetch(epoch, blobs):
                     await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
-                case Heartbeat(epoch, timeout_seconds, committed_index):
-                    self.observe_commit((epoch, committed_index))
+                case Heartbeat(epoch, lineage_id, timeout_seconds, committed_index):
+                    # A recovering replica still learns which node leads, and refers callers to it.
+                    if self.is_recovered:
+                        self._require_lineage(lineage_id)
+                    self.observe_commit(lineage_id, (epoch, committed_index))
                     self._observe_leader(epoch)
                     self.leader_timeout_seconds = timeout_seconds
                 case Resign(epoch):
@@ -95,16 +105,25 @@ class Replica:
                     await asyncio.shield(self.verify_blob(digest))
         except OSError as error:
             raise UnavailableError(f"{self.membership.own_id} cannot write to its disk: {error}") from error
+        lineage_id, committed = self.record.lineage.id, self.committed_record
         return ReplicaState(
             self._incarnation,
+            self.start_id,
             self.is_recovered,
+            lineage_id,
             self.promised_epoch,
             self.record.position,
             self.leader_epoch,
             self.record if includes_record else EMPTY_RECORD,
             self.disk_stall_seconds,
             self._is_leader_unreachable(),
+            (committed if committed.lineage.id == lineage_id else EMPTY_RECORD).position,
+            any(digest not in self.live_blobs for digest in queried_blobs),
         )
+
+    def _require_lineage(self, lineage_id: str) -> None:
+        if lineage_id != (own_id := self.record.lineage.id):
+            raise UnavailableError(f"{self.membership.own_id} is in lineage {own_id}, not in {lineage_id}")
 
     def _is_leader_unreachable(self) -> bool:
         return self.leader_epoch is not None and (
@@ -112,10 +131,10 @@ class Replica:
             or self.membership.get_epoch_owner(self.leader_epoch) in self.fetcher.failed_peer_ids
         )
 
-    def observe_commit(self, position: tuple[int, int]) -> None:
+    def observe_commit(self, lineage_id: str, position: tuple[int, int]) -> None:
         """Note that the record at `position` is committed, and so is every earlier one of its epoch."""
         is_committed = self.record.epoch == position[0] and self.record.position <= position
-        if is_committed and self.committed_record is not self.record:
+        if is_committed and lineage_id == self.record.lineage.id and self.committed_record is not self.record:
             self.committed_record = self.record
             self.changes.notify()
 
@@ -153,14 +172,21 @@ class Replica:
 
         await self.run_exclusively(write_promise)
 
-    async def store_record(self, record: Record, source_id: str) -> None:
+    async def store_record(self, record: Record, source_id: str, *, is_recovery: bool = False) -> None:
         """Make `record` durable after its blobs, unless it is superseded or fenced by then.
 
-        Recovery is not fenced: it copies a record that is older than the promise which it copied.
+        Recovery is not fenced: it copies a record that is older than the promise which it copied. Only
+        recovery changes the lineage.
         """
-        if record.position < self.record.position:
+
+        def is_newer() -> bool:
+            if record.lineage.id != self.record.lineage.id:
+                return is_recovery
+            return record.position > self.record.position
+
+        if not is_newer():
             return
-        incarnation, is_fenced = self._incarnation, self.is_recovered
+        incarnation = self._incarnation
         change = await self._plan_change(record, source_id)
         self._incoming_blobs = change.added
         if change.added:
@@ -168,9 +194,9 @@ class Replica:
         lost_blobs = await self.fetcher.fetch_blobs(await self._find_missing_blobs(change), source_id)
 
         async def write_record() -> None:
-            if record.position <= self.record.position or incarnation != self._incarnation:
+            if not is_newer() or incarnation != self._incarnation:
                 return
-            if is_fenced and record.epoch < self.promised_epoch:
+            if not is_recovery and record.epoch < self.promised_epoch:
                 return
             change = await self._plan_change(record)
             missing_blobs = await self._find_missing_blobs(change)
@@ -179,7 +205,7 @@ class Replica:
                 raise UnavailableError(f"{self.membership.own_id} cannot obtain blob {min(absent_blobs)}")
             await self._disk.write_record(record)
             # A leader starts a write only after its previous one is committed.
-            self.observe_commit((record.epoch, record.index - 1))
+            self.observe_commit(record.lineage.id, (record.epoch, record.index - 1))
             self.record = record
             self.promised_epoch = max(self.promised_epoch, record.epoch)
             self._apply_change(change, missing_blobs)
@@ -266,5 +292,15 @@ class Replica:
                 self.live_blobs = BlobGraph()
                 self.missing_blobs = set()
                 self._incarnation = secrets.token_hex(8)
+
+        await self.run_exclusively(reset_state)
+
+    async def restart_recovery(self, reason: str) -> None:
+        """Continue as a new incarnation with the same disk."""
+
+        async def reset_state() -> None:
+            logger.warning("recovering again: %s", reason)
+            self.is_recovered = False
+            self._incarnation = secrets.token_hex(8)
 
         await self.run_exclusively(reset_state)

@@ -23,6 +23,7 @@ from fedlap.replication.network import HttpNetwork, serve_peers
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME
+from fedlap.replication.storage.commit_file import CommitFile
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.replication.storage.garbage import GarbageCollector
 from fedlap.replication.storage.scrub import Scrubber
@@ -36,7 +37,6 @@ __all__ = ["Leadership", "LeadershipLostError", "ReplicationService"]
 
 MAX_REQUEST_SIZE_BYTES = 64 * 2**20
 COMMIT_BUCKETS_SECONDS = (0.005, 0.02, 0.1, 0.5, 2.0, 10.0, 60.0)
-_COMMIT_SAVE_INTERVAL_SECONDS = 0.1
 _HANDOVER_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
@@ -60,12 +60,15 @@ class ReplicationService:
             web.get(NODE_BLOB_PATH, self._send_blob, roles=readers),
         ]
         membership = Membership(tuple(peer.node_id for peer in config.coordinators), config.node_id)
-        disk = FileDisk(config.data_directory, self.blobs, has_peers=bool(membership.peer_ids))
+        disk = FileDisk(
+            config.data_directory, self.blobs, has_peers=bool(membership.peer_ids), role=config.role
+        )
         self._network = HttpNetwork(node, self.blobs)
-        self._disk = disk
         self._replica = Replica(membership, disk, self._network)
         self._garbage = GarbageCollector(self._replica, self.blobs)
         self._scrubber = Scrubber(self._replica, disk, self.blobs)
+        self._commit_file = CommitFile(self._replica, disk, config.data_directory)
+        self._replica.commit_savers.append(self._commit_file.save_commit)
         self._election, self._etcd_member = _create_election(node)
         commit_seconds = Histogram(
             f"{PREFIX}commit_seconds",
@@ -83,7 +86,10 @@ class ReplicationService:
         try:
             async with serve_peers(self._node, self.routes):
                 await run_until_first_exit(
-                    self._participant.run(), self._garbage.run(), self._scrubber.run(), self._save_commits()
+                    self._participant.run(),
+                    self._garbage.run(),
+                    self._scrubber.run(),
+                    self._commit_file.run(),
                 )
         finally:
             for task in member_tasks:
@@ -135,24 +141,6 @@ class ReplicationService:
         if await self._replica.fetcher.fetch_blobs([digest], self._replica.membership.own_id):
             raise NotFoundError(f"no coordinator has an intact copy of blob {digest}")
         await self._replica.recheck_blobs([digest])
-
-    async def _save_commits(self) -> None:
-        """Keep committed.json current. A single replica needs none: its durable record is committed."""
-        saved_record = self._replica.committed_record
-
-        def is_outdated() -> bool:
-            return (
-                bool(self._replica.membership.peer_ids) and self._replica.committed_record is not saved_record
-            )
-
-        while True:
-            await self._replica.changes.wait_until(is_outdated)
-            try:
-                await self._disk.write_committed_record(record := self._replica.committed_record)
-                saved_record = record
-            except OSError as error:
-                logger.debug("saving the committed record failed and is retried: %s", error)
-            await asyncio.sleep(_COMMIT_SAVE_INTERVAL_SECONDS)
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         envelope = await read_message(request, Envelope, max_size_bytes=MAX_REQUEST_SIZE_BYTES)

@@ -1,5 +1,6 @@
 """The formats of record.json, committed.json and promise.json. Every call blocks."""
 
+import errno
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -7,7 +8,8 @@ import msgspec
 
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
-from fedlap.replication.messages import EMPTY_RECORD, Record
+from fedlap.replication.lineage import create_restored_lineage
+from fedlap.replication.messages import EMPTY_RECORD, Lineage, Record
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
 RECORD_FILE_NAME = "record.json"
@@ -15,10 +17,11 @@ COMMITTED_FILE_NAME = "committed.json"
 """The latest record that the replica knows to be committed. Only backups read it."""
 BLOB_DIRECTORY_NAME = "blobs"
 PROMISE_FILE_NAME = "promise.json"
+_FORMAT_1_RESTORE_POSITION = (0, 1)
 
 
 class _PromiseFile(msgspec.Struct, kw_only=True):
-    format_version: Literal[1, 2] = 1
+    format_version: Literal[1, 2, 3] = 1
     checksum: str = ""
     """SHA-256 of the file's JSON with this field empty."""
     epoch: int
@@ -29,8 +32,11 @@ class _RecordFile(_PromiseFile, kw_only=True):
     blobs: tuple[str, ...]
     payload: bytes | None
     indexes: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    """Absent in format 1, like `restore_epoch`."""
+    """Absent in format 1."""
     restore_epoch: int | msgspec.UnsetType = msgspec.UNSET
+    """Only in format 2, where it is positive between a restore and the first takeover."""
+    lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
+    """From format 3."""
 
 
 _FileT = TypeVar("_FileT", bound=_PromiseFile)
@@ -41,18 +47,16 @@ def read_record(data_directory: Path, file_name: str = RECORD_FILE_NAME) -> Reco
     content = _read_file(data_directory / file_name, _RecordFile)
     if content is None:
         return EMPTY_RECORD
-    return Record(
-        content.epoch,
-        content.index,
-        content.blobs,
-        content.payload,
-        content.indexes or (),
-        content.restore_epoch or 0,
-    )
+    record = Record(content.epoch, content.index, content.blobs, content.payload, content.indexes or ())
+    if isinstance(content.lineage, Lineage):
+        return msgspec.structs.replace(record, lineage=content.lineage)
+    if content.restore_epoch or record.position == _FORMAT_1_RESTORE_POSITION:
+        return msgspec.structs.replace(record, lineage=create_restored_lineage(record))
+    return record
 
 
 def write_record(data_directory: Path, record: Record, file_name: str = RECORD_FILE_NAME) -> None:
-    content = _RecordFile(format_version=2, **msgspec.structs.asdict(record))
+    content = _RecordFile(format_version=3, **msgspec.structs.asdict(record))
     _write_file(data_directory / file_name, content)
 
 
@@ -80,6 +84,11 @@ def _read_file(path: Path, file_type: type[_FileT]) -> _FileT | None:
         content = decode_message(path.read_bytes(), file_type)
     except FileNotFoundError:
         return None
+    except OSError as error:
+        # A file system with checksums reports corruption as EIO.
+        if error.errno != errno.EIO:
+            raise
+        raise IntegrityError(f"{path} is corrupt: {error}") from error
     except InvalidInputError as error:
         raise IntegrityError(f"{path} is corrupt: {error}") from error
     if content.checksum != _compute_checksum(content):

@@ -50,12 +50,7 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     profile = load_access_profile(profile_path) if profile_path.exists() else None
     key_holders = KeyHolderClient(profile, credentials.sample_key)
     with lock_data_directory(config):
-        async with (
-            HttpClient(
-                create_client_context(config.ca_path.read_text()), _create_token_source(credentials)
-            ) as http,
-            contextlib.aclosing(key_holders),
-        ):
+        async with create_node_client(config, credentials) as http, contextlib.aclosing(key_holders):
             yield NodeContext(
                 config,
                 credentials,
@@ -64,6 +59,10 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
                 key_holders,
                 _create_registry(config, credentials),
             )
+
+
+def create_node_client(config: NodeConfig, credentials: NodeCredentials) -> HttpClient:
+    return HttpClient(create_client_context(config.ca_path.read_text()), _create_token_source(credentials))
 
 
 def lock_data_directory(config: NodeConfig) -> IO[str]:

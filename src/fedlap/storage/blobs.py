@@ -100,15 +100,19 @@ class BlobWriter:
 
 
 class BlobStore:
-    """A directory of blobs. `is_durable=False` skips fsync, for caches that can be fetched again."""
+    """A directory of blobs. `is_durable=False` skips fsync, for caches that can be fetched again.
 
-    def __init__(self, directory: Path, *, is_durable: bool = True) -> None:
+    `is_read_only=True` opens the store of another process, whose partial files it must not delete.
+    """
+
+    def __init__(self, directory: Path, *, is_durable: bool = True, is_read_only: bool = False) -> None:
         self.directory = directory
         self._is_durable = is_durable
         self.unsynced_digests: set[str] = set()
         """Blobs of this process that may be visible although their directory entry is not durable."""
-        create_directory_durably(directory)
-        self._delete_abandoned_files()
+        if not is_read_only:
+            create_directory_durably(directory)
+            self._delete_abandoned_files()
 
     def get_path(self, digest: str) -> Path:
         if not _DIGEST_PATTERN.fullmatch(digest):

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedlap.coordinator.state.encoding import StateCodec, is_format_1
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol.errors import IntegrityError
@@ -53,5 +55,5 @@ def upgrade_record(data_directory: Path) -> None:
     if record.payload and is_format_1(record.payload):
         store = BlobStore(data_directory / state_files.BLOB_DIRECTORY_NAME)
         upgraded = create_record(record.position, read_state(record, store), store, lambda digest: False)
-        state_files.write_record(data_directory, upgraded)
+        state_files.write_record(data_directory, replace(upgraded, lineage=record.lineage))
         logger.info("upgraded record %s to format 2", record.position)

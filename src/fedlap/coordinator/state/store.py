@@ -18,6 +18,11 @@ from fedlap.runtime.signals import ChangeSignal
 logger = logging.getLogger(__name__)
 
 
+def _get_latest_version(state: ServiceState) -> tuple[str, int] | None:
+    job = state.get_current_job()
+    return None if job is None else (job.job_id, job.latest_version)
+
+
 class StateStore:
     """Serialises transitions. `state` only ever holds what is durable on a majority."""
 
@@ -27,6 +32,7 @@ class StateStore:
         self._blobs = blobs
         self._lock = asyncio.Lock()
         self.epoch = leadership.epoch
+        self.lineage_id = leadership.lineage.id
         self.state = state
         self._sequence = 1
         self.changed = ChangeSignal()
@@ -34,7 +40,7 @@ class StateStore:
 
     @property
     def position(self) -> RecordPosition:
-        return RecordPosition(self.epoch, self._sequence, self.state.cluster_id)
+        return RecordPosition(self.epoch, self._sequence, self.state.cluster_id, self.lineage_id)
 
     def set_leader_timeout(self, timeout_seconds: float) -> None:
         self._leadership.timeout_seconds = timeout_seconds
@@ -72,6 +78,8 @@ class StateStore:
             encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)
             await asyncio.gather(*map(self._blobs.write_blob, encoded.new_indexes))
             await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
+            if _get_latest_version(state) != _get_latest_version(self.state):
+                await self._leadership.save_commit()
             self._blobs.revocations.follow_log(state.revocations)
             for entry in state.audit_log[len(self.state.audit_log) :]:
                 logger.info("audit", extra=msgspec.to_builtins(entry))

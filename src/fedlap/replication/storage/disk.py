@@ -6,7 +6,6 @@ import functools
 import logging
 import os
 import threading
-import time
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -25,20 +24,27 @@ ResultT = TypeVar("ResultT")
 
 _MAX_SEPARATE_LOOKUPS = 4096
 _PROBE_FILE_NAME = "probe"
+_LOST_RECORD_FIXES = {
+    "coordinator": "move its data directory away, and restore a backup",
+    "key_holder": "never start a key holder from a copy of its data. Move its data directory away, start it "
+    "empty, repeat its revocations, cancel the running job, and submit another --from it",
+}
 
 logger = logging.getLogger(__name__)
 
 
 class FileDisk:
-    def __init__(self, data_directory: Path, blobs: BlobStore, *, has_peers: bool) -> None:
+    def __init__(
+        self, data_directory: Path, blobs: BlobStore, *, has_peers: bool, role: str = "coordinator"
+    ) -> None:
         self.corrupt_file_count = 0
-        self.start_time_ns = time.time_ns()
-        """This process hashed every newer blob while writing it."""
-        self._verified_blobs: set[str] = set()
+        self.inherited_blobs: set[str] = set()
+        """Blobs of an earlier process that this one has not hashed. It hashed the others while writing."""
         self._verification_lock = threading.Lock()
         self._directory = data_directory
         self._blobs = blobs
         self._has_peers = has_peers
+        self._role = role
         # A commit must not queue behind block-sized work in the default executor.
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
 
@@ -46,12 +52,13 @@ class FileDisk:
         # A process that died between a rename and the directory's fsync left a file that is not durable yet.
         for directory in (self._directory, self._blobs.directory):
             await self._run_blocking(functools.partial(sync_directory, directory))
+        self.inherited_blobs = await self._run_blocking(self._blobs.list_digests)
         promised_epoch = await self._read_file(state_files.read_promise)
         record = await self._read_file(state_files.read_record)
         if record is None and not self._has_peers:
             raise IntegrityError(
-                f"{self._directory / state_files.RECORD_FILE_NAME} is corrupt and this coordinator has no "
-                "peer to recover from: restore a backup"
+                f"{self._directory / state_files.RECORD_FILE_NAME} is corrupt and this node has no peer to "
+                f"recover from: {_LOST_RECORD_FIXES[self._role]}"
             )
         return promised_epoch or 0, record or EMPTY_RECORD
 
@@ -72,12 +79,6 @@ class FileDisk:
                 os.close(descriptor)
 
         await self._run_blocking(write_and_sync)
-
-    async def write_committed_record(self, record: Record) -> None:
-        # Not in the executor of the commits, which it would delay.
-        await asyncio.to_thread(
-            state_files.write_record, self._directory, record, state_files.COMMITTED_FILE_NAME
-        )
 
     async def repair_state(self, promised_epoch: int, record: Record) -> None:
         """Rewrite the files that no longer hold these values."""
@@ -122,11 +123,9 @@ class FileDisk:
     async def verify_inherited_blobs(self, digests: Collection[str]) -> None:
         def verify_blobs() -> None:
             for digest in digests:
-                with self._verification_lock, suppress(FileNotFoundError):
-                    is_inherited = self._blobs.get_path(digest).stat().st_ctime_ns < self.start_time_ns
-                    if is_inherited and digest not in self._verified_blobs:
+                with self._verification_lock:
+                    if digest in self.inherited_blobs:
                         self._discard_if_corrupt(digest)
-                        self._verified_blobs.add(digest)
 
         await asyncio.to_thread(verify_blobs)
 
@@ -137,23 +136,27 @@ class FileDisk:
         if not self._blobs.has_blob(digest):
             return True
         try:
-            if self._blobs.verify_blob(digest):
-                return False
+            is_intact = self._blobs.verify_blob(digest)
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
-        logger.error("blob %s is corrupt and is deleted", digest)
+            is_intact = False
+        if not is_intact:
+            self.report_corruption(f"blob {digest} is corrupt and is deleted")
+            self._blobs.delete_blob(digest)
+        self.inherited_blobs.discard(digest)
+        return not is_intact
+
+    def report_corruption(self, cause: object) -> None:
+        logger.error("%s", cause)
         self.corrupt_file_count += 1
-        self._blobs.delete_blob(digest)
-        return True
 
     async def _read_file(self, read: Callable[[Path], ResultT]) -> ResultT | None:
         """Return None if the file is corrupt."""
         try:
             return await self._run_blocking(lambda: read(self._directory))
         except IntegrityError as error:
-            logger.error("%s", error)
-            self.corrupt_file_count += 1
+            self.report_corruption(error)
             return None
 
     async def _run_blocking(self, operation: Callable[[], ResultT]) -> ResultT:

@@ -73,7 +73,7 @@ class Scrubber:
         now = time.monotonic()
         current = set()
         for digest, fingerprint in fingerprints.items():
-            if fingerprint[0] > self._disk.start_time_ns:
+            if digest not in self._disk.inherited_blobs:
                 self._verified.setdefault(digest, (fingerprint, now))
             verified_fingerprint, verified_time = self._verified.get(digest, (None, 0.0))
             if verified_fingerprint == fingerprint and now - verified_time < REVERIFY_SECONDS:

@@ -1,0 +1,130 @@
+"""Which history a recovering replica continues, and whose data that may overwrite. No I/O and no clock."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fedlap.protocol.operator_messages import ConflictReason
+from fedlap.replication.messages import EMPTY_RECORD, Fork, Lineage, Record
+
+RESTORED_ID = "restored"
+"""The lineage id between `cluster restore` and the recovery that draws one. It identifies no history."""
+
+Records = Mapping[str, Record]
+"""By node id."""
+
+
+@dataclass(frozen=True)
+class Choice:
+    record: Record
+    holder_id: str
+    """A replica that has the blobs of `record`."""
+    member_ids: tuple[str, ...] = ()
+    """The replicas whose promises bind the lineage of `record`."""
+
+
+@dataclass(frozen=True)
+class Conflict:
+    holder_ids: tuple[str, ...]
+    """The replicas whose data can be neither continued nor overwritten."""
+    reason: ConflictReason = "minority"
+
+
+def list_origins(record: Record) -> tuple[Fork, ...]:
+    """Return how far `record` includes each lineage. A provisional one has added nothing of its own."""
+    lineage = record.lineage
+    return lineage.forks if lineage.is_provisional else (*lineage.forks, Fork(lineage.id, record.position))
+
+
+def create_restored_lineage(backup: Record) -> Lineage:
+    return Lineage(RESTORED_ID, "restore", list_origins(backup), is_provisional=True)
+
+
+def contains_record(record: Record, other: Record) -> bool:
+    """Return whether the history that led to `record` includes all data of `other`."""
+    if not other.payload:
+        return True
+    latest = list_origins(other)[-1]
+    return any(
+        origin.lineage_id == latest.lineage_id and origin.position >= latest.position
+        for origin in list_origins(record)
+    )
+
+
+def is_member(record: Record, lineage: Lineage) -> bool:
+    """An upgrade only names the lineage of an earlier release, so a replica that missed it is a member."""
+    if record == EMPTY_RECORD or record.lineage.id == RESTORED_ID:
+        return False
+    if lineage.origin == "upgrade" and not record.lineage.id:
+        return record.position <= lineage.forks[0].position
+    return record.lineage.id == lineage.id
+
+
+def choose_record(records: Records, own_id: str, majority_count: int, new_id: str) -> Choice | Conflict:
+    """Decide from the `records` of a recovery quorum and of `own_id`. A new lineage gets `new_id`."""
+    if (choice := _find_majority(records, majority_count)) is None:
+        return _found_lineage(records, own_id, new_id)
+    chosen, own = choice.record, records[own_id]
+    if later_ids := _list_later_holders(records, chosen):
+        return Conflict(later_ids)
+    if not (own_id in choice.member_ids or _is_backup_copy(own) or contains_record(chosen, own)):
+        return Conflict((own_id,), "other_lineage")
+    if not chosen.lineage.id:
+        lineage = Lineage(new_id, "upgrade", list_origins(chosen), is_provisional=True)
+        return _replace_lineage(choice, lineage)
+    return choice
+
+
+def _replace_lineage(choice: Choice, lineage: Lineage) -> Choice:
+    return Choice(replace(choice.record, lineage=lineage), choice.holder_id, choice.member_ids)
+
+
+def _find_majority(records: Records, majority_count: int) -> Choice | None:
+    """Return the highest record of the lineage that a majority holds. It includes all of its commits."""
+
+    def rank_holder(node_id: str) -> tuple[object, ...]:
+        record = records[node_id]
+        return bool(record.lineage.id), not record.lineage.is_provisional, record.position, record.lineage.id
+
+    for holder_id in sorted(records, key=rank_holder, reverse=True):
+        record = records[holder_id]
+        member_ids = tuple(node_id for node_id in records if is_member(records[node_id], record.lineage))
+        if holder_id in member_ids and len(member_ids) >= majority_count:
+            return Choice(record, holder_id, member_ids)
+    return None
+
+
+def _list_later_holders(records: Records, chosen: Record) -> tuple[str, ...]:
+    """Return the replicas whose lineage forked above `chosen`, which shows that its majority is outdated."""
+    return tuple(
+        node_id
+        for node_id, record in sorted(records.items())
+        for fork in record.lineage.forks
+        if fork.lineage_id == chosen.lineage.id and fork.position > chosen.position
+    )
+
+
+def _found_lineage(records: Records, own_id: str, new_id: str) -> Choice | Conflict:
+    """Start from the backup that includes all surviving data, or from nothing if there is none.
+
+    A minority of disks cannot show which versions were announced, so it must not continue its jobs.
+    """
+    holders = {node_id: record for node_id, record in sorted(records.items()) if record.payload}
+    if not holders:
+        return _replace_lineage(Choice(EMPTY_RECORD, own_id), Lineage(new_id, is_provisional=True))
+    backups = {node_id: record for node_id, record in holders.items() if _is_backup_copy(record)}
+    for holder_id, backup in backups.items():
+        if all(contains_record(backup, record) for record in holders.values()):
+            return _replace_lineage(Choice(backup, holder_id), replace(backup.lineage, id=new_id))
+    survivor_ids = tuple(
+        node_id
+        for node_id, record in holders.items()
+        if node_id not in backups and not any(contains_record(backup, record) for backup in backups.values())
+    )
+    return Conflict(survivor_ids or tuple(backups))
+
+
+def _is_backup_copy(record: Record) -> bool:
+    """A restore that never had a leader holds nothing that its backup lacks."""
+    return record.lineage.origin == "restore" and record.lineage.is_provisional
