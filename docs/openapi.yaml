@@ -297,14 +297,16 @@ components:
           - {type: 'null'}
           default: null
         stall_timeout_seconds: {type: number, default: 10.0}
+        has_leader: {type: boolean, default: true}
       required: [is_invited]
     RecordPosition:
-      description: The committed record that a reply describes. (epoch, sequence) orders the replies of one cluster.
+      description: The committed record that a reply describes. (epoch, sequence) orders the replies of one lineage.
       type: object
       properties:
         epoch: {type: integer, minimum: 0, maximum: 9007199254740992}
         sequence: {type: integer, minimum: 0, maximum: 9007199254740992}
         cluster_id: {type: string, maxLength: 64, default: ''}
+        lineage_id: {type: string, maxLength: 64, default: ''}
       required: [epoch, sequence]
     JobAnnouncement:
       type: object

@@ -20,8 +20,10 @@ const MAX_SEAL_HOLD_SECONDS = 25;
 
 const getSeconds = () => performance.now() / 1000;
 
-function precedes(position, other) {
-  if (!position || !other || position.cluster_id !== other.cluster_id) return false;
+function isOutdated({ position, has_leader: hasLeader = true }, other) {
+  if (!position || !other) return false;
+  if (position.lineage_id !== other.lineage_id) return !hasLeader;
+  if (position.cluster_id !== other.cluster_id) return false;
   return (position.epoch - other.epoch || position.sequence - other.sequence) < 0;
 }
 
@@ -102,7 +104,7 @@ export class Client extends EventEmitter {
       });
       const job = this.#job;
       const isBehind = job && reply.job?.job_id === job.id && reply.job.latest_version < job.chain.latestVersion;
-      if ((isBehind && !reply.job.is_finished) || precedes(reply.position, this.#position)) {
+      if ((isBehind && !reply.job.is_finished) || isOutdated(reply, this.#position)) {
         throw new RequestError(`${this.#checkInUrl} answered from an outdated record`);
       }
       if (isBehind) [this.#job, reply.job] = [null, null]; // A restore has ended the job.

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fedlap.operations import backup
+from fedlap.operations import backup, backup_source
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobSpec
@@ -15,8 +15,8 @@ SETTINGS = Settings(rounds=3)
 
 
 @pytest.fixture(autouse=True)
-def skip_blocking_wait(monkeypatch):
-    monkeypatch.setattr(backup, "COMMIT_WAIT_SECONDS", -1.0)
+def skip_blocking_calls(monkeypatch):
+    monkeypatch.setattr(backup_source, "fetch_replica_states", lambda config: {})
 
 
 def get_node_directory(cluster, host):

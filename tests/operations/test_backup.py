@@ -9,10 +9,12 @@ from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.log import BlobLog, Log
-from fedlap.replication.messages import EMPTY_RECORD
+from fedlap.replication.messages import EMPTY_RECORD, Fork, Lineage
 from fedlap.replication.state_files import COMMITTED_FILE_NAME, read_record, write_record
 from fedlap.storage.blobs import BlobStore
 from tests.support.cluster import provision_cluster
+
+LINEAGE = Lineage("first")
 
 
 @pytest.fixture
@@ -21,7 +23,7 @@ def nodes(tmp_path):
     return [get_node_directory(tmp_path, f"coordinator-{number}") for number in (1, 2, 3)]
 
 
-def commit_job(node_directory, index):
+def commit_job(node_directory, index, lineage=LINEAGE):
     """Make a running job with two blobs the node's only content, and return the permanent blob's digest."""
     store = BlobStore(node_directory / "data" / "blobs")
     for old_digest in store.list_digests():
@@ -37,7 +39,7 @@ def commit_job(node_directory, index):
     )
     job = replace(job, phase="running", masters={0: store.write_blob(b"master")})
     state = ServiceState(jobs=(job,), current_job_id=job.job_id, revocations=Log(["subject:stolen"]))
-    record = create_record((7, index), state, store, lambda digest: False)
+    record = replace(create_record((7, index), state, store, lambda digest: False), lineage=lineage)
     write_record(node_directory / "data", record)
     write_record(node_directory / "data", record, COMMITTED_FILE_NAME)
     return digest
@@ -49,7 +51,7 @@ def test_restore_keeps_revocations_and_the_position_of_the_backup(tmp_path, node
     state = restore_backup(tmp_path / "backup", nodes[1])
     assert (state.revocations, state.jobs[0].phase) == (Log(["subject:stolen"]), "cancelled")
     record = read_record(nodes[1] / "data")
-    assert record.position == (7, 1) and record.restore_epoch > 7
+    assert record.position == (7, 1) and record.lineage.forks == (Fork(LINEAGE.id, (7, 1)),)
     assert record.blobs == (digest,) and BlobStore(nodes[1] / "data" / "blobs").verify_blob(digest)
     with pytest.raises(ConflictError, match="holds a record"):
         restore_backup(tmp_path / "backup", nodes[0])

@@ -219,7 +219,10 @@ async def test_record_of_a_killed_process_is_made_durable_before_it_is_acknowled
     assert tmp_path.stat().st_ino in synced_inodes
 
 
-@pytest.mark.parametrize("change", [{"index": 3}, {"payload": "AAAA"}, {"blobs": []}, {"format_version": 3}])
+@pytest.mark.parametrize(
+    "change",
+    [{"index": 3}, {"payload": "AAAA"}, {"blobs": []}, {"format_version": 2}, {"lineage": {"id": "other"}}],
+)
 def test_record_file_with_a_changed_field_is_refused(tmp_path, change):
     record = Record(1, 2, ("0" * 64,), b"state")
     state_files.write_record(tmp_path, record)

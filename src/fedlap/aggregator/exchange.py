@@ -8,7 +8,7 @@ from aiohttp import web
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.state import AggregatorState
-from fedlap.protocol.errors import FencedError
+from fedlap.protocol.errors import FencedError, UnavailableError
 from fedlap.protocol.node_messages import EXCHANGE_PATH, ExchangeReply, ExchangeRequest
 from fedlap.transport.server import create_response, get_identity, read_message
 
@@ -26,11 +26,20 @@ class ExchangeService:
         self._coordinators = coordinators
         self._highest = (0, 0)
         self._lock = asyncio.Lock()
+        self._lineage_changed = asyncio.Event()
         self.routes = [web.post(EXCHANGE_PATH, self._handle_exchange)]
+
+    async def wait_for_other_lineage(self) -> None:
+        """Return when a leader of another lineage calls. Nothing that this aggregator knows applies to it."""
+        await self._lineage_changed.wait()
 
     async def _handle_exchange(self, request: web.Request) -> web.Response:
         message = await read_message(request, ExchangeRequest, _MAX_REQUEST_SIZE_BYTES)
         received_at = time.monotonic()
+        if self._state.lineage_id not in (None, message.lineage_id):
+            self._lineage_changed.set()
+            raise UnavailableError(f"this aggregator restarts to follow lineage {message.lineage_id}")
+        self._state.lineage_id = message.lineage_id
         async with self._lock:
             if (position := (message.epoch, message.number)) <= self._highest:
                 raise FencedError(f"request {position} does not follow request {self._highest}")

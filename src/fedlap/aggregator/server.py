@@ -24,6 +24,7 @@ from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.runtime.link_probe import create_probe_route, create_sample_route
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
+from fedlap.runtime.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +35,13 @@ _YOUNG_OBJECT_THRESHOLD = 10_000
 
 async def run_aggregator(directory: Path) -> None:
     """Run the aggregator whose configuration is in `directory` until the task is cancelled."""
+    while True:
+        await _follow_lineage(directory)
+        logger.warning("the coordinators continue another history, so this aggregator starts afresh")
+
+
+async def _follow_lineage(directory: Path) -> None:
+    """Serve as one incarnation, until a leader of another lineage calls."""
     async with open_node(directory) as node, contextlib.AsyncExitStack() as stack:
         executor = ThreadPoolExecutor(min(node.config.thread_count, _MAX_FOLD_THREADS), "fold")
         stack.callback(executor.shutdown, wait=False, cancel_futures=True)
@@ -45,9 +53,10 @@ async def run_aggregator(directory: Path) -> None:
         metrics = AggregatorMetrics(node.metrics, state, cache)
         downloads = DownloadService(state, cache, RevisionBuilder(cache, coordinators), metrics)
         check_ins = CheckInService(state)
+        exchanges = ExchangeService(state, check_ins, coordinators)
         routes = [
             *check_ins.routes,
-            *ExchangeService(state, check_ins, coordinators).routes,
+            *exchanges.routes,
             *UploadService(state, check_ins, ContributorCache(coordinators), metrics).routes,
             *SealService(node, state, metrics).routes,
             create_probe_route(node),
@@ -62,12 +71,13 @@ async def run_aggregator(directory: Path) -> None:
         # The objects of thousands of held check-ins all survive the young generations.
         gc.set_threshold(_YOUNG_OBJECT_THRESHOLD)
         address = AggregatorAddress(node.config.node_id, node.config.url, state.incarnation)
-        async with serve_routes(node, routes, lambda: state.view is not None), asyncio.TaskGroup() as tasks:
-            tasks.create_task(coordinators.register_continuously(address))
-            tasks.create_task(state.watch_round_tasks())
-            tasks.create_task(
+        async with serve_routes(node, routes, lambda: state.view is not None):
+            await run_until_first_exit(
+                exchanges.wait_for_other_lineage(),
+                coordinators.register_continuously(address),
+                state.watch_round_tasks(),
                 limit_disk_continuously(
                     state, cache, node.config.data_directory, node.config.spool_limit_bytes
-                )
+                ),
+                downloads.prefetch_continuously(),
             )
-            tasks.create_task(downloads.prefetch_continuously())

@@ -31,6 +31,8 @@ _MANIFEST_BATCH_SIZE = 4
 class AggregatorState:
     def __init__(self, node: NodeContext, coordinators: CoordinatorClient, executor: Executor) -> None:
         self.incarnation = secrets.token_hex(8)
+        self.lineage_id: str | None = None
+        """That of the first leader to make contact. All other state belongs to it."""
         self.view: ClusterView | None = None
         self.catalog: JobCatalog | None = None
         self.previous_catalog: JobCatalog | None = None

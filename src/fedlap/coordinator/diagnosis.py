@@ -39,6 +39,10 @@ class _Wording:
     lost_record_fix: str
 
 
+_KEY_HOLDER_RESET = (
+    "stop all key holders, move their data directories away, start them, repeat their revocations, cancel "
+    "the job, and submit another --from it"
+)
 _WORDINGS = {
     "coordinator": _Wording(
         "coordinator",
@@ -48,7 +52,7 @@ _WORDINGS = {
         "Jobs are halted",
         "etcd ports",
         "stop all coordinators, back this one up, move every data directory away, and restore that backup",
-        "Stop all coordinators, and try to back this one up into a new directory. Move every data directory "
+        "stop all coordinators, try to back this one up into a new directory, move every data directory "
         "away, and restore the latest backup",
     ),
     "key-holder": _Wording(
@@ -58,10 +62,8 @@ _WORDINGS = {
         "fedlap key-holder replace",
         "Masked jobs are halted",
         "ports",
-        "move every key holder's data directory away, restart them, repeat their revocations, cancel the job, "
-        "and submit it again --from its last version",
-        "Move every key holder's data directory away, restart them, repeat their revocations, cancel the job, "
-        "and submit it again --from its last version",
+        _KEY_HOLDER_RESET,
+        _KEY_HOLDER_RESET,
     ),
 }
 
@@ -214,15 +216,15 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: _Wor
         return (
             f"{node_id} is halted and keeps its data: most {wording.noun}s hold another history, which lacks "
             "that data. They may have started without their disks, or from a backup.",
-            f"To continue the history of {node_id}, restart the other {wording.noun}s on the data directories "
-            f"that belong to it; if those are lost, {wording.lost_majority_fix}. To continue that of the "
-            f"others, move the data directory of {node_id} away and restart it.",
+            f"To continue the history of {node_id}, restart the other {wording.noun}s on the data "
+            f"directories that belong to it; if those are lost, {wording.lost_majority_fix}. To continue "
+            f"that of the others, move the data directory of {node_id} away and restart it.",
         )
     if reason == "lost_record":
         return (
             f"{wording.halt_message}: the record of {node_id} is corrupt or missing, and no other "
             f"{wording.noun} has one.",
-            f"{wording.lost_record_fix}.",
+            f"Bring an intact disk back if you can. Otherwise {wording.lost_record_fix}.",
         )
     return (
         f"{wording.halt_message}: {node_id} has data that most {wording.noun}s lack, and the lost disks may "

@@ -80,7 +80,7 @@ class BackupSource:
             self._config.node_id
         }:
             logger.warning(
-                "warning: no other coordinator serves the history of %s, so the backup may lack later versions",
+                "warning: no peer of %s serves its history, so the backup may lack later versions",
                 self._config.node_id,
             )
 
@@ -117,7 +117,7 @@ class BackupSource:
             return latest
         if committed.payload:
             logger.warning(
-                "warning: the latest change on %s is left out, because no majority is known to have accepted it. "
+                "warning: the latest change on %s is left out, because it may not be committed. "
                 "If the other coordinators' data is lost, --include-unconfirmed saves it too",
                 membership.own_id,
             )

@@ -175,6 +175,8 @@ class CheckInReply(Message, frozen=True):
     """The median client's, from which a client estimates the rates that it has not measured."""
     stall_timeout_seconds: float = 10.0
     """A transfer or an overdue check-in without progress for this long moves to another server."""
+    has_leader: bool = True
+    """False if the aggregator has lost contact with the leader. Its lineage may then be a former one."""
 
 
 class Ticket(Message, frozen=True):

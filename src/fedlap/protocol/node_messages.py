@@ -67,6 +67,8 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
 
     epoch: int
     number: int
+    lineage_id: str = ""
+    """An aggregator that has followed another lineage first discards all of its state."""
     view: ClusterView | None = None
     """Sent until the aggregator has acknowledged it, like `announcement`."""
     blobs: tuple[bytes, ...] = ()

@@ -26,6 +26,8 @@ class SealLabel(Message, frozen=True):
     """Increases with every seal of an epoch, across rounds and jobs."""
     selection_digest: str = ""
     """Digest of the ContributorList. Empty until the leader has selected."""
+    lineage_id: str = ""
+    """Of the leader. Epochs of two lineages are not comparable."""
 
 
 class FreezeReply(Message, frozen=True):

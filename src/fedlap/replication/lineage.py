@@ -21,7 +21,7 @@ class Choice:
     holder_id: str
     """A replica that has the blobs of `record`."""
     member_ids: tuple[str, ...] = ()
-    """The replicas whose promises bind the lineage of `record`."""
+    """The replicas whose promises bind the lineage of `record`. A new one has none."""
 
 
 @dataclass(frozen=True)

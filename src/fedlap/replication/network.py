@@ -41,7 +41,7 @@ def serve_peers(
 
 async def query_replicas(config: NodeConfig) -> dict[str, ReplicaState]:
     """Return the states of the replicas that answer, to a process on the host of the node of `config`."""
-    states = {}
+    states: dict[str, ReplicaState] = {}
 
     async def query_replica(peer: PeerConfig) -> None:
         url, envelope = peer.replication_url + REPLICA_PATH, Envelope(Query())

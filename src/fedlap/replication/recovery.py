@@ -14,6 +14,7 @@ from fedlap.replication.quorum import Broadcaster, Replies, try_request
 from fedlap.replication.replica import Replica
 
 RETRY_SECONDS = 0.5
+_FOUNDING_POLL_SECONDS = 0.1
 _UNUSED_PROMISE = 1
 """Releases before 0.4.0 promised this epoch at their first start, before any record existed."""
 
@@ -57,7 +58,7 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
         if isinstance(choice, Conflict):
             if choice != replica.conflict:
                 logger.error(
-                    "recovery is halted by the data of %s (restore_conflict, %s); the status command has the fix",
+                    "the data of %s halts recovery (restore_conflict, %s); `status` shows the fix",
                     " and ".join(choice.holder_ids),
                     choice.reason,
                 )
@@ -76,6 +77,10 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
         except (UnavailableError, OSError) as error:
             logger.warning("recovery of record %s failed and is retried: %s", record.position, error)
             await asyncio.sleep(RETRY_SECONDS)
+            continue
+        if not choice.member_ids and replica.membership.peer_ids:
+            # A replica that restarts meanwhile founds another lineage, so this one needs a majority first.
+            await asyncio.sleep(_FOUNDING_POLL_SECONDS)
         else:
             replica.is_recovered = True
             logger.info(

@@ -5,6 +5,7 @@ import asyncio
 import functools
 import logging
 import multiprocessing
+import random
 from collections import Counter
 from contextlib import nullcontext
 from unittest import mock
@@ -29,7 +30,11 @@ def run_in_virtual_time(coroutine):
     logging.disable(logging.ERROR)
     loop = VirtualLoop()
     try:
-        with mock.patch("time.time", loop.time), mock.patch("time.monotonic", loop.time):
+        with (
+            mock.patch("time.time", loop.time),
+            mock.patch("time.monotonic", loop.time),
+            mock.patch("random._urandom", random.Random(0).randbytes),
+        ):
             return loop.run_until_complete(coroutine)
     finally:
         while tasks := asyncio.all_tasks(loop):

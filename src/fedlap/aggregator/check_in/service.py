@@ -114,7 +114,8 @@ class CheckInService:
             return replies.create_invitation(client_id, check_in, now)
         schedule = self._schedules[check_in.contributed_rounds > 0 or check_in.refusal is not None]
         retry_seconds = schedule.assign_retry_seconds(self._idle_rate, now)
-        return replies.create_uninvited_reply(check_in, retry_seconds)
+        reply = replies.create_uninvited_reply(check_in, retry_seconds)
+        return replace(reply, has_leader=self._has_leader(replies.announcement))
 
     def exchange_reports(
         self, request: ExchangeRequest, received_at: float

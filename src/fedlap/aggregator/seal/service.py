@@ -72,7 +72,7 @@ class SealService:
 
         if not await state.changed.wait_until(has_view, VIEW_WAIT_SECONDS):
             raise UnavailableError(f"round {label.round} of job {label.job_id} is not in the view")
-        open_round = self._get_round(label)
+        open_round = self._get_round(self._require_lineage(label))
         await open_round.wait_for_verdicts(list(open_round.unchecked), _VERDICT_WAIT_SECONDS)
         candidates = state.fence.freeze_round(label, self._get_round(label).contributions)
         open_round.frozen_at = time.monotonic()
@@ -96,7 +96,7 @@ class SealService:
         return create_response(api.SelectReply(self._part.pad_seed))
 
     async def _handle_unfreeze(self, request: web.Request) -> web.Response:
-        self._state.fence.unfreeze_round(await read_message(request, api.SealLabel))
+        self._state.fence.unfreeze_round(self._require_lineage(await read_message(request, api.SealLabel)))
         self._state.changed.notify()
         return create_response()
 
@@ -158,6 +158,11 @@ class SealService:
             )
         assert self._part is not None
         return self._part
+
+    def _require_lineage(self, label: api.SealLabel) -> api.SealLabel:
+        if label.lineage_id != self._state.lineage_id:
+            raise FencedError(f"lineage {label.lineage_id} is not {self._state.lineage_id}, the current one")
+        return label
 
     def _get_round(self, label: api.SealLabel) -> OpenRound:
         if (open_round := self._state.get_round(label.job_id, label.round)) is None:

@@ -94,6 +94,10 @@ class CheckIns:
     def _check_order(self, reply: CheckInReply, descriptor_digest: str, version: int) -> CheckInReply:
         if reply.position and self.position and reply.position.precedes(self.position):
             raise UnavailableError(f"{self._url} answered from {reply.position} after {self.position}")
+        # Lineages have no order, so only a server that a leader reaches can show which one is current.
+        lineage_ids = {item.lineage_id for item in (reply.position, self.position) if item is not None}
+        if len(lineage_ids) > 1 and not reply.has_leader:
+            raise UnavailableError(f"{self._url} has no leader, and answered from another lineage")
         if is_other_cluster(reply.position, self.position):
             return reply
         job = reply.job

@@ -138,6 +138,7 @@ class AggregatorChannels:
         request = ExchangeRequest(
             epoch=self._store.epoch,
             number=next(self._request_numbers),
+            lineage_id=self._store.lineage_id,
             view=None if view == session.view else view,
             blobs=(runner.chain.get_manifest_bytes(-1),) if runner and view != session.view else (),
             announcement=None if number in (0, session.announcement_number) else self._create_announcement(),

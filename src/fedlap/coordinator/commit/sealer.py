@@ -60,7 +60,11 @@ class Sealer:
         """Make one attempt to seal the round after `chain.latest_version`, and to write its blobs."""
         job, start_time = self._get_job(chain), time.monotonic()
         label = SealLabel(
-            job.job_id, chain.latest_version + 1, self._store.epoch, next(self._attempt_numbers)
+            job.job_id,
+            chain.latest_version + 1,
+            self._store.epoch,
+            next(self._attempt_numbers),
+            lineage_id=self._store.lineage_id,
         )
         attempt = SealAttempt(
             self._node.http, self._pool.live, label, self._pool.timeout_seconds, self._monitor.request_probe
