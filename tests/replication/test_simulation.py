@@ -143,27 +143,31 @@ async def wipe_a_promise_before_the_candidate_has_written():
     return await finish_schedule(cluster)
 
 
-async def wipe_both_followers_of_a_commit():
+async def damage_both_followers_of_a_commit(is_wiped=False):
     cluster, leader, (first, second, *others) = await start_cluster(5)
     cluster.blocked_links = {(leader, other) for other in others}
     while cluster.committed_position <= max(other.image.record.position for other in others):
         await asyncio.sleep(0.001)
     cluster.blocked_links |= {(leader, first), (leader, second)}
     for follower in (first, second):
-        replace_disk(follower, DiskImage())
+        replace_disk(follower, DiskImage() if is_wiped else others[0].image.copy())
     await asyncio.sleep(0.5)
     cluster.check_disks()
     return await finish_schedule(cluster)
 
 
 SCHEDULES_BY_MUTATION = {
-    "recovery_counts_recovering_peers": wipe_both_followers_of_a_commit,
+    "recovery_counts_recovering_peers": damage_both_followers_of_a_commit,
     "recovery_skips_promise": wipe_a_promise_before_the_candidate_has_written,
     "trusts_inherited_blobs": leave_a_corrupt_blob_that_no_record_references,
     "no_locally_first": wipe_follower_before_the_leader_has_written,
     "no_commit_confirmation": wipe_one_of_five_before_the_second_acknowledgement,
     "no_discard_of_lost_record": corrupt_the_only_copy_of_an_uncommitted_blob,
 }
+
+
+def test_commit_survives_the_wipe_of_both_followers_that_stored_it():
+    assert not run_in_virtual_time(damage_both_followers_of_a_commit(is_wiped=True))
 
 
 @pytest.mark.parametrize("name", SCHEDULES_BY_MUTATION)

@@ -27,12 +27,22 @@ MUTATIONS = {
         "await asyncio.gather(self._store_locally(record, self._replica.membership.own_id), "
         "self._store_on_majority(record)); return",
     ),
-    "no_recovery": Mutation(recovery, "is_recovery_quorum", "return recovered_count", "return True or 0"),
+    # These two spare a replica without a record, since a first start needs every peer.
+    "no_recovery": Mutation(
+        recovery,
+        "recover_replica",
+        "    while not",
+        "    replica.is_recovered = replica.record.epoch > 0\n    while not",
+    ),
     "recovery_counts_own_disk": Mutation(
-        recovery, "is_recovery_quorum", "return recovered_count", "return 1 + recovered_count"
+        recovery,
+        "recover_replica",
+        "is_recovery_quorum(replica.membership, replies)",
+        "is_recovery_quorum(replica.membership, replies) or "
+        "replica.record.epoch > 0 and any(reply.is_recovered for reply in replies.values())",
     ),
     "recovery_counts_recovering_peers": Mutation(
-        recovery, "is_recovery_quorum", "sum(reply.is_recovered for", "sum(True for", replica_count=5
+        recovery, "is_recovery_quorum", " if reply.is_recovered", "", replica_count=5
     ),
     "recovery_skips_promise": Mutation(participant, "recover_replica", "reply.promised_epoch for", "0 for"),
     "no_commit_confirmation": Mutation(
