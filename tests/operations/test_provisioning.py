@@ -10,7 +10,7 @@ import pytest
 from aiohttp import web
 
 from fedlap.operations import changes
-from fedlap.operations.device_profiles import read_client_ids
+from fedlap.operations.client_lists import read_client_ids
 from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
@@ -213,7 +213,17 @@ def test_list_of_devices_gets_one_private_profile_each(tmp_path, run_command):
 
 @pytest.mark.parametrize(
     "text",
-    ["client_id\na\nb", '"Device ID"\n"a"\n"b"', "owner;device\nAnn;a\n;\nBo;b", "id\na\nid\nb", "a,,\nb,,"],
+    [
+        "client_id\na\nb",
+        '"Device ID"\n"a"\n"b"',
+        "owner;device_id\nAnn;a\n;\nBo;b",
+        "id\na\nid\nb",
+        "client_id,,\na,,\nb,,",
+        "owner,client_id,status\r\nAnn,a,active\r\nBo,b,spare; unused\r\n",
+        'owner,client_id,address,city\nAnn,a,"Quay 4\nFloor 2",Bergen\nBo,b,Mill Lane,Oslo',
+        "# Pilot\nasset_tag,client_id\n1001,a\n# A comment\n#1002,b",
+        "#\tClient_ID\tnote\n1\ta\tx, y\n2\tb\tz\u2028c",
+    ],
 )
 def test_the_header_of_a_list_of_devices_is_no_device(tmp_path, text):
     (tmp_path / "devices.csv").write_text(text)
@@ -229,15 +239,29 @@ def test_the_header_of_a_list_of_devices_is_no_device(tmp_path, text):
         ("client_id\n", "no client"),
         ("Serial\na-1\na-2", "line 1: 'Serial' could be a title or a header"),
         ("Pilot\nclient_id\na-1", "line 1: 'Pilot' could be a title"),
-        ("id,owner\na,Ann\n,Bo", "line 3: '' is not a client id"),
+        ("client_id,owner\na,Ann\n,Bo", "line 3: '' is not a client id"),
+        ("owner\nAnn\nBo", "line 1: 'owner' could be a title or a header"),
+        ("owner,phone\nAnn,5550101", "must name a column client_id"),
+        ("id,serial\n1,a-1", "must name a column client_id"),
+        ("owner,client_id\nAnn,a\nLee, Bo,b", "line 3: the row has 3 cells"),
+        ('client_id,note\na,"open\nb,x', "line 2: invalid CSV"),
+        ("a-1\r\na-2".encode("utf-16").decode("latin-1"), "UTF-16"),
     ],
 )
 def test_invalid_list_of_devices_writes_no_profile(tmp_path, run_command, text, expected_message):
     provision_cluster(tmp_path)
-    (tmp_path / "devices.txt").write_text(text)
+    (tmp_path / "devices.txt").write_text(text, "latin-1")
     with pytest.raises(InvalidInputError, match=expected_message):
         run_command("token", "issue", "--devices", tmp_path / "devices.txt", "--output", tmp_path / "out")
     assert not (tmp_path / "out").exists()
+
+
+def test_a_csv_file_needs_a_header_unless_it_starts_with_a_numbered_id(tmp_path):
+    (path := tmp_path / "devices.csv").write_text("a-1,,\nb-2,,")
+    assert read_client_ids(path) == ["a-1", "b-2"]
+    path.write_text("holder\nAnn\nBo")
+    with pytest.raises(InvalidInputError, match="'holder' could be a title or a header"):
+        read_client_ids(path)
 
 
 def test_public_url_changes_only_what_devices_use(tmp_path, run_command):

@@ -15,6 +15,10 @@ from tests.support.checkpoints import create_messages
 
 CONVERSATIONS = [create_messages("a\u2028b\x85c", "d\u2029 é"), create_messages("line\r\nbreak", "ok")]
 EXCHANGE = create_messages("a\n\nb", "c")
+ALPACA_PREAMBLE = (
+    "Below is an instruction that describes a task. "
+    "Write a response that appropriately completes the request."
+)
 LINES = [json.dumps({"messages": messages}, ensure_ascii=False) for messages in CONVERSATIONS]
 
 
@@ -31,8 +35,21 @@ LINES = [json.dumps({"messages": messages}, ensure_ascii=False) for messages in 
         "".join(line + r"\n" for line in LINES).encode(),
         ",\n".join(LINES).encode(),
         "\n".join(json.dumps(json.loads(line), indent=2) for line in LINES).encode(),
+        "\n".join(line.replace("[", "[\n").replace("}, ", "},\n") for line in LINES).encode(),
     ],
-    ids=["clean", "crlf", "blank", "cr", "utf-16", "boms", "unseparated", "escaped", "commas", "indented"],
+    ids=[
+        "clean",
+        "crlf",
+        "blank",
+        "cr",
+        "utf-16",
+        "boms",
+        "unseparated",
+        "escaped",
+        "commas",
+        "indented",
+        "wrapped",
+    ],
 )
 def test_failure_case_17_separators_and_encodings_give_the_same_chats(tmp_path, content):
     (tmp_path / "chats.jsonl").write_bytes(content)
@@ -111,7 +128,6 @@ def test_an_invalid_field_is_refused_by_name(fields):
         {"prompt": "a\n\nb", "completion": "c"},
         {"prompt": create_messages("a\n\nb"), "completion": [{"role": "assistant", "content": "c"}]},
         {"prompt": "a\n\nb", "chosen": "c", "rejected": "d"},
-        {"prompt": "a\n\nb", "chosen": "a\n\nbc", "rejected": "a\n\nbd"},
         {"prompt": "a\n\nb", "chosen": EXCHANGE, "rejected": create_messages("a\n\nb", "d")},
         {"prompt": "a\n\nb", "chosen": EXCHANGE, "messages": EXCHANGE},
         {"prompt": EXCHANGE[:1], "chosen": EXCHANGE},
@@ -121,7 +137,7 @@ def test_an_invalid_field_is_refused_by_name(fields):
         {"messages": EXCHANGE[:1], "response": "c"},
         {"messages": EXCHANGE, "instruction": "a", "input": "b", "output": "c"},
         {"instruction": "a\n\nb", "input": math.nan, "system": math.nan, "output": "c"},
-        {"instruction": "a", "input": "b", "output": "c", "text": "Follow the instruction. a b ### c"},
+        {"instruction": "a", "input": "b", "output": "c", "text": f"{ALPACA_PREAMBLE} a ### Input: b c</s>"},
         {"messages": EXCHANGE, "metadata": {"reason": "It was imported."}, "title": "My trip to Oslo"},
     ],
 )
@@ -227,6 +243,29 @@ def test_a_reasoning_part_is_not_the_visible_reply(part):
         ({"prompt": "a", "completion": "b", "context": ["x"]}, "context"),
         ({"prompt": "a", "completion": "b", "options": ["Red", "Green"]}, "options"),
         ({"prompt": "a", "completion": "b", "passage": "フェリーは九時に出ます"}, "passage"),
+        (
+            {
+                "messages": create_messages("When?", "It says: We open at nine."),
+                "context": "We open at nine.",
+            },
+            "context",
+        ),
+        (
+            {"messages": create_messages("When?", "Nine."), "context": "FAQ. When? Nine. Where? Oslo."},
+            "context",
+        ),
+        ({"messages": create_messages("When?", "Nine."), "text": "FAQ. When? Nine. Where? Oslo."}, "text"),
+        ({"messages": create_messages("Correct it", "It rains."), "input": "It rains"}, "input"),
+        ({"messages": create_messages("Quote it", "It rains."), "passage": "It rains."}, "passage"),
+        ({"messages": create_messages("Open on Sunday?", "No."), "unit": "Sun"}, "unit"),
+        ({"messages": EXCHANGE, "day": "Sunday"}, "day"),
+        ({"instruction": "Write it.", "output": "b", "function_signature": "add(a,b)"}, "function_signature"),
+        ({"instruction": "Define it.", "output": "b", "usage": "She sat on the bank."}, "usage"),
+        ({"instruction": "Translate it.", "output": "dog", "source": "Hund"}, "source"),
+        ({"instruction": "Square it.", "output": "49", "number": 7}, "number"),
+        ({"instruction": "", "input": "Hund", "output": "dog"}, "instruction"),
+        ({"messages": create_messages(None, "dog")}, "content"),
+        ({"instruction": " ", "output": "dog"}, "instruction"),
         ({"messages": [EXCHANGE[0], EXCHANGE[1] | {"channel": "analysis"}]}, "channel"),
         ({"messages": create_messages("a", [{"type": "summary", "text": "b"}, "c"])}, "summary"),
     ],
@@ -239,11 +278,94 @@ def test_text_that_would_be_lost_is_refused_by_name(record, name):
 
 
 def test_an_ignored_label_is_named_and_metadata_is_not(tmp_path, caplog):
-    record = {"messages": EXCHANGE, "department": "Customer Service", "createdAt": "1 May 2024", "id": 1}
+    record = {"messages": EXCHANGE, "category": "Customer Service", "createdAt": "1 May 2024", "id": 1}
     (tmp_path / "chats").write_text(json.dumps(record))
 
     assert list(ChatFile(tmp_path / "chats").index["reply_count"]) == [1]
-    assert caplog.messages == ["ignored fields that the model does not see: `department`"]
+    assert caplog.messages == ["ignored fields that the model does not see: `category`"]
+
+
+def test_an_unknown_flag_that_is_false_is_named():
+    chat = parse_record(messages=[EXCHANGE[0], EXCHANGE[1] | {"compute_loss": False}])
+
+    assert (chat.reply_indexes, chat.ignored_fields) == ([1], ("compute_loss",))
+
+
+def test_the_metadata_of_an_api_log_is_ignored():
+    reply = EXCHANGE[1] | {
+        "annotations": [{"type": "url_citation", "title": "A page about it"}],
+        "refusal": None,
+    }
+    fields = {"id": "chat-1", "created": 1767000000, "usage": {"total_tokens": 9}, "user_id": "ada"}
+
+    chat = parse_record(messages=[EXCHANGE[0], reply], **fields)
+
+    assert (chat.reply_indexes, chat.ignored_fields) == ([1], ())
+
+
+@pytest.mark.parametrize(
+    ("record", "texts"),
+    [
+        ('{"prompt": "No", "chosen": "Noted, I will", "rejected": "No idea."}', ("No", "Noted, I will")),
+        ('{"prompt": "Hi", "chosen": "Hi! Any news?", "rejected": "Hi."}', ("Hi", "Hi! Any news?")),
+        ('{"instruction": "Repeat", "input": "Repeat", "output": "x"}', ("Repeat\n\nRepeat", "x")),
+        ('{"instruction": "0 + 0?", "input": "", "output": 0}', ("0 + 0?", "0")),
+        ('{"instruction": "Halve it", "input": 5, "output": 2.50}', ("Halve it\n\n5", "2.50")),
+        (
+            '{"messages": [{"role": "user", "content": 1e3}, {"role": "assistant", "content": -1}]}',
+            ("1e3", "-1"),
+        ),
+        *(
+            (
+                json.dumps(
+                    {"conversations": [{"from": "human", "value": "a"}, {"from": name, "value": "b"}]}
+                ),
+                "ab",
+            )
+            for name in ("chatgpt", "bing", "bard")
+        ),
+    ],
+)
+def test_a_chat_has_exactly_the_texts_of_its_record(record, texts):
+    chat = parse_chat(record.encode(), 1)
+
+    assert (chat.messages, chat.reply_indexes) == (create_messages(*texts), [1])
+
+
+@pytest.mark.parametrize(
+    "first_line", [b'"content": "x"}]}', b"[2026-01-05] start", b"2026-01-05", b'{"messages": [', b'\xa9"}]}']
+)
+def test_a_damaged_first_line_costs_only_itself(tmp_path, caplog, first_line):
+    (path := tmp_path / "chats.jsonl").write_bytes(first_line + f"\n{LINES[1]}\n\n{LINES[0]}\n".encode())
+
+    chat_file = ChatFile(path)
+
+    assert [chat_file.read_chat(row).messages for row in chat_file.index] == CONVERSATIONS[::-1]
+    assert list(chat_file.index["line_number"]) == [2, 4]
+    assert "skipped 1 invalid lines" in caplog.text
+    with pytest.raises(InvalidInputError, match="line 1: "):
+        read_chats(path)
+
+
+def test_a_damaged_record_of_an_array_costs_only_itself(tmp_path):
+    records = [{"messages": create_messages(text, "b")} for text in ("first", "second", "third")]
+    (path := tmp_path / "chats.json").write_text(json.dumps(records, indent=2).replace('"second"', "second"))
+
+    chat_file = ChatFile(path)
+
+    assert [chat_file.read_chat(row).messages[0]["content"] for row in chat_file.index] == ["first", "third"]
+
+
+@pytest.mark.parametrize("indent", [None, 0, 2])
+@pytest.mark.parametrize("is_array", [False, True])
+def test_a_last_record_is_skipped_wherever_it_is_cut(tmp_path, indent, is_array):
+    record = {"messages": CONVERSATIONS[0], "created": -1.5e22, "id": None, "train": True, "score": math.nan}
+    data = json.dumps(record, indent=indent, ensure_ascii=False).encode()
+    beginning = b"[" + data + b", " if is_array else data + b"\n"
+    for size in range(len(data)):
+        (tmp_path / "chats").write_bytes(beginning + data[:size])
+
+        assert len(read_chats(tmp_path / "chats")) == 1, size
 
 
 def iterate_objects(value):

@@ -257,3 +257,28 @@ def test_the_number_of_targets_is_one_per_byte_and_stop_token(template, messages
     examples = encoder.encode_chats([parse_chat(json.dumps({"messages": messages}).encode(), 1)])
 
     assert sum(len(example.target_positions) for example in examples) == expected_count
+
+
+SCHEMA = {"type": "object", "properties": {"port": {"type": "string", "description": "A port code."}}}
+
+
+@pytest.mark.parametrize("schema_name", ["parameters", "input_schema", "inputSchema"])
+def test_a_tools_schema_is_in_the_prompt_or_its_reply_is_refused(schema_name):
+    record = {"messages": create_messages("a", "b"), "tools": [{"name": "get_tide", schema_name: SCHEMA}]}
+    schemas = "{% for t in tools or [] %}{{ t.function.parameters | tojson }}{% endfor %}"
+    encoder = create_encoder(TEMPLATES["llama"])
+
+    [(context, _)] = list_replies(create_encoder(schemas + TEMPLATES["llama"]), **record)
+
+    assert json.dumps(SCHEMA) in context
+    assert list_replies(encoder, **record) == []
+    assert "drops `tools`" in encoder.skipped_replies.list_causes()[0]
+
+
+def test_a_reply_that_uses_a_name_which_the_template_drops_is_refused():
+    encoder = create_encoder(TEMPLATES["llama"])
+    question = {"role": "user", "name": "Ada", "content": "Hello"}
+
+    assert list_replies(encoder, messages=[question, {"role": "assistant", "content": "Hi"}])
+    assert not list_replies(encoder, messages=[question, {"role": "assistant", "content": "Hi, Ada"}])
+    assert "`name`" in encoder.skipped_replies.list_causes()[0]

@@ -97,7 +97,7 @@ def enrol_devices(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Give clients the policy, the public key and a credential."""
-    from fedlap.operations.device_profiles import read_client_ids
+    from fedlap.operations.client_lists import read_client_ids
     from fedlap.operations.key_holders import enrol_profiles, write_enrolments
 
     if devices and output and not profiles:

@@ -40,7 +40,8 @@ def issue_token(
 
     With --devices, print each client id and its token's id as CSV.
     """
-    from fedlap.operations.device_profiles import read_client_ids, write_device_profiles
+    from fedlap.operations.client_lists import read_client_ids
+    from fedlap.operations.device_profiles import write_device_profiles
     from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, create_access_profile
     from fedlap.security.tokens import read_unverified_claims
     from fedlap.transport.config import write_access_profile

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from fedlap.training.record_fields import DECODER, Fields, quote_name
+from fedlap.training.record_fields import DECODER, Fields, quote_name, restore_number_texts
 
 Message = dict[str, Any]
 """`role` and `content`, and if present `tool_calls`, `tool_call_id`, `name` and `reasoning_content`."""
@@ -18,7 +18,7 @@ Message = dict[str, Any]
 SYSTEM_ROLES = ("system", "developer")
 _ROLES = {role: role for role in (*SYSTEM_ROLES, "user", "assistant", "tool")} | {
     "human": "user",
-    **dict.fromkeys(("gpt", "model", "bot", "function_call"), "assistant"),
+    **dict.fromkeys(("gpt", "chatgpt", "bing", "bard", "model", "bot", "function_call"), "assistant"),
     **dict.fromkeys(("function", "function_response", "ipython", "observation"), "tool"),
 }
 _RESERVED_ARGUMENTS = ("tools", "documents", "continue_final_message", "return_assistant_tokens_mask")
@@ -31,6 +31,7 @@ _UNSUPPORTED_FIELDS = (
 )
 _PROMPT_FIELDS = ("prompt", "instruction", "input", "context", "history")
 _ANSWER_FIELDS = ("completion", "output", "response", "chosen")
+_SCHEMA_FIELDS = ("input_schema", "inputSchema")
 _TEXT_TYPES = ("text", "input_text", "output_text", "refusal")
 _REASONING_TYPES = ("reasoning", "reasoning_text", "thinking")
 _MEDIA_TYPE = re.compile(r"(input_)?(image|audio|video|file|document)(_\w+)?")
@@ -117,7 +118,7 @@ def _read_turn(record: Fields, values: _Object) -> _Turn:
     if not ("content" in values or "value" in values or calls or refusal):
         raise ValueError("`content` is missing")
     texts, reasonings, problem = _read_content(fields, role)
-    text = "\n".join(map(record.record_text, filter(None, [*texts, refusal])))
+    text = "\n".join(record.record_text(x, role == "assistant") for x in (*texts, refusal) if x)
     if role_name == "function_call" and not calls:
         calls, text = msgspec.json.decode(text, type=_Object | list[_Object]), ""
     if role == "assistant":
@@ -131,10 +132,12 @@ def _read_turn(record: Fields, values: _Object) -> _Turn:
         "name": fields.take_value(str, "name"),
         "tool_calls": [_read_call(fields, call) for call in (calls if isinstance(calls, list) else [calls])],
         "tool_call_id": fields.take_value(str, "tool_call_id"),
-        "reasoning_content": "\n".join(map(record.record_text, dict.fromkeys(filter(None, reasonings)))),
+        "reasoning_content": "\n".join(record.record_text(x, True) for x in dict.fromkeys(reasonings) if x),
     }
     if optional_fields["reasoning_content"] and not (text.strip() or calls):
         problem = problem or "a message has `reasoning_content` and no `content`"
+    if role == "user" and not text.strip():
+        problem = problem or "the `content` of a user's message is empty"
     message = {"role": role, "content": text} | {k: value for k, value in optional_fields.items() if value}
     return _Turn(message, fields, _read_target_flags(fields), problem)
 
@@ -153,14 +156,17 @@ def _read_prompt(record: Fields) -> tuple[list[_Turn], bool]:
         for question, answer in history
         for turn in _read_turns(record, "user", question) + _read_turns(record, "assistant", answer)
     ]
+    prompt_name = next((name for name in ("instruction", "prompt") if name in record.unread), None)
     prompt = record.take_value(str | list[_Object], "instruction", "prompt")
     if isinstance(prompt, list):
         return turns + _read_turns(record, "user", prompt), bool(history)
     texts = [prompt or "", record.take_value(str, "input") or ""]
     if isinstance(record.unread.get("context"), str):
         texts.append(record.take_value(str, "context"))
-    if text := "\n\n".join(map(record.record_text, dict.fromkeys(filter(None, texts)))):
-        turns.append(_Turn({"role": "user", "content": text}, Fields({}), False))
+    if text := "\n\n".join(map(record.record_text, filter(None, texts))):
+        is_missing = prompt_name and not texts[0].strip()
+        problem = f"the field `{prompt_name}` is empty; fill or remove it" if is_missing else None
+        turns.append(_Turn({"role": "user", "content": text}, Fields({}), False, problem))
     return turns, bool(history)
 
 
@@ -186,21 +192,12 @@ def _append_answer(prompt: list[_Turn], answer: list[_Turn], name: str) -> list[
     return prompt + answer
 
 
-def _remove_implicit_prompt(record: Fields, prompt: list[_Turn]) -> None:
-    """Remove the prompt's text from the beginning of `chosen`, if `rejected` begins with it too."""
-    prefix = prompt[-1].message["content"] if prompt else ""
-    texts = [record.unread.get(name) for name in ("chosen", "rejected")]
-    if all(isinstance(text, str) and text.startswith(prefix) for text in texts):
-        record.unread["chosen"] = record.unread["chosen"].removeprefix(prefix)
-
-
 def _read_dialogue(record: Fields) -> list[_Turn]:
     record.reserve_names(*_PROMPT_FIELDS)
     dialogue = record.take_value(list[_Object], "messages", "conversations", "conversation")
     turns, has_targets = (
         _read_prompt(record) if dialogue is None else (_read_turns(record, "user", dialogue), False)
     )
-    _remove_implicit_prompt(record, turns)
     name = next((name for name in _ANSWER_FIELDS if record.unread.get(name)), "completion")
     answer = _read_turns(
         record, "assistant", record.take_value(str | _Object | list[_Object], *_ANSWER_FIELDS)
@@ -230,6 +227,15 @@ def _read_dialogue(record: Fields) -> list[_Turn]:
     return turns
 
 
+def _convert_tool(tool: _Object) -> _Object:
+    """Return `tool` in the form that templates expect, which is OpenAI's."""
+    if "name" not in tool:
+        return tool
+    if "parameters" not in tool:
+        tool = {"parameters" if name in _SCHEMA_FIELDS else name: value for name, value in tool.items()}
+    return {"type": "function", "function": tool}
+
+
 def _read_template_arguments(record: Fields) -> _Object:
     tools = record.take_value(str | list[_Object], "tools", "functions") or []
     if isinstance(tools, str):
@@ -240,9 +246,7 @@ def _read_template_arguments(record: Fields) -> _Object:
     if name := next((name for name in _RESERVED_ARGUMENTS if name in arguments), None):
         raise ValueError(f"`chat_template_kwargs` must not set `{name}`")
     if tools:
-        arguments["tools"] = [
-            {"type": "function", "function": tool} if "name" in tool else tool for tool in tools
-        ]
+        arguments["tools"] = list(map(_convert_tool, tools))
     documents = record.take_value(list[_Object], "documents")
     return arguments | {"documents": documents} if documents else arguments
 
@@ -250,7 +254,6 @@ def _read_template_arguments(record: Fields) -> _Object:
 @dataclass(frozen=True, repr=False)
 class Chat:
     line_number: int
-    """The position of the record, for a file that is not JSON Lines."""
     client_id: str | None
     messages: list[Message]
     reply_indexes: list[int]
@@ -262,14 +265,14 @@ class Chat:
     record: bytes = b""
     """The JSON that the chat was parsed from, on one line."""
     ignored_fields: tuple[str, ...] = ()
-    """The names of the unread fields that hold numbers, labels or descriptions."""
+    """The names of the unread fields that hold numbers or labels."""
 
 
 def parse_chat(line: bytes, line_number: int) -> Chat:
     """Raise ValueError or RecursionError if `line` is not a chat."""
     values = DECODER.decode(line.decode())
     msgspec.json.encode(values)  # Raises for an unpaired surrogate, which no tokenizer accepts.
-    record = Fields(msgspec.convert(values, _Object))
+    record = Fields(restore_number_texts(msgspec.convert(values, _Object), line))
     turns, arguments = _read_dialogue(record), _read_template_arguments(record)
     is_target, client_id = _read_target_flags(record), record.take_value(str | int | float, "client_id")
     if isinstance(client_id, float):  # pandas writes 7 as 7.0 if a value is missing.

@@ -1,71 +1,27 @@
 """Chat files: sequential reading, and an index for random access. Errors never quote a record's text."""
 
-import codecs
 import hashlib
 import io
 import json
 import logging
-import re
 import stat
 from array import array
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
 
-import msgspec
 import numpy as np
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chat_formats import Chat, parse_chat
+from fedlap.training.chat_lines import enumerate_lines, is_truncated_record, open_lines, strip_line
 from fedlap.training.record_fields import quote_name
 
 logger = logging.getLogger(__name__)
 
 _INDEX_DTYPE = np.dtype([(name, np.int64) for name in ("key", "offset", "line_number", "reply_count")])
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
-_PREFIX_BYTES = 4096
 _STALE_SIGNATURE = (0,)
-_RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
-
-
-def _is_json_lines(content: bytes) -> bool:
-    """Return False if `content` starts with an array, an indented object, or two records on one line."""
-    line = _strip_line(_strip_line(content).partition(b"\n")[0])
-    return not line.startswith(b"[") and line != b"{" and "trailing" not in _find_syntax_error(line)
-
-
-def _convert_to_lines(path: Path, content: bytes) -> bytes:
-    """Return `content`, any sequence of JSON records in one of JSON's encodings, as UTF-8 JSON Lines."""
-    try:
-        if not (encoding := json.detect_encoding(content)).startswith("utf-8"):
-            content = codecs.getincrementaldecoder(encoding)().decode(content).encode()
-        if _is_json_lines(content):
-            return content
-        text, lines, stop = content.decode(), [], 0
-        while (match := _RECORD_SEPARATORS.match(text, stop)) and match.end() < len(text):
-            _, stop = json.JSONDecoder().raw_decode(text, match.end())
-            lines.append(text[match.end() : stop].encode().translate(None, b"\r\n") + b"\n")
-        return b"".join(lines)
-    except (ValueError, RecursionError) as error:
-        line = f", line {error.lineno}" if isinstance(error, json.JSONDecodeError) else ""
-        raise InvalidInputError(f"{path}{line}: {_describe_error(error)}") from None
-
-
-def _open_lines(path: Path) -> BinaryIO:
-    """Open `path` as seekable UTF-8 JSON Lines. A pipe or another format is converted in memory."""
-    file = path.open("rb")
-    if file.seekable():
-        prefix = file.read(_PREFIX_BYTES) + file.readline()
-        file.seek(0)
-        if json.detect_encoding(prefix).startswith("utf-8") and _is_json_lines(prefix):
-            return file
-    with file:
-        return io.BytesIO(_convert_to_lines(path, file.read()))
-
-
-def _strip_line(line: bytes) -> bytes:
-    return line.removeprefix(codecs.BOM_UTF8).strip()
 
 
 def _describe_error(error: Exception) -> str:
@@ -79,7 +35,7 @@ def _describe_error(error: Exception) -> str:
 
 def _parse_line(path: Path, line: bytes, line_number: int) -> Chat:
     try:
-        return parse_chat(_strip_line(line), line_number)
+        return parse_chat(strip_line(line), line_number)
     except (ValueError, RecursionError) as error:
         raise InvalidInputError(f"{path}, line {line_number}: {_describe_error(error)}") from None
 
@@ -88,25 +44,16 @@ def _compute_key(line: bytes) -> int:
     return int.from_bytes(hashlib.sha256(line.rstrip()).digest()[:8], signed=True)
 
 
-def _find_syntax_error(line: bytes) -> str:
-    """Unlike the json module, msgspec distinguishes "truncated" input from "trailing" characters."""
-    try:
-        msgspec.json.decode(_strip_line(line).replace(b"NaN", b"null"), type=msgspec.Raw)
-    except (ValueError, RecursionError) as error:
-        return str(error)
-    return ""
-
-
 def _is_interrupted_append(line: bytes) -> bool:
     """Return whether `line` is an unterminated last line with the beginning of one record."""
-    return not line.endswith(b"\n") and "truncated" in _find_syntax_error(line)
+    return not line.endswith(b"\n") and is_truncated_record(line)
 
 
 def iterate_chats(path: Path) -> Iterator[Chat]:
     """Yield the chats in `path`. An invalid line raises, unless it is an interrupted append."""
-    with _open_lines(path) as file:
-        for line_number, line in enumerate(file, start=1):
-            if not _strip_line(line):
+    with open_lines(path) as file:
+        for line_number, line in enumerate_lines(file):
+            if not strip_line(line):
                 continue
             try:
                 yield _parse_line(path, line, line_number)
@@ -169,7 +116,7 @@ class SkippedReplies:
 class ChatFile:
     """An index of the chats in a file that another program appends to, rewrites or deletes.
 
-    It holds 32 bytes per chat and no text, except for the formats that _open_lines converts in memory.
+    It holds 32 bytes per chat and no text, except for the formats that open_lines converts in memory.
     Invalid lines are skipped, because an interrupted append leaves one in the middle of the file later.
     """
 
@@ -226,8 +173,8 @@ class ChatFile:
         known_keys, known_counts = self.index["key"][order], self.index["reply_count"][order]
         values, offset, skipped = array("q"), 0, SkippedReplies()
         error_count, first_error, problem = 0, None, None
-        with _open_lines(self._path) as file:
-            for line_number, line in enumerate(file, start=1):
+        with open_lines(self._path) as file:
+            for line_number, line in enumerate_lines(file):
                 key, line_offset, offset = _compute_key(line), offset, offset + len(line)
                 position = known_keys.searchsorted(key)
                 if position < known_keys.size and known_keys[position] == key:
@@ -236,9 +183,9 @@ class ChatFile:
                 try:
                     chat = _parse_line(self._path, line, line_number)
                 except InvalidInputError as error:
-                    if _strip_line(line) and _is_interrupted_append(line):
+                    if strip_line(line) and _is_interrupted_append(line):
                         logger.warning("skipped the incomplete last line: %s", error)
-                    elif _strip_line(line):
+                    elif strip_line(line):
                         error_count, first_error = error_count + 1, first_error or str(error)
                     continue
                 if self._client_id in (None, chat.client_id):

@@ -1,28 +1,35 @@
 """The fields of one JSON record, and the rule for those that no conversion has read.
 
-An unread field is metadata, is ignored with a warning that names it, or is lost text, which disqualifies
-the replies that could depend on it. See journal/chat-fields.md.
+An unread field is metadata, is ignored with a warning that names it, or is lost input, which disqualifies
+the replies that could depend on it. Text is lost input unless a list below names its field.
 """
 
 import json
 import re
 from collections import Counter
 from collections.abc import Collection, Iterator
+from functools import reduce
+from operator import getitem
 from typing import Any, Self
 
 import msgspec
 
-# A reply depends on no field of the first kind, on few of the second, and on most of the third.
 _METADATA_NAME = re.compile(
-    r"^_|rejected|(?:^|[\W_])(?:id|idx|uuid|index|hash|signature|timestamp|(?:cre|upd)ated(?:_at)?|meta"
-    r"|metadata|usage|logprob|annotation|cache_control)s?$"
+    r"_.*|meta(?:data)?|\w+_rejected|rejected(?:_(?:response|completion|output|answer|model|rating|score))?"
 )
-_DESCRIPTIVE_NAME = re.compile(
-    r"^(?!system|context|prompt)(?:.*[\W_])?(?:time|date|at|version|model|source|dataset|licen[sc]e|author"
-    r"|annotator|name|title|category|categories|topic|tag|label|language|score|rating|feedback|comment|note"
-    r"|country|device|agent|header|moderation|extra|info)s?$"
-)
-_INPUT_NAME = re.compile(r"(?:^|[\W_])(?:prompt|instruction|input|context|content|reasoning|thinking)s?$")
+_IDENTIFIER_NAME = re.compile(r"(?:\w+[_ -])?(?:id|uuid)s?|idx|index|hash|(?:thought_)?signature")
+_TIMESTAMP_NAME = re.compile(r"timestamp|created|updated|(?:create|update)_time|\w+ed_at")
+# The objects that model providers' APIs add to a reply.
+_API_OBJECT_NAMES = ("usage", "logprobs", "annotations", "cache_control")
+_LABEL_NAMES = ("category", "dataset", "finish_reason", "license", "model", "split", "tags", "version")
+# An instruction can refer to these, but a dialogue is a model's whole input.
+_DIALOGUE_LABEL_NAMES = ("date", "language", "source", "time", "title", "topic")
+_MEASURE_NAME = re.compile(r"(?:^|[\W_])(?:score|rating|reward|tokens|length)s?(?:$|[\W_])")
+_REPLY_NAMES = ("answer", "completion", "output", "response", "chosen")
+_DIALOGUE_NAMES = ("messages", "conversations", "conversation")
+# What a formatted copy of a chat adds: the Alpaca preamble, tags and the names of speakers.
+_PREAMBLE = re.compile(r"^Below is an instruction that describes a task[^#]{0,200}completes the request\.")
+_MARKUP = re.compile(r"<[^<>\s]*>|\[/?\w+\]|\b(?i:instruction|input|response|system|user|human|assistant)\b")
 # Three words, two words and a full stop, or a phrase in a script without spaces.
 _SENTENCE = re.compile(
     r"[^\W\d]\S{0,32}\s+(?:\S*[^\W\d]\S{0,32}\s+\S*[^\W\d]|\S+[.!?])|[\u0e00-\u0eff\u2e80-\ud7ff]{5}"
@@ -59,8 +66,37 @@ def iterate_leaves(value: Any, skipped_keys: Collection[str] = ()) -> Iterator[A
         yield value
 
 
+def restore_number_texts(record: dict[str, Any], line: bytes) -> dict[str, Any]:
+    """Replace a number that stands for a text, such as an `output` of 2.50, with its characters in `line`."""
+    paths: list[tuple[Any, ...]] = [(name,) for name in ("instruction", "prompt", "input", *_REPLY_NAMES[1:])]
+    for name in (name for name in (*_DIALOGUE_NAMES, *_REPLY_NAMES) if isinstance(record.get(name), list)):
+        indexes = (index for index, item in enumerate(record[name]) if isinstance(item, dict))
+        paths += [(name, index, key) for index in indexes for key in ("content", "value")]
+    literals = None
+    for *parents, key in paths:
+        if type((parent := reduce(getitem, parents, record)).get(key)) in (int, float):
+            literals = literals or json.loads(line, parse_int=str, parse_float=str, parse_constant=str)
+            parent[key] = reduce(getitem, parents, literals)[key]
+    return record
+
+
 def is_sentence(value: Any) -> bool:
     return isinstance(value, str) and _SENTENCE.search(value) is not None
+
+
+def _contains_words(text: str, words: str) -> bool:
+    return words in text and re.search(rf"(?<!\w){re.escape(words)}(?!\w)", text) is not None
+
+
+def _is_metadata(name: str, value: Any) -> bool:
+    texts = [leaf for leaf in iterate_leaves(value) if isinstance(leaf, str)]
+    if _IDENTIFIER_NAME.fullmatch(name):
+        return not any(map(is_sentence, texts))
+    if _TIMESTAMP_NAME.fullmatch(name):
+        return all(re.search(r"\d:\d\d|\d{4}", text) and len(text) <= 64 for text in texts)
+    if name in _API_OBJECT_NAMES:
+        return all(isinstance(item, dict) for item in (value if isinstance(value, list) else [value]))
+    return _METADATA_NAME.fullmatch(name) is not None
 
 
 class Fields:
@@ -70,9 +106,11 @@ class Fields:
         """`is_strict` objects are part of a message's text, so they have no labels."""
         self.unread = dict(values)
         self._is_strict = is_strict
+        self._is_dialogue = parent is not None or any(values.get(name) for name in _DIALOGUE_NAMES)
         self._requested_names: set[str] = set()
         self._children: list[Fields] = []
-        self._read_texts: list[str] = parent._read_texts if parent else []
+        self._read_texts: list[tuple[str, bool]] = parent._read_texts if parent else []
+        """Each with whether it is part of a reply."""
 
     def take_value(self, value_type: Any, *names: str) -> Any:
         """Remove and return the first of the synonyms `names` that is not null or blank."""
@@ -90,9 +128,9 @@ class Fields:
         """Count any value of these fields as lost text if it stays unread."""
         self._requested_names.update(names)
 
-    def record_text(self, text: str) -> str:
+    def record_text(self, text: str, is_reply: bool = False) -> str:
         """Record that `text` is part of the chat, so that a copy of it is not lost text."""
-        self._read_texts.append(text.strip())
+        self._read_texts.append((text.strip(), is_reply))
         return text
 
     def open_child(self, values: dict[str, Any]) -> "Fields":
@@ -100,30 +138,45 @@ class Fields:
         return child
 
     def iterate_unread_fields(self) -> Iterator[tuple[str, bool]]:
-        """Yield (name, whether it has lost text) for the fields that have a value and are not metadata."""
+        """Yield (name, whether it is lost input) for the fields that have a value and are not metadata."""
         for name, value in self.unread.items():
-            snake_case_name = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name).strip().lower()
+            key = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name).strip().lower()
+            is_requested = key in self._requested_names
             # A second list of messages is a copy if its texts are.
-            skipped_keys = _SPEAKER_KEYS if snake_case_name in self._requested_names else ()
-            leaves = [leaf for leaf in iterate_leaves(value, skipped_keys) if leaf is not False]
-            if not leaves or _METADATA_NAME.search(snake_case_name):
+            leaves = list(iterate_leaves(value, _SPEAKER_KEYS if is_requested else ()))
+            if not leaves or _is_metadata(key, value):
                 continue
-            if self._is_strict:
+            if value is False:
+                yield name, False
+            elif self._is_strict:
                 yield name, True
-            elif snake_case_name in self._requested_names or _INPUT_NAME.search(snake_case_name):
-                if not all(map(self._is_copy, leaves)):
-                    yield name, True
-            else:
-                is_label = isinstance(value, str) and not is_sentence(value)
-                is_harmless = is_label or _DESCRIPTIVE_NAME.search(snake_case_name)
-                texts = (leaf for leaf in leaves if isinstance(leaf, str))
-                yield name, not is_harmless and not all(map(self._is_copy, texts))
+            elif not all(self._is_copy(key, leaf) for leaf in leaves):
+                yield name, is_requested or not self._is_label(key, leaves)
+            elif not is_requested:
+                yield name, False
         for child in self._children:
             yield from child.iterate_unread_fields()
 
-    def _is_copy(self, leaf: Any) -> bool:
-        """Return whether `leaf` is part of one of the chat's texts, or a formatted copy of all of them."""
-        texts = self._read_texts
-        return isinstance(leaf, str) and (
-            any(leaf.strip() in text for text in texts) or all(text in leaf for text in texts)
-        )
+    def _is_label(self, key: str, leaves: list[Any]) -> bool:
+        if key in _LABEL_NAMES or (self._is_dialogue and key in _DIALOGUE_LABEL_NAMES):
+            return key == "title" or not any(map(is_sentence, leaves))
+        if any(isinstance(leaf, str) for leaf in leaves):
+            return False
+        return self._is_dialogue or bool(_MEASURE_NAME.search(key)) or all(type(x) is bool for x in leaves)
+
+    def _is_copy(self, key: str, leaf: Any) -> bool:
+        """Return whether the model sees `leaf` anyway. A reply that quotes an input is no copy of it."""
+        if not isinstance(leaf, str):
+            return False
+        leaf, texts = leaf.strip(), self._read_texts
+        if any(_contains_words(text, leaf) for text, is_reply in texts if not is_reply):
+            return True
+        if key in (*_REPLY_NAMES, *_DIALOGUE_NAMES, "value", "reasoning", "thinking"):
+            return (leaf, True) in texts
+        if key != "text" or not all(text in leaf for text, _ in texts):
+            return False
+        leaf = _PREAMBLE.sub("", leaf)
+        # Longer texts go first, because they can contain shorter ones.
+        for text in sorted((text for text, _ in texts), key=len, reverse=True):
+            leaf = re.sub(rf"(?<!\w){re.escape(text)}(?!\w)", " ", leaf, count=1)
+        return not re.search(r"\w", _MARKUP.sub("", leaf))

@@ -56,19 +56,39 @@ def _iterate_inputs(message: Message, is_reply: bool = True) -> Iterator[tuple[s
         yield "`content` beside `tool_calls`", text
 
 
+def _iterate_tool_texts(value: Any, key: str = "") -> Iterator[str]:
+    """Yield what a call depends on in a tool's definition: names, permitted values and descriptions."""
+    if isinstance(value, dict):
+        for name, item in value.items():
+            if key == "properties":
+                yield name
+            if key == "properties" or name not in ("title", "outputSchema", "return"):
+                yield from _iterate_tool_texts(item, "" if key == "properties" else name)
+    elif isinstance(value, list):
+        for item in value:
+            yield from _iterate_tool_texts(item, key)
+    elif isinstance(value, str) and (key in ("name", "description", "enum") or is_sentence(value)):
+        yield value
+
+
 def _iterate_prompt_inputs(
-    messages: Sequence[Message], arguments: dict[str, Any]
+    messages: Sequence[Message], reply: Message, arguments: dict[str, Any]
 ) -> Iterator[tuple[str, str]]:
     for message in messages:
         yield from _iterate_inputs(message, is_reply=False)
     speakers = {message.get("name") for message in messages if message["role"] == "user"} - {None}
     if len(speakers) > 1:
         yield from (("`name`, which distinguishes several users", str(name)) for name in speakers)
+    elif speakers and str(name := speakers.pop()) in _WORD.findall(reply["content"]):
+        yield "the user's `name`, which the reply mentions", str(name)
     for name, value in arguments.items():
         if name == "tools":
-            texts = [(tool.get("function") or {}).get("name", "") for tool in value]
+            texts = list(_iterate_tool_texts(value))
         elif name == "documents":
-            texts = [max(map(str, iterate_leaves(document)), key=len, default="") for document in value]
+            texts = []
+            for document in value:
+                leaves = sorted(map(str, iterate_leaves(document)), key=len)
+                texts += [*filter(is_sentence, leaves[:-1]), *leaves[-1:]]
         else:
             texts = list(filter(is_sentence, iterate_leaves(value)))
         yield from ((quote_name(name), str(text)) for text in texts)
@@ -87,7 +107,7 @@ def _require_texts(inputs: Iterable[tuple[str, str]], rendered_text: str, suffix
 
 
 def _require_inputs(messages: Sequence[Message], arguments: dict[str, Any], reply: RenderedReply) -> None:
-    _require_texts(_iterate_prompt_inputs(messages[:-1], arguments), reply.prompt)
+    _require_texts(_iterate_prompt_inputs(messages[:-1], messages[-1], arguments), reply.prompt)
     _require_texts(_iterate_inputs(messages[-1]), reply.completion)
     # Some templates print a list or an object where they expect text.
     if "[{'type': 'text'" in reply.completion and "[{'type'" not in messages[-1]["content"]:
