@@ -1,0 +1,59 @@
+"""Data that release 0.3.0 wrote opens whole. write_release_0_3_0.py made the archive.
+
+A private job is running in it, and coordinator-3 and key-holder-3 are several versions behind.
+"""
+
+import shutil
+
+import pytest
+
+from fedlap.client import events
+from fedlap.operations import create_backup, export_job, restore_backup, verify_export
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.transport.config import load_access_profile
+from tests.support.clients import Device, run_devices
+from tests.upgrade.archives import check_jobs, extract_archive, run_nodes
+
+
+@pytest.fixture
+def root(tmp_path, monkeypatch):
+    return extract_archive("release_0_3_0.tar.xz", tmp_path, monkeypatch)
+
+
+async def finish_job(root, job_id):
+    """Train with the archive's client directories and profiles."""
+    paths = [root / f"phone-{index}.toml" for index in range(2)]
+    devices = [Device(load_access_profile(path), path.with_suffix("")) for path in paths]
+    async with run_devices(*devices):
+        for device in devices:
+            await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == job_id)
+
+
+def test_exports_verify_with_their_statements(root):
+    assert verify_export(root / "export").version == 18
+    assert "epsilon 8" in verify_export(root / "private-export").privacy
+
+
+async def test_running_and_queued_jobs_finish_and_the_backup_is_updated(root):
+    async with run_nodes(root) as operator:
+        await check_jobs(root, operator, {"finished": "finished", "running": "running", "queued": "queued"})
+        await finish_job(root, "queued")
+        for job_id, version in (("running", 12), ("queued", 3)):
+            await export_job(operator, job_id, root / f"final-{job_id}", include_history=True)
+            assert verify_export(root / f"final-{job_id}").version == version
+        create_backup(root / "cluster" / "nodes" / "coordinator-3", root / "backup")
+
+
+async def test_backup_restores_and_its_jobs_continue(root):
+    node_directories = sorted((root / "cluster" / "nodes").glob("coordinator-*"))
+    for directory in node_directories:
+        shutil.rmtree(directory / "data")
+    restore_backup(root / "backup", node_directories[0])
+    async with run_nodes(root) as operator:
+        await check_jobs(
+            root, operator, {"finished": "finished", "running": "cancelled", "queued": "cancelled"}
+        )
+        spec = JobSpec(rounds=3, clients_per_round=2, local_steps=3)
+        await operator.submit_job(JobSubmission("next", spec, origin=VersionReference("running", 5)))
+        await finish_job(root, "next")
