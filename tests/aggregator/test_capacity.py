@@ -1,6 +1,7 @@
 """The spool and the cache share a small disk, and the oldest round can always close."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import shutil
@@ -84,6 +85,22 @@ async def test_late_upload_does_not_abort_a_seal_for_space(leader):
     assert not await is_received(leader, "late", 1, payload)
     await leader.select_updates(seal)
     np.testing.assert_array_equal(await leader.reduce_mean(seal), leader.compute_expected_mean([payload] * 2))
+
+
+async def test_abandoned_freeze_does_not_keep_space_from_the_oldest_round(leader, monkeypatch):
+    monkeypatch.setattr("fedlap.aggregator.upload.rounds._SEAL_PROTECTION_SECONDS", 0.0)
+    payload = leader.create_payload(1, 0)
+    assert await is_received(leader, "a", 2, payload)
+    for client_id in "abc":
+        await leader.send_upload(client_id, 1, payload, body=payload[:100])
+    await leader.freeze_round(1)
+    for client_id in "de":
+
+        async def has_started(client_id=client_id):
+            with contextlib.suppress(UnavailableError):
+                return (await leader.send_upload(client_id, 1, payload, body=payload[:100])).offset == 100
+
+        await wait_until(has_started)
 
 
 async def test_full_spool_is_reported_until_the_leader_has_a_duplicate_dropped(leader):

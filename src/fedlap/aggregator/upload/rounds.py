@@ -29,6 +29,9 @@ from fedlap.runtime.signals import ChangeSignal
 _FOLD_INTERVAL_SECONDS_PER_SUM = 1e-7
 _FOLD_INTERVAL_RANGE_SECONDS = (0.04, 0.5)
 
+# The leader does not end the seal of an aggregator that it has lost, so an older freeze may last for ever.
+_SEAL_PROTECTION_SECONDS = 60.0
+
 _REFUSAL_MESSAGES = {
     "envelope": "the key holders cannot open the envelope, or do not accept its credential",
     "values": "the update failed the key holders' range check",
@@ -89,6 +92,9 @@ class OpenRound:
     def discarded_bytes(self) -> int:
         """The reservations that are about to end."""
         return sum(upload.size_bytes for upload in self._discarded)
+
+    def is_freeze_recent(self) -> bool:
+        return time.monotonic() < self.frozen_at + _SEAL_PROTECTION_SECONDS
 
     def get_progress(self, cursor: int, waiting_count: int) -> RoundProgress:
         now = time.monotonic()
@@ -208,6 +214,8 @@ class OpenRound:
             for segment in self._segments:
                 if is_frozen():
                     self._has_unfolded_bytes = True
+                    # A seal would build a segment again that contains a deleted upload.
+                    discarded = [] if self.is_freeze_recent() else discarded
                     break
                 if (uploads := plan_fold(segment, self.uploads.values())) is not None:
                     try:
@@ -216,10 +224,9 @@ class OpenRound:
                         # The segment is now empty, and the next pass or the seal folds it again.
                         logger.exception("fold failed", extra={"round": self.number})
                     self._drop_damaged_uploads()
-            else:
-                # No segment contains these any more, and no later plan includes them.
-                self._delete_uploads(discarded)
-                del self._discarded[: len(discarded)]
+            # No later plan includes these.
+            self._delete_uploads(discarded)
+            del self._discarded[: len(discarded)]
 
     def drop_uploads(self, uploads: Collection[SpooledUpload]) -> None:
         """Discard `uploads` even if they are complete, and have their clients send them again."""

@@ -208,8 +208,13 @@ class AggregatorPool:
 
     def _list_storage_problems(self) -> dict[str, str]:
         """Return the problem of each aggregator, or nothing if one of them can still store an update."""
-        accepting = self._list_accepting() if self.incomplete_round else {}
-        problems = {key: text for key, item in accepting.items() if (text := item.status.storage_problem)}
+        accepting = self._list_accepting()
+        problems = {
+            key: item.status.storage_problem
+            for key, item in accepting.items()
+            if item.status.storage_problem
+            and (item.job_id, min(item.arrivals, default=0)) == self.incomplete_round
+        }
         return problems if len(problems) == len(accepting) else {}
 
     def _list_rounds(self, job_id: str) -> Iterator[tuple[str, LiveAggregator, RoundProgress]]:
