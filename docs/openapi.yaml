@@ -257,6 +257,7 @@ components:
           - {type: 'null'}
           default: null
         is_diverged: {type: boolean, default: false}
+        is_held_out_diverged: {type: boolean, default: false}
       required: [round]
     CheckInReply:
       type: object
@@ -414,7 +415,7 @@ components:
       type: object
       properties:
         format_version:
-          enum: [1, 2, 3]
+          enum: [1, 2, 3, 4]
           default: 1
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
         spec: {$ref: '#/components/schemas/JobSpec'}
@@ -449,6 +450,7 @@ components:
             type: array
             items: {type: number}
           default: []
+        nonce: {type: string}
       required: [job_id, spec, layout, schedule, learning_rate, min_updates, max_update_rms, max_update_magnitude,
         max_update_weight]
     JobSpec:

@@ -3,11 +3,11 @@
 import { createCipheriv, randomBytes } from "node:crypto";
 
 import { sealEnvelope } from "./envelope.mjs";
+import { encodeLosses } from "./losses.mjs";
 import { arrangeForUpload, listTrainedIndices } from "./stripes.mjs";
 
 const HEADER_BYTES = 64;
 const CHECK_WORDS = 64;
-const LOSS_COPIES = 16;
 const BLINDING_WORDS = 32;
 const SUM_DEVIATION = Math.sqrt((1024 * 2) / 3);
 
@@ -42,15 +42,6 @@ function drawBlinding(masking) {
   );
 }
 
-/** Return the 32 statistics words of one loss, which is null if it was not measured. */
-export function encodeLoss(loss, maxLevel) {
-  const angle = Number.isFinite(loss) ? 2 * Math.atan(Math.max(loss / 2.5, -0.5)) : Math.PI;
-  const radius = loss === null ? 0 : Math.max(maxLevel - 1.5, 0) * LOSS_COPIES;
-  return [Math.cos(angle), Math.sin(angle)].flatMap((coordinate) =>
-    Array.from({ length: LOSS_COPIES }, (_, copy) => Math.floor((Math.round(radius * coordinate) + copy) / LOSS_COPIES)),
-  );
-}
-
 export function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }) {
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
@@ -80,7 +71,7 @@ export function maskWords(blinding, statistics, levels, ringBits, maskSeed) {
 }
 
 /** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the losses. */
-export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, descriptorDigest }, credential) {
+export function encodeMaskedUpdate(delta, fields, { descriptor: { masking, spec }, descriptorDigest }, credential) {
   fields = { ...fields, ringBits: masking.ring_bits, parameterCount: delta.length };
   const [header, maskSeed] = [encodeHeader(fields), randomBytes(16)];
   const envelope = sealEnvelope(
@@ -89,7 +80,9 @@ export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, des
   );
   const maxNorm = masking.clip_level * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
   const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, masking);
-  const statistics = [fields.trainLoss, fields.heldOutLoss].flatMap((loss) => encodeLoss(loss ?? null, masking.max_level));
+  const losses = [fields.trainLoss ?? null];
+  if ((fields.round - 1) % Math.ceil(100 / spec.local_steps) === 0) losses.push(fields.heldOutLoss ?? null);
+  const statistics = encodeLosses(losses, masking, masking.guarantee ? drawUniforms(2) : undefined);
   const words = maskWords(drawBlinding(masking), statistics, levels, masking.ring_bits, maskSeed);
   return Buffer.concat([header, envelope, words]);
 }

@@ -41,7 +41,7 @@ export function findPolicyViolation(descriptor, privacy) {
     const isAllowed = privacy.allow_plain_updates && getTotalEpsilon(privacy) === Infinity;
     return isAllowed ? null : "the policy does not allow plain updates";
   }
-  if (descriptor.format_version !== 3) return "the job has the masking of fedlap 0.2.0";
+  if (![3, 4].includes(descriptor.format_version)) return "the job has the masking of fedlap 0.2.0";
   if (!hasValidParameters(masking)) return "a masking parameter of the job is outside its range";
   const { public_key: publicKey, signature } = masking.envelope_key;
   const message = Buffer.from(`fedlap envelope key 1 ${jobId} ${publicKey}`);

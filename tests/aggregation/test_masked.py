@@ -1,6 +1,5 @@
 """The masked scheme from a client's update to the mean, with this test in the key holders' role."""
 
-import math
 import zlib
 
 import numpy as np
@@ -17,7 +16,6 @@ from fedlap.aggregation.masked_format import (
 )
 from fedlap.aggregation.noise import compute_max_norm, generate_noise
 from fedlap.aggregation.range_check import RangeSampler, sample_mask
-from fedlap.aggregation.statistics import DIVERGED_LOSS, decode_losses, encode_losses, estimate_loss_error
 from fedlap.codec.ring import centre_words, gather_words, pack_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
@@ -159,42 +157,6 @@ def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
     )
     assert first[:64] == second[:64]
     assert replace(job.open_envelope(first), mask_seed="") == replace(job.open_envelope(second), mask_seed="")
-
-
-def test_losses_without_noise_are_precise_and_need_two_clients():
-    job, zeros = MaskedJob(100, clients_per_round=4), np.zeros(100, np.float32)
-    for loss in (0.02, 2.3, 11.0):
-        updates = [
-            job.encode_update(zeros, i, train_loss=loss, held_out_loss=None if i else 1.0) for i in range(4)
-        ]
-        assert release_round(job, updates)[1:] == (pytest.approx(loss, rel=0.02, abs=0.005), None)
-
-
-@pytest.mark.parametrize("loss", [None, 1.0, 2.3, 5.0, math.inf, math.nan])
-def test_losses_under_the_default_noise_have_the_stated_error(loss):
-    job = MaskedJob(10**8, **PRODUCTION)
-    levels = encode_losses(job.masking, (loss, None))
-    assert np.linalg.norm(encode_losses(job.masking, (loss, loss))) <= job.masking.max_level * math.sqrt(32)
-    noises = [
-        generate_noise(job.descriptor, b"secret", number, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM)
-        for number in range(1, 301)
-    ]
-    losses = [decode_losses(job.masking, 2000 * levels + noise, 2000)[0] for noise in noises]
-    if loss is None:
-        assert set(losses) == {None}
-    elif not math.isfinite(loss):
-        assert min(losses) > 40 and losses.count(DIVERGED_LOSS) > 0.75 * len(losses)
-    else:
-        assert np.mean(losses) == pytest.approx(loss, rel=0.02)
-        assert np.std(losses) == pytest.approx(estimate_loss_error(job.descriptor, loss), rel=0.15)
-        assert np.std(losses) < 0.06 * loss
-
-
-def test_words_that_cancel_in_the_range_check_move_a_loss_no_further_than_the_noise_can():
-    masking = MaskedJob(10**8, **PRODUCTION).masking
-    levels = 2000 * encode_losses(masking, (2.3, None))
-    levels[[0, 1]] -= 2 ** (masking.ring_bits - 1)
-    assert decode_losses(masking, levels, 2000)[0] == pytest.approx(2.3, abs=0.2)
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from fedlap.aggregation.envelope import is_envelope_key_certified, open_envelope
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.policy import find_policy_violation
-from fedlap.aggregation.statistics import encode_losses
+from fedlap.aggregation.statistics import dither_losses, encode_losses
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_trained_values
 from fedlap.protocol.job import JobDescriptor
@@ -25,6 +25,17 @@ VECTORS, PRIVACY = (
     json.loads((Path(__file__).parents[2] / "docs" / "vectors" / f"{name}.json").read_text())
     for name in ("masked", "privacy")
 )
+
+
+def encode_vector(vector: dict) -> np.ndarray:
+    masking = SimpleNamespace(max_level=vector["max_level"], guarantee=vector.get("has_guarantee") or None)
+    losses = [None if loss is None else float(loss) for loss in vector["losses"]]
+    return encode_losses(masking, dither_losses(masking, losses, vector.get("uniforms", [0.5] * len(losses))))
+
+
+def test_statistics_words() -> None:
+    for vector in VECTORS["statistics"]:
+        assert encode_vector(vector).tolist() == vector["words"]
 
 
 def test_envelope_key_is_certified() -> None:
@@ -43,8 +54,7 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
 
     trained = get_trained_values(header.parameter_count, header.stripe_count)
     levels = trained.gather(7 * np.arange(header.parameter_count) % 11 - 5)
-    losses = [None if loss is None else float(loss) for loss in vector["losses"]]
-    statistics = encode_losses(SimpleNamespace(max_level=vector["max_level"]), losses)
+    statistics = encode_vector(vector)
     values = trained.arrange_for_upload(levels, header.stripe_count)
     expected = np.concatenate([30 * np.arange(32) - 1000, np.zeros(64, int), statistics, values])
     words = gather_words(payload[PREFIX_SIZE_BYTES:], np.arange(expected.size), header.ring_bits)

@@ -95,3 +95,22 @@ async def test_update_is_unaffected_by_a_trainer_that_reuses_its_array(
     delta[:] = 1  # The next round's working copy.
 
     assert np.all(result.delta == np.float32(0.001))
+
+
+async def test_held_out_loss_is_that_of_the_version_and_the_provisional_block_stays(tmp_path: Path) -> None:
+    trainer = TinyTrainer()
+    with DiskStore(tmp_path) as store, TrainerLearner(trainer, store) as learner:
+        model = create_tiny_model(store.blobs, 2, 1000)
+        job = create_descriptor(
+            "job", JobSpec(rounds=2, clients_per_round=2, learning_rate=0.003), model.layout
+        )
+        await learner.load_model(job, model.block_digests)
+        expected_loss = trainer.evaluate_held_out()
+        metadata = UpdateMetadata(terms=UpdateTerms(round=1, base_digest=""), width=4, step_count=0, weight=0)
+        plan = RoundPlan(1, 1, 0, "", 0, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
+        await learner.train_round(plan)
+        provisional_loss = trainer.evaluate_held_out()
+        assert await learner.evaluate_held_out({1: model.block_digests[1]}) == expected_loss
+        assert trainer.evaluate_held_out() == provisional_loss != expected_loss
+        result = await learner.train_round(dataclasses.replace(plan, block=0))
+        assert not await result.find_corrupt_blocks()

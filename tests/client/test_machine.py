@@ -168,6 +168,29 @@ def test_version_0_is_evaluated_before_round_1() -> None:
     ]
 
 
+def test_evaluation_replaces_the_provisional_block_with_that_of_the_version() -> None:
+    chain = create_chain(20, local_steps=100)
+    driver = Driver(chain, installed_version=3).start()
+    driver.announce(3, {5: None})
+    driver.train_round()
+    driver.announce(4, {5: None, 6: None})
+    evaluation, block = driver.list_started(ops.EvaluateModel)[-1], chain.descriptor.get_block(5)
+    assert (evaluation.version, evaluation.committed_blocks) == (4, {block: chain.manifests[4].blocks[block]})
+    assert driver.list_actions(events.TrainingStarted)[-1].block_checksums[block] is None
+
+
+@pytest.mark.parametrize(
+    ("deadlines", "is_finite", "is_sent"),
+    [({5: None, 6: None}, True, False), ({5: None, 6: None}, False, True), ({5: None}, True, True)],
+)
+def test_divergence_and_last_loss_do_not_wait_for_the_held_check_in(deadlines, is_finite, is_sent) -> None:
+    driver = start_measured_client()
+    driver.announce(4, deadlines)
+    driver.train_round(is_finite=is_finite)
+    reports = driver.get_running(ops.SendCheckIn).request.losses
+    assert [item.is_diverged for item in reports if item.round == 5] == [not is_finite] * is_sent
+
+
 def test_slow_upload_moves_once_and_then_sends_only_the_missing_ranges() -> None:
     driver = start_measured_client()
     driver.announce(4, {5: None})

@@ -144,14 +144,15 @@ def test_losses_of_a_masked_job_travel_only_in_the_update(create_job_chain) -> N
     assert not any(item.request.losses for item in driver.list_started(ops.SendCheckIn))
 
 
-def test_client_without_idle_time_sends_a_recent_held_out_loss_in_every_update() -> None:
+def test_client_without_idle_time_sends_a_held_out_loss_only_for_the_base_version() -> None:
     driver = Driver(create_masked_chain(), enrolment=ENROLMENT).start()
     driver.announce(0, {1: None, 2: None})
     for version in range(1, 20):
         driver.train_round()
         driver.announce(version, {version + 1: None, version + 2: None})
     assert [item.version for item in driver.list_started(ops.EvaluateModel)] == [0, 4, 9, 14]
-    assert {item.metadata.held_out_loss for item in driver.list_actions(events.UpdateEncoded)} == {3.0}
+    updates = driver.list_actions(events.UpdateEncoded)
+    assert {item.base_version for item in updates if item.metadata.held_out_loss == 3.0} == {0, 4, 9, 14}
 
 
 @pytest.mark.parametrize(

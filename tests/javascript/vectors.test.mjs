@@ -11,7 +11,8 @@ import { Budget, computeMaxCost, computeRoundCost } from "../../examples/javascr
 import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
 import { decodeBlock, decodeFloat, encodeFloat, roundHalfToEven } from "../../examples/javascript/floats.mjs";
-import { encodeHeader, encodeLoss, maskWords, roundToLevels } from "../../examples/javascript/masked.mjs";
+import { encodeLosses } from "../../examples/javascript/losses.mjs";
+import { encodeHeader, maskWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
 import { arrangeForUpload } from "../../examples/javascript/stripes.mjs";
@@ -53,6 +54,13 @@ for (const dtype of ["bfloat16", "float16"]) {
 }
 
 const masked = readVectors("masked");
+const encodeVector = ({ losses, max_level, has_guarantee, uniforms }) =>
+  encodeLosses(losses.map((loss) => (loss === "inf" ? Infinity : loss)), { max_level, guarantee: has_guarantee }, uniforms);
+
+test("statistics words", () => {
+  for (const vector of masked.statistics) assert.deepEqual(encodeVector(vector).map((word) => word + 0), vector.words);
+});
+
 for (const vector of masked.updates) {
   test(`masked update: ${vector.name}`, () => {
     const toCamelCase = (name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
@@ -66,7 +74,7 @@ for (const vector of masked.updates) {
     );
     const levels = Array.from({ length: fields.parameterCount }, (_, index) => ((7 * index) % 11) - 5);
     const blinding = Array.from({ length: 32 }, (_, index) => 30 * index - 1000);
-    const statistics = vector.losses.flatMap((loss) => encodeLoss(loss === "inf" ? Infinity : loss, vector.max_level));
+    const statistics = encodeVector(vector);
     const [values, maskSeed] = [arrangeForUpload(levels, fields.stripeCount), parseHex(vector.content.mask_seed)];
     const words = maskWords(blinding, statistics, values, fields.ringBits, maskSeed);
     assert.equal(Buffer.concat([header, envelope, words]).toString("hex"), vector.payload);

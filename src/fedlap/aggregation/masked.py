@@ -7,11 +7,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fedlap.aggregation import masked_format as layout
+from fedlap.aggregation.loss_decoding import decode_losses
 from fedlap.aggregation.masked_encoder import MaskedEncoder
 from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.scheme import Sums, UpdateMetadata, UpdateTerms
-from fedlap.aggregation.statistics import decode_losses
+from fedlap.aggregation.statistics import count_losses
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.ring import add_words, centre_words, get_word_dtype
 from fedlap.codec.stripes import get_block_values
@@ -19,6 +20,7 @@ from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.losses import MeasuredLoss
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.privacy import STRIPE_COUNT
 
@@ -29,8 +31,9 @@ _MAX_WIDTH_COUNT = 7
 class UnmaskedRound(NamedTuple):
     mean: Floats
     """Of the trained values, in block order."""
-    train_loss: float | None
-    held_out_loss: float | None
+    train_loss: MeasuredLoss
+    held_out_loss: MeasuredLoss
+    """Of the round's base version."""
 
 
 def count_released_stripes(contributions: Collection[Contribution], min_sum_size: int) -> int:
@@ -166,5 +169,5 @@ class MaskedScheme:
             divisor = job.spec.clients_per_round if masking.guarantee else max(update_count, 1)
             levels = unmask_range(start, stop).astype(np.float32).clip(-limit, limit)
             trained.place_stripe(stripe, levels * np.float32(masking.scale / divisor), mean)
-        train_loss, held_out_loss = decode_losses(masking, statistics, len(contributions))
-        return UnmaskedRound(mean[: trained.count], train_loss, held_out_loss)
+        losses = decode_losses(masking, statistics, len(contributions), count_losses(job, round_number))
+        return UnmaskedRound(mean[: trained.count], *losses)

@@ -10,7 +10,7 @@ from fedlap.aggregation.keystream import derive_seed, generate_normals, generate
 from fedlap.aggregation.noise import compute_max_norm
 from fedlap.aggregation.range_check import compute_blinding_deviation
 from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
-from fedlap.aggregation.statistics import encode_losses
+from fedlap.aggregation.statistics import count_losses, dither_losses, encode_losses
 from fedlap.codec.kernels import Floats, view_read_only
 from fedlap.codec.ring import Words, add_rounded_levels, get_word_dtype, pack_words
 from fedlap.codec.stripes import get_trained_values
@@ -57,10 +57,13 @@ class MaskedEncoder(UpdateEncoder):
         content = EnvelopeContent(self._mask_seed.hex(), metadata.credential)
         envelope = seal_envelope(content, masking.envelope_key.public_key, descriptor_digest, header.encode())
         blinding = generate_normals(blinding_seed, 0, layout.BLINDING_WORD_COUNT)
+        losses = (metadata.train_loss, metadata.held_out_loss)[: count_losses(job, terms.round)]
+        # The values' draws start at FIRST_VALUE_WORD.
+        uniforms = generate_words(self._rounding_seed, 0, len(losses), "<u2") / 2**16
         leading_levels = (
             np.rint(compute_blinding_deviation(masking) * blinding).astype(np.int64),
             np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
-            encode_losses(masking, (metadata.train_loss, metadata.held_out_loss)),
+            encode_losses(masking, dither_losses(masking, losses, uniforms.tolist())),
         )
         words = self._generate_masks(0, layout.FIRST_VALUE_WORD)
         words += np.concatenate(leading_levels).astype(words.dtype)

@@ -79,7 +79,7 @@ def add_masking(
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
             masking = replace(masking, operator_holds_keys=operator_holds_keys)
-            return replace(job, format_version=3, masking=masking, min_updates=min_updates)
+            return replace(job, format_version=4, masking=masking, min_updates=min_updates)
     raise InvalidInputError("the noise does not fit 32 bits: raise privacy_epsilon, or lower upload_bits")
 
 

@@ -56,6 +56,11 @@ def compute_min_half_ring(masking: MaskingParameters) -> float:
     return _MIN_HALF_RING_DEVIATIONS * _compute_blinded_deviation(masking)
 
 
+def compute_max_statistics_norm(masking: MaskingParameters) -> float:
+    """Return the L2 norm of forged statistics words that pass half of the time if nothing is blinded."""
+    return math.sqrt(_TOLERANCE * BLINDING_WORD_COUNT) * _compute_blinded_deviation(masking)
+
+
 @dataclass(frozen=True, slots=True)
 class MaskSample:
     """What the key holders can compute of a check before the upload is complete."""

@@ -1,7 +1,8 @@
-"""The losses that travel inside a masked sum. See journal/private-losses.md.
+"""The encoding of the losses inside a masked sum. See docs/formats.md and journal/private-losses.md.
 
-A loss is a point on a half circle, and a missing one is its centre. The direction of the points' sum is
-then a robust mean, its length tells whether enough clients had a loss, and no loss exceeds the norm.
+A loss is split between the two knots around it, so the sum is a histogram with the losses' count and mean.
+Each bin is a row of a Hadamard matrix, which spreads the permitted norm over the even words. The odd words
+repeat them negated, or without noise hold the losses' digits. loss_decoding.py reads the sum.
 """
 
 import math
@@ -14,64 +15,90 @@ from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_S
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import MaskingParameters
 
-DIVERGED_LOSS = 1000.0
-"""Stands for any mean that cannot be told from infinity."""
-_CENTRAL_LOSS = 2.5
-_LOSS_COUNT = 2
-# Each coordinate is spread over this many words, which gives a narrow ring enough precision.
-_COPY_COUNT = (FIRST_VALUE_SUM - FIRST_STATISTICS_SUM) // (2 * _LOSS_COUNT)
-_MIN_REPORT_COUNT = 1.5
-_NOISE_DEVIATIONS = 4
+PAIR_COUNT = (FIRST_VALUE_SUM - FIRST_STATISTICS_SUM) // 2
+BIN_COUNT = PAIR_COUNT // 2
+"""Per loss: one bin for each knot, and a last one for a loss that is not finite."""
+HADAMARD = np.array([[(-1) ** (i & j).bit_count() for j in range(PAIR_COUNT)] for i in range(PAIR_COUNT)])
+_DIGIT_BASE = 16
+_DIGIT_UNIT = 2.0**-24
+_MAX_EXACT_LOSS = 2.0**20
+_EXACT_KNOTS = np.array([0, *(2.0**power for power in (-4, -2, 0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 17, 20))])
+# Every bin that is read adds its noise, so the first two span a language model's losses.
+_NOISY_KNOTS = np.array([0, *(6 * 2.0**power for power in range(BIN_COUNT - 2))])
+_EVALUATION_INTERVAL_STEPS = 100
 
 
-def _get_radius(masking: MaskingParameters) -> float:
-    """Rounding leaves each pair of words within max_level of the centre."""
-    return max(masking.max_level - 1.5, 0.0) * _COPY_COUNT
+def is_evaluation_round(job: JobDescriptor, round_number: int) -> bool:
+    """Return whether the whole cohort measures the held-out loss of the round's base version."""
+    return (round_number - 1) % math.ceil(_EVALUATION_INTERVAL_STEPS / job.spec.local_steps) == 0
+
+
+def count_losses(job: JobDescriptor, round_number: int) -> int:
+    """A round's updates hold the training loss, and in an evaluation round also the held-out loss."""
+    return 1 + is_evaluation_round(job, round_number)
+
+
+def get_knots(masking: MaskingParameters) -> NDArray[np.float64]:
+    return _NOISY_KNOTS if masking.guarantee else _EXACT_KNOTS
+
+
+def compute_amplitude(masking: MaskingParameters, loss_count: int) -> int:
+    """Return the sum of one loss's bins. It keeps each word within max_level, and the norm in its limit."""
+    if loss_count == 1 and masking.guarantee:
+        return math.floor(masking.max_level / math.sqrt(2))
+    return masking.max_level // loss_count
 
 
 def compute_statistics_deviation(masking: MaskingParameters) -> float:
     """Return the standard deviation of the noise on each statistics sum, in levels."""
     if masking.guarantee is None:
         return 0.0
-    max_norm = masking.max_level * math.sqrt(_LOSS_COUNT * _COPY_COUNT)
+    max_norm = masking.max_level * math.sqrt(PAIR_COUNT)
     return masking.noise_multiplier * max_norm / math.sqrt(masking.guarantee.statistics_share)
 
 
-def estimate_loss_error(job: JobDescriptor, loss: float = _CENTRAL_LOSS) -> float:
-    """Return the standard deviation that the noise gives a full cohort's mean loss near `loss`."""
-    if job.masking is None or job.guarantee is None:
-        return 0.0
-    deviation = compute_statistics_deviation(job.masking) * math.sqrt(_COPY_COUNT)
-    angle_error = deviation / (job.spec.clients_per_round * _get_radius(job.masking))
-    return angle_error * (_CENTRAL_LOSS + loss**2 / _CENTRAL_LOSS) / 2
+def dither_losses(
+    masking: MaskingParameters, losses: Sequence[float | None], uniforms: Sequence[float]
+) -> list[float | None]:
+    """Under a guarantee, round each loss without bias to one that the bins hold. `uniforms` are in [0, 1)."""
+    if masking.guarantee is None:
+        return list(losses)
+    knots = get_knots(masking)
+    positions = np.arange(knots.size) * compute_amplitude(masking, len(losses))
+    return [
+        float(np.interp(math.floor(np.interp(loss, knots, positions) + uniform), positions, knots))
+        if loss is not None and math.isfinite(loss)
+        else loss
+        for loss, uniform in zip(losses, uniforms, strict=True)
+    ]
 
 
 def encode_losses(masking: MaskingParameters, losses: Sequence[float | None]) -> NDArray[np.int64]:
-    """Return the levels of the training loss and the held-out loss."""
-    totals = np.zeros((_LOSS_COUNT, 2, 1), np.int64)
-    for total, loss in zip(totals, losses, strict=True):
-        if loss is not None:
-            angle = 2 * math.atan(max(loss / _CENTRAL_LOSS, -0.5)) if math.isfinite(loss) else math.pi
-            total[:, 0] = np.rint(_get_radius(masking) * np.array([math.cos(angle), math.sin(angle)]))
-    return ((totals + np.arange(_COPY_COUNT)) // _COPY_COUNT).reshape(-1)
+    """Return the statistics words of a round's count_losses `losses`. None is a loss that is not measured."""
+    knots, amplitude = get_knots(masking), compute_amplitude(masking, len(losses))
+    bins, digits = np.zeros((2, 2, BIN_COUNT), np.int64)
+    for index, loss in enumerate(losses):
+        if loss is None:
+            continue
+        if not math.isfinite(loss):
+            bins[index, -1] = amplitude
+            continue
+        position = math.floor(np.interp(loss, knots, np.arange(knots.size) * amplitude) + 0.5)
+        bins[index, :-1] = np.maximum(amplitude - abs(position - np.arange(knots.size) * amplitude), 0)
+        digits[index] = _split_digits(min(max(loss, -_MAX_EXACT_LOSS), _MAX_EXACT_LOSS))
+    words = HADAMARD @ bins.reshape(-1)
+    return np.stack((words, -words if masking.guarantee else digits.reshape(-1)), axis=1).reshape(-1)
 
 
-def decode_losses(
-    masking: MaskingParameters, levels: NDArray[np.int64], update_count: int
-) -> list[float | None]:
-    """Return the means of encode_losses' arguments from the sum of `update_count` results."""
-    deviation = compute_statistics_deviation(masking)
-    copies = levels.reshape(_LOSS_COUNT, 2, _COPY_COUNT)
-    # An honest client's copies differ by 1 at most. A few others can pass the range check.
-    medians, spread = np.median(copies, axis=2, keepdims=True), update_count + _NOISE_DEVIATIONS * deviation
-    noise_length = deviation * math.sqrt(_COPY_COUNT)
-    min_length = max(_MIN_REPORT_COUNT * _get_radius(masking), _NOISE_DEVIATIONS * noise_length)
-    losses: list[float | None] = []
-    for x, y in copies.clip(medians - spread, medians + spread).sum(axis=2):
-        if y <= noise_length and -x > min_length:
-            losses.append(DIVERGED_LOSS)
-        elif math.hypot(x, y) > min_length:
-            losses.append(min(_CENTRAL_LOSS * math.tan(math.atan2(y, x) / 2), DIVERGED_LOSS))
-        else:
-            losses.append(None)
-    return losses
+def _split_digits(loss: float) -> list[int]:
+    """The digits are from -8 to 7, least significant first. The planner's max_level is at least 8."""
+    remainder, digits = math.floor(loss / _DIGIT_UNIT + 0.5), []
+    for _ in range(BIN_COUNT):
+        remainder, digit = divmod(remainder + _DIGIT_BASE // 2, _DIGIT_BASE)
+        digits.append(digit - _DIGIT_BASE // 2)
+    return digits
+
+
+def sum_digits(digit_sums: NDArray[np.int64]) -> float:
+    """Return the sum of the losses whose digits add up to `digit_sums`."""
+    return _DIGIT_UNIT * float(sum(int(item) * _DIGIT_BASE**index for index, item in enumerate(digit_sums)))

@@ -33,7 +33,7 @@ _SMALL_COHORT_SIZE = 8
 _VECTOR_NOISE_FACTOR = 10.0
 # The gain grows with log(1 + passes x local_steps x block rate / this).
 _FIRST_GAIN_STEPS = 0.4
-# Of the angle that encodes a loss: about 0.06 nats.
+# The noise on a bin of the losses, as a share of the cohort. It gives a loss an error of about 0.08 nats.
 _TARGET_STATISTICS_ERROR = 0.025
 _STATISTICS_SHARE_RANGE = (0.01, 0.3)
 

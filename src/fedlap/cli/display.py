@@ -8,10 +8,11 @@ import rich.progress
 from rich.console import Console
 
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.losses import LossDetail
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
 
-_ROUND_HEADER = "round  block  updates  refused  train loss  held-out loss  patch MB  released"
+_ROUND_HEADER = "round  block  updates  refused  diverged    train loss  held-out loss  patch MB  released"
 _RECENT_ROUND_COUNT = 10
 # A held-out loss is measured after its version is installed, so a round's line is complete this much later.
 _LOSS_DELAY_ROUNDS = 2
@@ -64,20 +65,25 @@ def _format_round_header(status: JobStatus) -> str:
     if not status.loss_error:
         return _ROUND_HEADER
     return (
-        f"Each loss has privacy noise with a standard deviation of about {status.loss_error:.2f}. "
-        f"`fedlap eval` measures a version exactly.\n{_ROUND_HEADER}"
+        f"A typical loss has privacy noise with a standard deviation of about {status.loss_error:.2f}, and "
+        f"± gives each one's own. `fedlap eval` measures a version exactly.\n{_ROUND_HEADER}"
     )
+
+
+def _format_loss(loss: float | None, detail: LossDetail) -> str:
+    if loss is None:
+        return "diverged" if detail.has_diverged else "-"
+    return f"{loss:.2f} ±{detail.error:.2f}" if detail.error else f"{loss:.3f}"
 
 
 def format_round(summary: RoundSummary) -> str:
-    train_loss, held_out_loss = (
-        "-" if loss is None else f"{loss:.3f}" for loss in (summary.train_loss, summary.held_out_loss)
-    )
+    train_loss = _format_loss(summary.train_loss, summary.train_detail)
+    held_out_loss = _format_loss(summary.held_out_loss, summary.held_out_detail)
     released_share = "-" if summary.released_share is None else f"{summary.released_share:.0%}"
     return (
         f"{summary.round:>5}  {summary.block:>5}  {summary.counted_count:>7}  "
-        f"{sum(summary.refusal_counts.values()):>7}  {train_loss:>10}  {held_out_loss:>13}  "
-        f"{summary.patch_size_bytes / 1e6:>8.2f}  {released_share:>8}"
+        f"{sum(summary.refusal_counts.values()):>7}  {summary.diverged_count:>8}  {train_loss:>12}  "
+        f"{held_out_loss:>13}  {summary.patch_size_bytes / 1e6:>8.2f}  {released_share:>8}"
     )
 
 

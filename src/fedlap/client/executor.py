@@ -147,7 +147,7 @@ class Executor:
             case ops.WriteBlock():
                 return await learner.write_block(operation.block, operation.digest)
             case ops.EvaluateModel():
-                return await learner.evaluate_held_out()
+                return await learner.evaluate_held_out(operation.committed_blocks)
             case ops.TrainRound():
                 return await self._train_round(operation)
         return await learner.count_examples() if hasattr(learner, "count_examples") else None

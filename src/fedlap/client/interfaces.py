@@ -5,7 +5,7 @@ needs no thread per client.
 """
 
 import sys
-from collections.abc import Callable, Collection, Sequence, Set
+from collections.abc import Callable, Collection, Mapping, Sequence, Set
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
@@ -229,7 +229,8 @@ class Learner(Protocol):
     async def train_round(self, plan: RoundPlan) -> TrainedRound:
         """Train plan.block. With job.spec.overlap, leave the provisional block in its tensors."""
 
-    async def evaluate_held_out(self) -> float | None: ...
+    async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
+        """Evaluate with the blobs `committed_blocks` in place of those provisional blocks, which stay."""
 
 
 class Availability(Protocol):

@@ -15,7 +15,8 @@ from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
-from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS, find_divergence
+from fedlap.coordinator.feedback.divergence import find_divergence
+from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -286,9 +287,10 @@ class JobRunner:
             prefetching_count=len(self.scheduler.invitations.readiness.catching_up),
             patch_size_bytes=version.change.patch_size_bytes,
             refusal_counts=self._pool.count_refusals(self.job_id, open_round.number),
-            train_loss=version.train_loss,
+            train_loss=version.train_loss.value,
+            train_detail=version.train_loss.detail,
             held_out_loss=None,
-            diverged_count=0,
+            diverged_count=version.train_loss.detail.diverged_count,
             released_share=released_share,
             was_paused=open_round.number <= self.job.resumed_version,
         )

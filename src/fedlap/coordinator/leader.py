@@ -7,7 +7,7 @@ from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.sealer import Sealer
-from fedlap.coordinator.feedback.losses import find_divergence
+from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper

@@ -50,6 +50,8 @@ class LossReport(Message, frozen=True):
     held_out_loss: float | None = None
     is_diverged: bool = False
     """The training loss or the update was not finite."""
+    is_held_out_diverged: bool = False
+    """The held-out loss was not finite."""
 
 
 RefusalReason = Literal["load_error", "policy"]

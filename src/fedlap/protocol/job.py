@@ -115,8 +115,9 @@ class WrittenJobSpec(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=T
 class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     """The immutable definition of a job. Its digest is the parent of version 0's manifest."""
 
-    format_version: Literal[1, 2, 3] = 1
-    """2 adds the grid, and 3 is a masked job. Clients of an older format must not take part."""
+    format_version: Literal[1, 2, 3, 4] = 1
+    """2 adds the grid, 3 is a masked job, and 4 one whose clients all send histograms of their losses.
+    Clients of an older format must not take part."""
     job_id: Identifier
     spec: JobSpec
     layout: ModelLayout

@@ -7,6 +7,7 @@ import msgspec
 from fedlap.protocol.encoding import Digest, Identifier, Message
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.layout import ModelLayout
+from fedlap.protocol.losses import LossDetail
 
 JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
@@ -80,6 +81,9 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     diverged_count: int
     initial_held_out_loss: float | None = None
     """Only in round 1: the held-out loss of version 0."""
+    train_detail: LossDetail = LossDetail()
+    held_out_detail: LossDetail = LossDetail()
+    initial_held_out_detail: LossDetail = LossDetail()
     released_share: float | None = None
     """Only in a masked job: the share of the trained stripes that at least min_sum_size updates held."""
     was_paused: bool = False
@@ -125,7 +129,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     history: tuple[RoundSummary, ...] = ()
     privacy: str = ""
     loss_error: float = 0.0
-    """The standard deviation of the privacy noise on each loss of `history`, in nats."""
+    """The standard deviation of the privacy noise on a typical loss of `history`, in nats."""
     expired_job_ids: tuple[str, ...] = ()
     """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
 

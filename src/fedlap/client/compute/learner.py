@@ -3,7 +3,7 @@
 import asyncio
 import math
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, Self, TypeVar
@@ -89,8 +89,8 @@ class TrainerLearner:
         finally:
             interruption.set()
 
-    async def evaluate_held_out(self) -> float | None:
-        return await self._call_trainer(self._trainer.evaluate_held_out)
+    async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
+        return await self._call_trainer(self._evaluate_held_out, committed_blocks)
 
     async def _call_trainer(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.wrap_future(self._trainer_thread.submit(function, *arguments))
@@ -122,6 +122,27 @@ class TrainerLearner:
         checksum, self._fingerprints[block] = compute_checksums(self._trainer.read_block(block))
         return checksum
 
+    def _evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
+        """The fingerprints stay, so the next check also covers the restored provisional blocks."""
+        provisional_blocks = {}
+        try:
+            for block, digest in committed_blocks.items():
+                self._check_block(block)
+                provisional_blocks[block] = self._copy_block(block)
+                self._trainer.write_block(block, self._map_block(block, digest))
+            loss = self._trainer.evaluate_held_out()
+        finally:
+            for block, bits in provisional_blocks.items():
+                self._trainer.write_block(block, bits)
+        return None if loss is None else float(loss)
+
+    def _copy_block(self, block: int) -> BlockBits:
+        copy, part = np.empty(self._job.layout.blocks[block].parameter_count, np.uint16), slice(0, 0)
+        for bits in self._trainer.read_block(block):
+            part = slice(part.stop, part.stop + bits.size)
+            copy[part] = bits.reshape(-1)
+        return copy
+
     def _train_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
         self._check_block(plan.block)
         self._trainer.start_round(plan.block, plan.seed)
@@ -152,10 +173,7 @@ class TrainerLearner:
     def _write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         self._check_block(block)
         trained, scale = get_block_values(self._job, block), compute_provisional_scale(self._job, delta)
-        provisional, part = np.empty(trained.parameter_count, np.uint16), slice(0, 0)
-        for bits in self._trainer.read_block(block):
-            part = slice(part.stop, part.stop + bits.size)
-            provisional[part] = bits.reshape(-1)
+        provisional = self._copy_block(block)
         for start in range(0, provisional.size, _CHUNK_PARAMETERS):
             chunk = provisional[start : start + _CHUNK_PARAMETERS]
             bits, position = trained.gather(chunk, start), trained.count_before(start)

@@ -4,6 +4,7 @@ import logging
 import math
 from collections.abc import Callable
 
+from fedlap.aggregation.statistics import is_evaluation_round
 from fedlap.client.events import BlockCorrected, Observer, TrainingEnded, TrainingStarted
 from fedlap.client.interfaces import TrainedRound
 from fedlap.client.state.operations import (
@@ -32,8 +33,6 @@ logger = logging.getLogger(__name__)
 
 _EVALUATION_TIME_SHARE = 0.01
 """Share of the training time by which an evaluation in idle time may delay rounds."""
-_EVALUATION_INTERVAL_STEPS = 100
-"""A whole cohort evaluates before the same rounds, because a mean needs the losses of many clients."""
 _RELOAD_RANGE_SECONDS = (60.0, 3600.0)
 
 
@@ -45,8 +44,8 @@ class ComputePath:
         self.load_error: JobRefusal | None = None
         self.losses: list[LossReport] = []
         """For the next check-in, which the operator can read."""
-        self.held_out_loss: float | None = None
-        """The latest one. Every masked update carries it, because a sum shows only what many report."""
+        self.held_out_losses: dict[int, float | None] = {}
+        """The latest one, by its version."""
         self.step_count = 0
         """Finished steps of the running round."""
         self._chain = chain
@@ -57,7 +56,6 @@ class ComputePath:
         self._tainted_rounds: frozenset[int] = frozenset()
         self._started_at = self._round_started_at = self._reload_at = 0.0
         self._preparing_round: int | None = None
-        self._evaluated_version = -1
         self._evaluation_budget_seconds = 0.0
         self._backoff = Backoff()
         self._reload_backoff = Backoff(*_RELOAD_RANGE_SECONDS)
@@ -66,6 +64,8 @@ class ComputePath:
     def pinned_digests(self) -> tuple[str, ...]:
         if isinstance(self.operation, LoadModel):
             return self.operation.block_digests
+        if isinstance(self.operation, EvaluateModel):
+            return tuple(self.operation.committed_blocks.values())
         return (self.operation.digest,) if isinstance(self.operation, WriteBlock) else ()
 
     def prepare_round(
@@ -76,8 +76,7 @@ class ComputePath:
         if self.example_count and self._preparing_round != assignment.round:
             self._preparing_round, self._round_started_at = assignment.round, now
         self.operation = self._choose_correction(version, assignment.round)
-        interval_rounds = math.ceil(_EVALUATION_INTERVAL_STEPS / self._chain.descriptor.spec.local_steps)
-        if self.operation is None and (assignment.round - 1) % interval_rounds == 0:
+        if self.operation is None and is_evaluation_round(self._chain.descriptor, assignment.round):
             # This includes version 0, the baseline by which the service detects a diverged job.
             self.operation, self._preparing_round = self._choose_evaluation(version), None
         if self.operation is None and self.example_count:
@@ -94,7 +93,8 @@ class ComputePath:
         if version is None:
             return
         self.operation = self._choose_correction(version, None)
-        if self.operation is None and (self._evaluation_budget_seconds >= 0 or not has_assignments):
+        has_time = self._evaluation_budget_seconds >= 0 or not has_assignments
+        if self.operation is None and has_time and version > max(self.held_out_losses, default=-1):
             self.operation = self._choose_evaluation(version)
 
     def handle(self, ended: Ended, now: float, is_round_ready: bool) -> bool:
@@ -169,10 +169,11 @@ class ComputePath:
         return WriteBlock(blocks[0], digests[blocks[0]], version)
 
     def _choose_evaluation(self, version: int) -> Operation | None:
-        if not self.example_count or version <= self._evaluated_version:
+        if not self.example_count or version in self.held_out_losses:
             return None
-        self._evaluated_version = version
-        return EvaluateModel(version)
+        self.held_out_losses = {version: None}
+        digests = self._chain.manifests[version].blocks
+        return EvaluateModel(version, {block: digests[block] for block in self._provisional_rounds})
 
     def _apply_result(self, ended: Ended, duration_seconds: float, is_round_ready: bool) -> None:
         result = ended.get_result()
@@ -187,9 +188,10 @@ class ComputePath:
                 self.record_checksum(block, digest)
                 self._report_event(BlockCorrected(block, version, digest))
             case EvaluateModel(version=version):
-                self.held_out_loss = result
-                if (loss := _drop_non_finite(result)) is not None:
-                    self._add_loss(LossReport(version, held_out_loss=loss))
+                self.held_out_losses = {version: result}
+                if result is not None:
+                    loss = _drop_non_finite(result)
+                    self._add_loss(LossReport(version, held_out_loss=loss, is_held_out_diverged=loss is None))
                 self._evaluation_budget_seconds -= duration_seconds if is_round_ready else 0.0
             case TrainRound(assignment=assignment):
                 self._evaluation_budget_seconds += _EVALUATION_TIME_SHARE * duration_seconds

@@ -253,7 +253,7 @@ class JobState:
             step_count=0,
             weight=0,
             credential=self.privacy.credential,
-            held_out_loss=self.compute.held_out_loss,
+            held_out_loss=self.compute.held_out_losses.get(assignment.base_version),
         )
         seed = hashlib.sha256(f"{spec.seed}/{self._client_id}/{assignment.round}".encode()).digest()[:4]
         padding_seconds = self.pacer.step_seconds if self.chain.descriptor.guarantee else None

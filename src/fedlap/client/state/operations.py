@@ -141,6 +141,8 @@ class EvaluateModel(Operation):
     """The held-out loss, or None."""
 
     version: int
+    committed_blocks: dict[int, str]
+    """The digests of `version` for the blocks that are provisional in the trainer."""
 
 
 class TrainRound(Operation):

@@ -54,7 +54,7 @@ def _collect_job_metrics(job: JobRecord) -> Iterator[Metric]:
         "assigned_clients": ("Clients assigned to the last round.", last.assigned_count),
         "counted_updates": ("Updates counted in the last round.", last.counted_count),
         "prefetching_clients": ("Invited clients that are catching up.", last.prefetching_count),
-        "train_loss": ("The latest median training loss.", losses[-1] if losses else None),
+        "train_loss": ("The latest training loss.", losses[-1] if losses else None),
     }
     for name, (description, value) in gauges.items():
         if value is not None:

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.budget import Origin, create_origin
 from fedlap.aggregation.job_plan import plan_job
+from fedlap.aggregation.loss_decoding import estimate_loss_error
 from fedlap.aggregation.planning import describe_privacy
-from fedlap.aggregation.statistics import estimate_loss_error
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.staging import BlobStaging

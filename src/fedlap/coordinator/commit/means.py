@@ -14,6 +14,7 @@ from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
+from fedlap.protocol.losses import MeasuredLoss
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
 from fedlap.runtime.key_holders import KeyHolderClient
@@ -26,8 +27,7 @@ _LOCAL_RANGES_IN_FLIGHT = 6
 
 class RoundMean(ABC):
     contributions: tuple[Contribution, ...] = ()
-    train_loss: float | None = None
-    held_out_loss: float | None = None
+    train_loss = held_out_loss = MeasuredLoss()
     """In a masked job, the means from inside the sum."""
     window_size = _LOCAL_RANGES_IN_FLIGHT
     """The number of ranges that are worth computing at once."""

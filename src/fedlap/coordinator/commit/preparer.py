@@ -13,6 +13,7 @@ from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.failpoints import reach_step
 from fedlap.protocol.encoding import compute_digest, encode_message
+from fedlap.protocol.losses import MeasuredLoss
 from fedlap.protocol.manifest import Change, Contribution, ContributorList, Manifest, ManifestChain
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
 from fedlap.runtime.tasks import run_all
@@ -24,8 +25,8 @@ class PreparedVersion:
     manifest_digest: str
     change: Change
     contributions: tuple[Contribution, ...]
-    train_loss: float | None
-    held_out_losses: dict[int, float]
+    train_loss: MeasuredLoss
+    held_out_losses: dict[int, MeasuredLoss]
     """In a masked job, the means from inside the sum. These are by evaluated version."""
 
 
@@ -86,7 +87,7 @@ class VersionPreparer:
             change,
             mean.contributions,
             mean.train_loss,
-            {} if mean.held_out_loss is None else {self._base_version: mean.held_out_loss},
+            {} if mean.held_out_loss == MeasuredLoss() else {self._base_version: mean.held_out_loss},
         )
 
     def _encode_manifest(self, change: Change, block_digest: str) -> bytes:

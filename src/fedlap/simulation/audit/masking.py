@@ -92,7 +92,7 @@ def compute_deviations(masking: MaskingDocument, order: UploadOrder) -> tuple[fl
         return 0.0, 0.0
     share = masking.guarantee.statistics_share
     value_norm = masking.clip_level * math.sqrt(order.value_count)
-    # Each pair of statistics words has at most the norm max_level.
+    # The mean square of the statistics words is at most max_level ** 2 / 2.
     statistics_norm = masking.max_level * math.sqrt((FIRST_VALUE_SUM - CHECK_SUM_COUNT) // 2)
     return (
         masking.noise_multiplier * value_norm / math.sqrt(1 - share),

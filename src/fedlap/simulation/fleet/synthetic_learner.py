@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -86,7 +86,7 @@ class SyntheticLearner:
         weight = self._compute_weight(step_count)
         return _SyntheticRound(self, plan, spec.local_steps, step_count, weight, generations)
 
-    async def evaluate_held_out(self) -> float | None:
+    async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
         return None
 
     def pause_training(self, duration_seconds: float) -> None:

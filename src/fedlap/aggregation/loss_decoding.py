@@ -1,0 +1,144 @@
+"""The means of the losses in an unmasked sum, each with its error. statistics.py has the encoding."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedlap.aggregation import statistics as encoding
+from fedlap.aggregation.range_check import compute_max_statistics_norm
+from fedlap.aggregation.statistics import BIN_COUNT, HADAMARD, PAIR_COUNT
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.losses import LossDetail, MeasuredLoss
+from fedlap.protocol.privacy import MaskingParameters
+
+_TYPICAL_LOSS = 2.5
+_MIN_REPORT_COUNT = 1.5
+# Thresholds of significance, in standard deviations of the noise.
+_COUNT_DEVIATIONS = 3.0
+_NEXT_BIN_DEVIATIONS = 3.0
+_FAR_BIN_DEVIATIONS = 4.5
+_PAIR_BIN_DEVIATIONS = 2.75
+_DIVERGED_DEVIATIONS = 3.5
+_INVALID_DEVIATIONS = 6.0
+# The norm of 32 Gaussians exceeds this once in 1e9 rounds.
+_MAX_RESIDUAL_DEVIATIONS = 10.3
+# A bin with this many times the weight of the one below it implies losses beyond its knot.
+_MAX_BIN_RATIO = 3
+_MAX_OUTLIER_SHARE = 0.1
+# To allow for a forged weight above this share of the cohort would hide real rises.
+_MAX_FORGED_SHARE = 0.2
+
+_Bins = NDArray[np.float64]
+"""Numbers of clients, by knot."""
+
+
+class _LossDecoder:
+    def __init__(self, masking: MaskingParameters, loss_count: int) -> None:
+        self._has_noise = masking.guarantee is not None
+        self.knots = encoding.get_knots(masking)
+        self._amplitude = encoding.compute_amplitude(masking, loss_count)
+        # Of the words that add one client to one bin.
+        client_norm = self._amplitude * math.sqrt(2 * PAIR_COUNT if self._has_noise else PAIR_COUNT)
+        self.bin_deviation = encoding.compute_statistics_deviation(masking) / client_norm
+        self._forged_weight = compute_max_statistics_norm(masking) / client_norm
+
+    def read_bins(self, levels: NDArray[np.int64], update_count: int) -> _Bins | None:
+        """Return one row of bins per loss, or None if no `update_count` valid updates have this sum."""
+        even, odd = (HADAMARD @ words / PAIR_COUNT for words in (levels[::2], levels[1::2]))
+        deviation = self.bin_deviation * self._amplitude
+        tolerance = _INVALID_DEVIATIONS * deviation
+        bins = ((even - odd) / 2 if self._has_noise else even).reshape(2, BIN_COUNT)
+        if self._has_noise:
+            is_valid = np.linalg.norm(even + odd) / 2 <= _MAX_RESIDUAL_DEVIATIONS * deviation
+        else:
+            is_valid = not (bins % 1).any() and not (bins.sum(axis=1) % self._amplitude).any()
+        max_total = update_count * self._amplitude + tolerance * math.sqrt(BIN_COUNT)
+        if is_valid and bins.min() >= -tolerance and bins.sum(axis=1).max() <= max_total:
+            return np.asarray(bins / self._amplitude)
+        return None
+
+    def decode_loss(self, all_bins: _Bins, digits: NDArray[np.int64], update_count: int) -> MeasuredLoss:
+        is_significant = all_bins[-1] > _DIVERGED_DEVIATIONS * self.bin_deviation
+        diverged_count = min(round(all_bins[-1]), update_count) if is_significant else 0
+        bins = self._select_bins(all_bins[:-1]) if self._has_noise else all_bins[:-1]
+        count, count_deviation = float(bins.sum()), self.bin_deviation * math.sqrt(np.count_nonzero(bins))
+        has_diverged = diverged_count > max(count, _MIN_REPORT_COUNT, _MAX_OUTLIER_SHARE * update_count)
+        detail = LossDetail(diverged_count=diverged_count, has_diverged=has_diverged)
+        if count < max(_MIN_REPORT_COUNT, _COUNT_DEVIATIONS * count_deviation):
+            return MeasuredLoss(None, detail)
+
+        forged_weight = self._forged_weight if self._forged_weight <= _MAX_FORGED_SHARE * count else 0.0
+        # One of two clients is half of the cohort, and no outlier.
+        inliers = _drop_outliers(bins, max(_MAX_OUTLIER_SHARE * count, float(count > 2.5), forged_weight))
+        mean = self._compute_mean(bins)
+        if not self._has_noise:
+            mean = encoding.sum_digits(digits) / count
+            # Forged digits can have any value. The first bin also holds the negative losses.
+            if not self._is_near_mean(mean, bins) and not (mean < self._compute_mean(bins) and bins[0]):
+                return MeasuredLoss(None, detail)
+        is_typical = np.array_equal(inliers, bins) and self._is_near_mean(mean, bins)
+        detail = replace(
+            detail,
+            error=self.bin_deviation * float(np.linalg.norm(self.knots[bins != 0] - mean)) / count,
+            inlier_mean=None if is_typical else self._compute_mean(inliers),
+            max_shift=self._compute_shift(inliers, forged_weight),
+        )
+        return MeasuredLoss(mean, detail)
+
+    def _compute_mean(self, bins: _Bins) -> float:
+        return float(bins @ self.knots / bins.sum())
+
+    def _is_near_mean(self, mean: float, bins: _Bins) -> bool:
+        """Return whether `mean` is within the rounding error of the mean of `bins`."""
+        steps = np.diff(self.knots, append=2 * self.knots[-1]) / self._amplitude
+        return bool(abs(mean - self._compute_mean(bins)) <= np.abs(bins) @ steps / bins.sum())
+
+    def _select_bins(self, bins: _Bins) -> _Bins:
+        """Return `bins` with zeros for those that hold only noise."""
+        is_read = bins > _FAR_BIN_DEVIATIONS * self.bin_deviation
+        # A loss between two knots is in both bins.
+        is_pair = np.minimum(bins[2:-1], bins[3:]) > _PAIR_BIN_DEVIATIONS * self.bin_deviation
+        is_read[2:-1] |= is_pair
+        is_read[3:] |= is_pair
+        is_read[:2] = True
+        min_weight = _NEXT_BIN_DEVIATIONS * self.bin_deviation
+        for index in range(2, bins.size):
+            is_implied = bins[index - 1] > max(_MAX_BIN_RATIO * bins[index - 2], min_weight)
+            is_read[index] |= is_read[index - 1] and (is_implied or bins[index] > min_weight)
+        return np.where(is_read, bins, 0.0)
+
+    def _compute_shift(self, bins: _Bins, weight: float) -> float:
+        """Return by how much the mean falls if the highest `weight` of `bins` moves to a loss of 0."""
+        upper_weights = np.minimum(np.cumsum(np.maximum(bins[::-1], 0)), weight)
+        return float(np.diff(upper_weights, prepend=0) @ self.knots[::-1] / bins.sum())
+
+
+def _drop_outliers(bins: _Bins, max_weight: float) -> _Bins:
+    """Empty the highest bins up to `max_weight`, except the one next to the rest: it holds parts of those."""
+    upper_weights = np.cumsum(bins[::-1])[::-1]
+    last_index = np.flatnonzero(upper_weights > max_weight + 1e-9)[-1] + 1
+    return np.where(np.arange(bins.size) <= last_index, bins, 0.0)
+
+
+def estimate_loss_error(job: JobDescriptor) -> float:
+    """Return the standard deviation that the noise gives a full cohort's training loss near 2.5."""
+    if job.masking is None or job.guarantee is None:
+        return 0.0
+    decoder = _LossDecoder(job.masking, encoding.count_losses(job, 2))
+    return decoder.bin_deviation * math.hypot(*decoder.knots[:2] - _TYPICAL_LOSS) / job.spec.clients_per_round
+
+
+def decode_losses(
+    masking: MaskingParameters, levels: NDArray[np.int64], update_count: int, loss_count: int
+) -> list[MeasuredLoss]:
+    """Return the training and the held-out loss from the sum of `update_count` results of encode_losses.
+
+    A sum that valid updates cannot produce has no losses: it holds forged words, or those of release 0.3.0.
+    """
+    decoder, losses = _LossDecoder(masking, loss_count), [MeasuredLoss(), MeasuredLoss()]
+    if (bins := decoder.read_bins(levels, update_count)) is not None:
+        for index, digits in enumerate(levels[1::2].reshape(2, BIN_COUNT)[:loss_count]):
+            losses[index] = decoder.decode_loss(bins[index], digits, update_count)
+    return losses

@@ -1,0 +1,129 @@
+"""One loss over a job's rounds, and the tests of whether it has changed by more than its noise. No I/O."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedlap.protocol.losses import LossDetail
+from fedlap.protocol.operator_messages import RoundSummary
+
+LATEST_COUNT = 3
+"""A rise counts once this many values in a row show it."""
+# Longer windows average more noise out.
+_LEVEL_WINDOWS = (5, 20, 80)
+_LATEST_WINDOWS = (LATEST_COUNT, 10, 30)
+# The lowest of many means is too low, so a level includes this many of its standard errors.
+_LEVEL_ERRORS = 3.0
+_RISE_ERRORS = 4.0
+# Unlike privacy noise, scatter is part of the true losses, so a rise needs fewer of its deviations.
+_SCATTER_WEIGHT = 0.75
+_MEDIAN_ERROR_FACTOR = 1.25
+_SCATTER_RADIUS = 40
+# Larger differences between successive values are themselves a symptom of divergence.
+_MAX_SCATTER_SHARE = 0.3
+_MEDIAN_ABSOLUTE_NORMAL = 0.6745
+
+
+class Level(NamedTuple):
+    """The reference of a comparison."""
+
+    loss: float
+    error: float = 0.0
+    """The standard error of `loss`."""
+    scatter: float = 0.0
+    """The standard deviation of single values around it, which changing cohorts and examples cause."""
+
+
+class LossCurve(NamedTuple):
+    """Parallel arrays, in the order of the versions that have a loss."""
+
+    versions: NDArray[np.float64]
+    losses: NDArray[np.float64]
+    """Without outliers."""
+    errors: NDArray[np.float64]
+    max_shifts: NDArray[np.float64]
+
+    @property
+    def size(self) -> int:
+        return self.losses.size
+
+    def select_values(self, selection: slice | NDArray[np.bool_]) -> "LossCurve":
+        return LossCurve(*(array[selection] for array in self))
+
+    def estimate_scatter(self, index: int) -> float:
+        """Return the standard deviation of the values around `index`, without their slope or a step."""
+        losses = self.losses[max(index - _SCATTER_RADIUS, 0) : index + _SCATTER_RADIUS]
+        if losses.size < LATEST_COUNT:
+            return 0.0
+        median = min(
+            np.quantile(np.abs(np.diff(losses, order)), 0.5, method="lower") / math.sqrt(variance)
+            for order, variance in ((1, 2), (2, 6))
+        )
+        return float(min(median / _MEDIAN_ABSOLUTE_NORMAL, _MAX_SCATTER_SHARE * abs(np.median(losses))))
+
+    def get_level(self, index: int) -> Level:
+        scatter = self.estimate_scatter(index)
+        error = max(float(self.errors[index]), _SCATTER_WEIGHT * scatter)
+        return Level(float(self.losses[index]), error, scatter)
+
+    def find_best_level(self) -> Level | None:
+        """Return an upper confidence bound of the lowest mean before the latest values."""
+        if (count := self.size - LATEST_COUNT) < 1:
+            return None
+        lengths = np.minimum(np.arange(1, count + 1), np.array(_LEVEL_WINDOWS)[:, None])
+
+        def compute_means(values: NDArray[np.float64]) -> NDArray[np.float64]:
+            totals = [np.convolve(values, np.ones(length))[:count] for length in _LEVEL_WINDOWS]
+            return np.asarray(totals / lengths)
+
+        means, variances = compute_means(self.losses), compute_means(self.errors**2)
+        scatter = self.estimate_scatter(int(means[0].argmin()))
+        bounds = means + _LEVEL_ERRORS * np.sqrt(np.maximum(variances, scatter**2) / lengths)
+        return Level(float(bounds.min()), 0.0, scatter)
+
+    def find_rise(self, level: Level, min_share: float) -> float | None:
+        """Return the latest level if it stays above `level` by `min_share` of it, and noise cannot be why."""
+        threshold = level.loss + min_share * abs(level.loss)
+        errors = np.maximum(self.errors, _SCATTER_WEIGHT * level.scatter)
+        if ((self.losses + _LEVEL_ERRORS * errors)[-LATEST_COUNT:] <= threshold).any():
+            return None
+        for length in (length for length in _LATEST_WINDOWS if length <= self.size):
+            losses = self.losses[-length:]
+            loss = float(np.quantile(losses, 0.5 if length > LATEST_COUNT else 0.0, method="lower"))
+            error = _MEDIAN_ERROR_FACTOR * float(np.median(errors[-length:])) / math.sqrt(length)
+            margin = max(_RISE_ERRORS * math.hypot(error, level.error), np.median(self.max_shifts[-length:]))
+            if loss > max(threshold, level.loss + margin):
+                return float(np.median(losses))
+        return None
+
+
+def _create_curve(points: Sequence[tuple[int, float | None, LossDetail]], default_error: float) -> LossCurve:
+    rows = [
+        (
+            version,
+            loss if detail.inlier_mean is None else detail.inlier_mean,
+            detail.error or default_error,
+            detail.max_shift,
+        )
+        for version, loss, detail in points
+        if loss is not None
+    ]
+    return LossCurve(*np.array(rows, np.float64).reshape(-1, len(LossCurve._fields)).T)
+
+
+def list_held_out_losses(history: Sequence[RoundSummary]) -> list[tuple[int, float | None, LossDetail]]:
+    """Return (version, loss, detail) for every version."""
+    initial = [(0, item.initial_held_out_loss, item.initial_held_out_detail) for item in history[:1]]
+    return initial + [(item.round, item.held_out_loss, item.held_out_detail) for item in history]
+
+
+def create_train_curve(history: Sequence[RoundSummary], loss_error: float) -> LossCurve:
+    """`loss_error` is the error of the losses that release 0.3.0 recorded."""
+    return _create_curve([(item.round, item.train_loss, item.train_detail) for item in history], loss_error)
+
+
+def create_held_out_curve(history: Sequence[RoundSummary], loss_error: float) -> LossCurve:
+    return _create_curve(list_held_out_losses(history), loss_error)

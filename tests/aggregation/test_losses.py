@@ -1,0 +1,148 @@
+"""The losses in a masked sum, from the clients' values to their means."""
+
+import math
+
+import numpy as np
+import pytest
+
+from fedlap.aggregation.loss_decoding import decode_losses, estimate_loss_error
+from fedlap.aggregation.statistics import compute_statistics_deviation, dither_losses, encode_losses
+from fedlap.protocol.losses import MeasuredLoss
+from tests.aggregation.test_masked import PRODUCTION, release_round
+from tests.support.masking import MaskedJob
+
+PRIVATE_JOB = MaskedJob(10**8, **PRODUCTION)
+
+
+def release_losses(job, losses, round_number=1):
+    zeros = np.zeros(job.parameter_count, np.float32)
+    updates = [
+        job.encode_update(zeros, index, round_number=round_number, train_loss=loss, held_out_loss=loss)
+        for index, loss in enumerate(losses)
+    ]
+    return release_round(job, updates, round_number)[1:]
+
+
+def sum_words(masking, client_losses):
+    generator = np.random.default_rng(0)
+    return sum(
+        encode_losses(masking, dither_losses(masking, losses, generator.random(len(losses))))
+        for losses in client_losses
+    )
+
+
+def decode_with_noise(masking, levels, update_count, loss_count, sample_count=300):
+    """Return the training loss under `sample_count` draws of the noise."""
+    deviation = compute_statistics_deviation(masking)
+    noises = np.rint(np.random.default_rng(1).normal(0, deviation, (sample_count, levels.size))).astype(int)
+    return [decode_losses(masking, levels + noise, update_count, loss_count)[0] for noise in noises]
+
+
+@pytest.mark.parametrize("clients_per_round", [2, 300, 50_000])
+@pytest.mark.parametrize(
+    "losses",
+    [
+        (1, 4),
+        (0.5, 6),
+        (3, 12),
+        (0.1, 1.9),
+        (1, 30),
+        (5000, 400_000),
+        (1e-4, 3e-4),
+        (-3, 1),
+        (0, 0),
+        (1, 1, 9e5),
+    ],
+)
+def test_loss_without_noise_is_the_mean(clients_per_round, losses):
+    job = MaskedJob(100, clients_per_round=clients_per_round)
+    train_loss, held_out_loss = release_losses(job, losses)
+    assert train_loss.value == held_out_loss.value == pytest.approx(np.mean(losses), abs=1e-7)
+    assert release_losses(job, losses, round_number=2)[0].value == train_loss.value
+
+
+def test_mean_omits_missing_and_diverged_losses_and_needs_two_clients():
+    job = MaskedJob(100, clients_per_round=5)
+    loss = release_losses(job, [1.0, None, math.nan, 2.0, math.inf])[0]
+    assert (loss.value, loss.detail.diverged_count, loss.detail.has_diverged) == (1.5, 2, False)
+    assert release_losses(job, [1.0, None, None])[0] == MeasuredLoss()
+    assert release_losses(job, [1.0, math.nan, math.nan])[0].detail.has_diverged
+
+
+def test_only_an_evaluation_round_has_a_held_out_loss():
+    job = MaskedJob(100, clients_per_round=2, rounds=12, local_steps=20)
+    losses = {number: release_losses(job, [2.0, 2.0], number)[1].value for number in range(1, 13)}
+    assert [number for number, loss in losses.items() if loss is not None] == [1, 6, 11]
+
+
+def test_one_outlier_is_in_the_mean_and_not_in_the_inlier_mean():
+    loss = release_losses(MaskedJob(100), [2.0] * 39 + [1e6])[0]
+    assert (loss.value, loss.detail.inlier_mean) == (pytest.approx(25001.95), 2.0)
+
+
+@pytest.mark.parametrize("cohort_size", [2, 100, 2000, 20_000])
+def test_words_stay_within_the_sensitivity_and_the_value_limit(cohort_size):
+    masking = MaskedJob(10**6, clients_per_round=cohort_size, privacy_epsilon=8).masking
+    values = [None, math.nan, -math.inf, -1e308, 1e308, 0, 0.1, 2.5, 6, 6.1, 13, 1e3]
+    for losses in [*((value,) for value in values), *((a, b) for a in values for b in values)]:
+        words = sum_words(masking, [losses])
+        assert np.abs(words).max() <= masking.max_level
+        assert words @ words <= 32 * masking.max_level**2
+
+
+@pytest.mark.parametrize("loss_count", [1, 2])
+@pytest.mark.parametrize(
+    "losses", [(0.3,), (2.3,), (5.0,), (7.0,), (40.0,), (5000.0,), (1.0, 4.0), (1.0, 30.0), (4.0, None, None)]
+)
+def test_loss_under_the_default_noise_is_the_mean_and_has_its_stated_error(losses, loss_count):
+    masking, mean = PRIVATE_JOB.masking, np.mean([loss for loss in losses if loss is not None])
+    levels = sum_words(masking, [(losses[index % len(losses)],) * loss_count for index in range(2000)])
+    results = decode_with_noise(masking, levels, 2000, loss_count)
+    error = np.median([result.detail.error for result in results])
+    assert np.mean([result.value for result in results]) == pytest.approx(mean, abs=error / 2)
+    scores = [(result.value - mean) / result.detail.error for result in results]
+    assert np.std(scores) == pytest.approx(1, abs=0.2)
+
+
+def test_error_of_the_job_is_that_of_a_typical_training_loss():
+    masking = PRIVATE_JOB.masking
+    results = decode_with_noise(masking, sum_words(masking, [(2.5,)] * 2000), 2000, 1)
+    error = estimate_loss_error(PRIVATE_JOB.descriptor)
+    assert np.std([result.value for result in results]) == pytest.approx(error, rel=0.15)
+    assert error < 0.09
+
+
+def test_noise_shows_a_diverged_majority_and_rarely_a_loss_that_nobody_sent():
+    masking = PRIVATE_JOB.masking
+    levels = sum_words(masking, [(math.nan,)] * 1200 + [(2.5,)] * 800)
+    results = decode_with_noise(masking, levels, 2000, 1)
+    assert all(1000 < result.detail.diverged_count < 1400 for result in results)
+    assert np.mean([result.value for result in results]) == pytest.approx(2.5, abs=0.1)
+    assert sum(result != MeasuredLoss() for result in decode_with_noise(masking, 0 * levels, 2000, 1)) <= 3
+
+
+def test_words_that_cancel_in_the_range_check_give_no_loss():
+    levels = sum_words(PRIVATE_JOB.masking, [(2.3,)] * 2000)
+    levels[[0, 1]] -= 2 ** (PRIVATE_JOB.masking.ring_bits - 1)
+    assert decode_losses(PRIVATE_JOB.masking, levels, 2000, 1)[0] == MeasuredLoss()
+
+
+def test_forged_digits_give_no_loss():
+    masking = MaskedJob().masking
+    levels = sum_words(masking, [(2.3,)] * 40)
+    levels[21] += 1
+    assert decode_losses(masking, levels, 40, 1)[0] == MeasuredLoss()
+
+
+@pytest.mark.parametrize("job", [MaskedJob(clients_per_round=2000), PRIVATE_JOB], ids=["exact", "noisy"])
+@pytest.mark.parametrize("old_count", [1, 30, 1000, 2000])
+def test_words_of_release_0_3_0_are_never_misread(job, old_count):
+    masking = job.masking
+    levels = sum_words(masking, [(2.0, 2.0)] * (2000 - old_count))
+    for old_loss in (0.0, 0.7, 2.0, 2.5, 9.0, math.inf):
+        angle = 2 * math.atan(old_loss / 2.5)
+        point = np.rint(16 * (masking.max_level - 1.5) * np.array([math.cos(angle), math.sin(angle)] * 2))
+        old_words = ((point.astype(int)[:, None] + np.arange(16)) // 16).reshape(-1)
+        for result in decode_with_noise(masking, levels + old_count * old_words, 2000, 2, 10):
+            assert result.value is None or result.value == pytest.approx(2.0, abs=4 * result.detail.error)
+            assert not result.detail.has_diverged

@@ -1,0 +1,180 @@
+"""When a job pauses itself."""
+
+import math
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.privacy import self_pause
+from fedlap.aggregation.loss_decoding import decode_losses, estimate_loss_error
+from fedlap.aggregation.range_check import compute_max_statistics_norm
+from fedlap.aggregation.statistics import compute_statistics_deviation, encode_losses
+from fedlap.coordinator.feedback.divergence import find_divergence
+from fedlap.coordinator.feedback.losses import LossReportStore
+from fedlap.protocol.device_messages import LossReport
+from fedlap.protocol.log import Log
+from fedlap.protocol.privacy import PrivacyPolicy
+from tests.coordinator.jobs import create_job, create_summary
+from tests.support.masking import MaskedJob
+
+
+def create_record(summaries, divergence_factor=1.5, **fields):
+    return replace(create_job(divergence_factor=divergence_factor)[1], history=Log(summaries), **fields)
+
+
+def find_first_pause(summaries, **fields):
+    counts = range(1, len(summaries) + 1)
+    return next((end for end in counts if find_divergence(create_record(summaries[:end], **fields))), None)
+
+
+def list_summaries(losses, name="train_loss", **fields):
+    return [create_summary(index + 1, **{name: loss}, **fields) for index, loss in enumerate(losses)]
+
+
+@pytest.mark.parametrize(
+    ("losses", "factor", "expected_round"),
+    [
+        ([3.0, 2.5, 2.0, 2.0, 5.0, 6.0, 7.0], 1.5, 7),
+        ([3.0, 2.5, 2.0, 9.0, 2.0, 9.0, 2.0], 1.5, None),
+        ([9.0, 9.0, 9.0], 1.5, None),
+        ([2.0, 9.0, 9.0, 9.0], 1.5, 4),
+        ([2.0] * 8 + [9.0, 9.0] + [2.0] * 30, 1.5, None),
+        ([2.0] * 8 + [1e25] + [2.0] * 30, 1.5, None),
+        ([2.0] * 8 + [10.0, 30.0, 8.0], 1.5, 11),
+        ([2.0] * 8 + [2.99] * 40, 1.5, None),
+        ([0.3] * 8 + [0.75] * 5, 1.5, 11),
+        ([1e-3] * 8 + [2e-3] * 5, 1.5, 11),
+        ([2.0] * 8 + [2.3] * 5, 1.1, 11),
+        ([2000.0] * 8 + [4e5] * 5, 1.5, 11),
+        ([-2.0] * 20, 1.5, None),
+    ],
+)
+def test_divergence_needs_a_sustained_rise_by_the_factor(losses, factor, expected_round):
+    assert find_first_pause(list_summaries(losses), divergence_factor=factor) == expected_round
+
+
+def test_a_slow_rise_is_compared_with_the_best_level_of_the_whole_job():
+    losses = [2.0 + number / 300 for number in range(320)]
+    assert 300 < find_first_pause(list_summaries(losses)) < 310
+
+
+@pytest.mark.parametrize("level", [0.02, 2.5])
+def test_the_scatter_of_a_small_cohort_pauses_no_job_and_hides_no_rise(level):
+    for seed in range(5):
+        generator = random.Random(seed)
+        losses = [level * (3 if number >= 150 else 1) * generator.gauss(1, 0.2) for number in range(170)]
+        assert 150 < find_first_pause(list_summaries(losses)) <= 160
+
+
+@pytest.mark.parametrize(
+    ("losses", "resumed_version", "is_diverged"),
+    [
+        ([3.1, 3.3, 3.2, 3.4, 3.5], 0, True),
+        ([2.5, 2.6, 3.5, 2.5, 2.6], 0, False),
+        ([3.1, 3.3, 3.2, 3.4, 3.5], 2, False),
+        ([2.4, 2.4, 3.2, 3.4, 3.5], 2, True),
+        ([*[None] * 99, 3.5] * 2, 0, False),
+        ([*[None] * 99, 3.5] * 3, 0, True),
+        ([*[None] * 99, 3.5] * 6, 302, False),
+    ],
+)
+def test_a_job_that_is_worse_than_its_version_0_from_the_start_has_diverged(
+    losses, resumed_version, is_diverged
+):
+    history = list_summaries(losses, "held_out_loss", train_loss=3.2, initial_held_out_loss=2.43)
+    reason = find_divergence(create_record(history, resumed_version=resumed_version))
+    assert (reason is not None and "from 2.430 at version 0 to 3.500" in reason) == is_diverged
+
+
+@pytest.mark.parametrize(("first_version", "expected_round"), [(1, 3), (0, None)])
+def test_held_out_loss_that_turns_not_finite_pauses_a_plain_job(first_version, expected_round):
+    store = LossReportStore(create_job()[0])
+    for version in range(5):
+        report = LossReport(version, is_held_out_diverged=True)
+        for client_id in "abc":
+            store.add_report(
+                client_id, report if version >= first_version else LossReport(version, None, 2.0)
+            )
+    assert find_first_pause(store.merge_into_summaries(list_summaries([2.0] * 4), {})) == expected_round
+
+
+@pytest.mark.parametrize(
+    ("diverged_count", "resumed_version", "expected"), [(3, 0, 4), (2, 0, None), (3, 5, 6)]
+)
+def test_a_committed_round_with_a_diverged_majority_pauses_the_job(diverged_count, resumed_version, expected):
+    history = [
+        replace(item, diverged_count=diverged_count * (item.round > 3))
+        for item in list_summaries([2.0] * 9, assigned_count=5, counted_count=2)
+    ]
+    assert find_first_pause(history, resumed_version=resumed_version) == expected
+
+
+def test_a_private_job_that_release_0_3_0_found_diverged_stays_so():
+    assert find_first_pause(list_summaries([1000.0] * 5), loss_error=0.3) == 3
+
+
+@pytest.mark.parametrize("cohort_size", [100, 2000])
+@pytest.mark.parametrize("name", ["Constant 6", "15% have a held-out chat", "10% are not finite"])
+def test_the_default_noise_pauses_no_healthy_job(name, cohort_size):
+    assert not any(self_pause.find_pause_round(name, cohort_size, True, seed, 120) for seed in range(6))
+
+
+@pytest.mark.parametrize("cohort_size", [100, 2000])
+@pytest.mark.parametrize("name", ["From 2.5 to 10", "From 2.5 to 100", "60% are not finite"])
+def test_the_default_noise_hides_no_diverged_job(name, cohort_size):
+    for seed in range(6):
+        assert 0 < self_pause.find_pause_round(name, cohort_size, True, seed) - self_pause.CHANGE_ROUND < 30
+
+
+def find_pause_with_one_faulty_client(job, faulty_words):
+    """The other clients have a loss of 2. `faulty_words` replace the last one's from round 11 on."""
+    cohort_size, words, history = job.spec.clients_per_round, encode_losses(job.masking, [2.0]), []
+    generator, deviation = np.random.default_rng(0), compute_statistics_deviation(job.masking)
+    for number in range(1, 50):
+        levels = (cohort_size - 1) * words + (faulty_words if number > 10 else words)
+        levels += np.rint(generator.normal(0, deviation, levels.size)).astype(int)
+        loss = decode_losses(job.masking, levels, cohort_size, 1)[0]
+        counts = {"assigned_count": cohort_size, "counted_count": cohort_size}
+        fields = {
+            "train_detail": loss.detail,
+            "diverged_count": loss.detail.diverged_count * bool(job.guarantee),
+        }
+        history.append(create_summary(number, train_loss=loss.value, **counts, **fields))
+    return find_first_pause(history, loss_error=estimate_loss_error(job))
+
+
+@pytest.mark.parametrize(("cohort_size", "has_noise"), [(3, False), (40, False), (100, True), (2000, True)])
+@pytest.mark.parametrize("loss", [100.0, 1e30, math.inf])
+def test_one_client_with_a_huge_loss_does_not_pause_the_job(cohort_size, has_noise, loss):
+    job = self_pause.plan_job(cohort_size, has_noise)
+    assert find_pause_with_one_faulty_client(job, encode_losses(job.masking, [loss])) is None
+
+
+@pytest.mark.parametrize("cohort_size", [100, 200, 2000])
+@pytest.mark.parametrize("indices", [slice(0, 16), slice(16, 32), slice(0, 64, 4), slice(5, 6)])
+@pytest.mark.parametrize("norm_share", [-1, -0.6, -0.3, 0.3, 0.6, 1])
+def test_one_client_with_large_words_does_not_pause_the_job(cohort_size, indices, norm_share):
+    job = MaskedJob(1000, PrivacyPolicy(), clients_per_round=cohort_size, rounds=30, block_count=8).descriptor
+    words, norm = encode_losses(job.masking, [2.0]), norm_share * compute_max_statistics_norm(job.masking)
+    words[indices] = round(norm / math.sqrt(words[indices].size))
+    assert find_pause_with_one_faulty_client(job, words) is None
+
+
+_UNBOUNDED = pytest.mark.xfail(
+    strict=True, reason="the range check lets one client weigh as much as this cohort"
+)
+
+
+@pytest.mark.parametrize(
+    ("cohort_size", "has_noise"),
+    [(100, False), (200, False), (2000, True), pytest.param(200, True, marks=_UNBOUNDED)],
+)
+def test_one_client_that_forges_the_losses_of_many_does_not_pause_the_job(cohort_size, has_noise):
+    job = self_pause.plan_job(cohort_size, has_noise)
+    words = encode_losses(job.masking, [2.0])
+    for loss in (4.0, 6.0, 8.0, 12.0, 64.0, 5000.0, math.inf):
+        change = encode_losses(job.masking, [loss]) - words
+        weight = min(int(compute_max_statistics_norm(job.masking) / np.linalg.norm(change)), cohort_size)
+        assert find_pause_with_one_faulty_client(job, words + weight * change) is None
