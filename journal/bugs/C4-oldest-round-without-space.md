@@ -9,11 +9,12 @@
 | Free space was measured at the start | It is measured every second, and the aggregator's own files are added |
 | Nothing reported a full disk | An aggregator reports why it can store no further update. If all do below `min_updates`, the reason is `aggregators_full`. As an outage, it replaces no client and doubles no deadline |
 
-Two more ways to the same stall were found by reading:
+Three more ways to the same stall were found by reading:
 
 - The stripe limit scaled the size of a whole update, header included, and added up the spools' bytes. A cohort then missed the
   spools by one update. It now counts whole updates per spool. `updates_narrow_to_what_the_spools_hold` expected such a width, and now has exact sizes.
 - A retry can leave one update on two aggregators, in the space that the last one needs. During the outage the leader has such copies dropped.
+- A leader does not unfreeze an aggregator that it has lost, and a frozen round freed no space. After a minute it now does.
 
 Not chosen: halving the stripes so that two rounds fit, which costs every round quality. A reserve alone is no guarantee, because the share of
 a dead aggregator arrives too. Dropping alone would renew the incarnation in most rounds of a job that the spools limit.
@@ -21,7 +22,7 @@ a dead aggregator arrives too. Dropping alone would renew the incarnation in mos
 **Limit.** Clients do not encode an update again. If the remaining aggregators cannot hold `min_updates` of those already encoded, the job waits and says so.
 
 **Tests.** `tests/aggregator/test_capacity.py` and `tests/coordinator/test_aggregator_disks.py`. On 4d3e2e4 the later round was admitted, the oldest
-was refused until the timeout, and the limits exceeded disks of 1, 8 and 16 blocks.
+was refused until the timeout, and the limits exceeded disks of 1 to 22 blocks.
 
 **Original scripts.** All four pass, and `spool-deadlock --aggregator-loss`.
 

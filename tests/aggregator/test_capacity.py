@@ -87,20 +87,19 @@ async def test_late_upload_does_not_abort_a_seal_for_space(leader):
     np.testing.assert_array_equal(await leader.reduce_mean(seal), leader.compute_expected_mean([payload] * 2))
 
 
-async def test_abandoned_freeze_does_not_keep_space_from_the_oldest_round(leader, monkeypatch):
+@pytest.mark.parametrize("round_number", [1, 2])
+async def test_abandoned_freeze_does_not_keep_space_from_the_oldest_round(leader, monkeypatch, round_number):
     monkeypatch.setattr("fedlap.aggregator.upload.rounds._SEAL_PROTECTION_SECONDS", 0.0)
     payload = leader.create_payload(1, 0)
-    assert await is_received(leader, "a", 2, payload)
-    for client_id in "abc":
-        await leader.send_upload(client_id, 1, payload, body=payload[:100])
+
+    async def start_upload(client_id, number=1):
+        with contextlib.suppress(UnavailableError):
+            return (await leader.send_upload(client_id, number, payload, body=payload[:100])).offset == 100
+
+    assert await start_upload("a", round_number)
+    assert all([await start_upload(client_id) for client_id in "bcd"])
     await leader.freeze_round(1)
-    for client_id in "de":
-
-        async def has_started(client_id=client_id):
-            with contextlib.suppress(UnavailableError):
-                return (await leader.send_upload(client_id, 1, payload, body=payload[:100])).offset == 100
-
-        await wait_until(has_started)
+    await wait_until(lambda: start_upload("e"))
 
 
 async def test_full_spool_is_reported_until_the_leader_has_a_duplicate_dropped(leader):
