@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.budget import Origin, create_origin
+from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.job import JobSpec, create_descriptor, create_schedule
+from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
@@ -192,3 +194,15 @@ def test_continuation_claims_no_epsilon_for_rounds_whose_keys_the_operator_held(
     assert "epsilon" not in describe_privacy(moved)
     assert "epsilon" not in describe_privacy(continue_job("later", [first, pilot, moved], False))
     assert "epsilon 8" in describe_privacy(continue_job("sibling", [pilot, first], False))
+
+
+def test_continuations_train_the_blocks_of_one_uninterrupted_job():
+    layout, spec = MaskedJob(block_count=12).descriptor.layout, JobSpec(rounds=5, clients_per_round=2)
+    reply = PolicyReply(DEMO_POLICY, ())
+    job, blocks = plan_job(create_descriptor("first", spec, layout), reply), []
+    for index, version in enumerate([5, 0, 3, 5, 5]):
+        blocks += job.schedule[:version]
+        continuation = create_descriptor(f"job-{index}", spec, layout, f"{job.job_id}@{version}")
+        job = plan_job(continuation, reply, Origin(job, version))
+
+    assert tuple(blocks) == create_schedule(12, 18, spec.seed)

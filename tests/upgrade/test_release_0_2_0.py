@@ -22,7 +22,8 @@ def root(tmp_path, monkeypatch):
 
 
 def test_export_verifies(root):
-    assert verify_export(root / "export").version == 18
+    export = verify_export(root / "export")
+    assert export.version == 18 and "did not record whether the operator held" in export.privacy
 
 
 async def test_masked_jobs_end_and_continue_with_unchanged_directories_and_profiles(root):

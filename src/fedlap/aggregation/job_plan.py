@@ -7,7 +7,7 @@ from fedlap.aggregation.planning import BLANK_KEY, add_masking, require_min_sum_
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import JobDescriptor, create_schedule
 from fedlap.protocol.key_holder_messages import PolicyReply
 
 
@@ -17,6 +17,8 @@ def plan_job(job: JobDescriptor, reply: PolicyReply | None, origin: Origin | Non
     `reply` is None for a cluster without key holders.
     """
     _require_decodable(job)
+    if origin is not None and job.origin is not None:
+        job = _continue_schedule(job, origin.job, int(job.origin.rpartition("@")[2]))
     if reply is None:
         if job.spec.secure_aggregation:
             raise InvalidInputError(
@@ -36,6 +38,18 @@ def plan_job(job: JobDescriptor, reply: PolicyReply | None, origin: Origin | Non
         )
     require_min_sum_size(job, reply.policy)
     return replace(job, min_updates=max(job.min_updates, reply.policy.min_sum_size))
+
+
+def _continue_schedule(job: JobDescriptor, origin: JobDescriptor, version: int) -> JobDescriptor:
+    """Start with the block that follows `version` of `origin`, unless the seed selects another order."""
+    if job.spec.seed != origin.spec.seed:
+        return job
+    block_count = len(job.layout.blocks)
+    order = create_schedule(block_count, block_count, job.spec.seed)
+    start = order.index(origin.schedule[0]) + version
+    return replace(
+        job, schedule=tuple(order[(start + index) % block_count] for index in range(job.spec.rounds))
+    )
 
 
 def _require_decodable(job: JobDescriptor) -> None:

@@ -18,6 +18,7 @@ from fedlap.protocol.privacy import (
     PLAIN_PRIVACY,
     PRIVACY_DELTA,
     STRIPE_COUNT,
+    UNRECORDED_KEYS_WARNING,
     EnvelopeKey,
     FormalGuarantee,
     MaskingParameters,
@@ -127,7 +128,10 @@ def _plan_ring(
 
 
 def describe_privacy(job: JobDescriptor) -> str:
-    """Return one paragraph on what `job` protects, what it does not, and what that costs."""
+    """Return one paragraph on what `job` protects, what it does not, and what that costs.
+
+    Exports store it, so operations/export_statements.py must accept the wording of every release.
+    """
     if (masking := job.masking) is None:
         return PLAIN_PRIVACY
     sentences = [f"Masked updates, in sums of at least {masking.min_sum_size} clients."]
@@ -150,7 +154,9 @@ def describe_privacy(job: JobDescriptor) -> str:
         sentences.append(OPERATOR_KEYS_WARNING)
     elif masking.guarantee and masking.min_sum_size < DEFAULT_MIN_SUM_SIZE:
         sentences.append("The key holders know the noise, and a sum this small hides little from them.")
-    if not job.is_retired:
+    if job.is_retired:
+        sentences.append(UNRECORDED_KEYS_WARNING)
+    else:
         sentences.append(
             f"It trains {job.stripe_count / STRIPE_COUNT:.1%} of each block's values, "
             f"at a server rate of {job.server_learning_rate:.3g}."

@@ -5,6 +5,7 @@ import json
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.privacy import UNRECORDED_KEYS_WARNING
 
 
 def _describe_retired_privacy(descriptor_bytes: bytes) -> str:
@@ -31,6 +32,8 @@ def verify_statement(chain: ManifestChain, statement: str, is_signed: bool) -> N
     """Raise IntegrityError unless a release writes `statement` for the job of `chain`."""
     expected_statements = [describe_privacy(chain.descriptor)]
     if chain.descriptor.is_retired:
+        # Release 0.3.0 wrote the present statement without its last sentence.
+        expected_statements.append(expected_statements[0].removesuffix(f" {UNRECORDED_KEYS_WARNING}"))
         expected_statements.append(_describe_retired_privacy(chain.descriptor_bytes))
     if not is_signed:  # Release 0.1.0 wrote neither a signature nor a statement.
         expected_statements.append("")

@@ -19,6 +19,7 @@ OPERATOR_KEYS_WARNING = (
     "The operator holds the key holders' keys, so it can read every update: "
     "the masks and the noise protect only against others."
 )
+UNRECORDED_KEYS_WARNING = "Release 0.2.0 did not record whether the operator held the key holders' keys."
 
 RingBits = Literal[12, 16, 20, 24, 32]
 Key = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]

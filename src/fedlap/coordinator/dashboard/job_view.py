@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.diagnosis import Problem
 from fedlap.protocol.operator_messages import JobPhase, JobStatus, RoundSummary
-from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY
+from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY, UNRECORDED_KEYS_WARNING
 
 MAX_CHART_POINTS = 250
 _WINDOW_ROUNDS = 20
@@ -259,7 +259,11 @@ def _describe_privacy(job: JobStatus) -> Answer:
     # The policy and the job's origin decide the guarantee too, so only the statement has it.
     if (match := re.search(r"epsilon (\S+), delta", job.privacy)) is None:
         return Answer("Masked, no formal guarantee", job.privacy)
-    return Answer(f"Masked, ε = {match[1]}", job.privacy, "good")
+    return Answer(
+        f"Masked, ε = {match[1]}",
+        job.privacy,
+        "warning" if UNRECORDED_KEYS_WARNING in job.privacy else "good",
+    )
 
 
 def _create_charts(
