@@ -114,6 +114,22 @@ async def corrupt_the_only_copy_of_an_uncommitted_blob():
     return await finish_schedule(cluster)
 
 
+async def lose_every_copy_of_an_old_blob():
+    """The first entry's blob stays live. The leader is ahead of its slow followers during every commit."""
+    cluster, leader, followers = await start_cluster(3)
+    digest, commit_count = leader.image.record.payload.decode().split()[0], cluster.event_counts["commit"]
+    for machine in (leader, *followers):
+        machine.is_damaged = True
+        del machine.image.blobs[digest]
+    for follower in followers:
+        follower.record_write_delay_seconds = 0.5
+    await asyncio.sleep(30.0)
+    cluster.check_histories()
+    is_serving = cluster.list_leaders() == [leader] and cluster.event_counts["commit"] > commit_count + 20
+    cluster.stop_machines()
+    return cluster.violations if is_serving else ["the service halted"]
+
+
 async def leave_a_corrupt_blob_that_no_record_references():
     cluster, _, (follower, _) = await start_cluster(3)
     replace_disk(follower, DiskImage(blobs=dict.fromkeys(follower.image.blobs, False)))
@@ -163,6 +179,7 @@ SCHEDULES_BY_MUTATION = {
     "no_locally_first": wipe_follower_before_the_leader_has_written,
     "no_commit_confirmation": wipe_one_of_five_before_the_second_acknowledgement,
     "no_discard_of_lost_record": corrupt_the_only_copy_of_an_uncommitted_blob,
+    "any_lost_blob_discards_a_record": lose_every_copy_of_an_old_blob,
 }
 
 

@@ -53,7 +53,12 @@ class SimulatedDisk:
     async def write_record(self, record):
         if self._machine.record_write_delay_seconds:
             await asyncio.sleep(self._machine.record_write_delay_seconds)
-        await self._write(lambda image: setattr(image, "record", record))
+
+        def replace_record(image):
+            self._cluster.check_overwrite(image.record, record)
+            image.record = record
+
+        await self._write(replace_record)
         self._cluster.check_disks()
 
     async def write_probe(self):

@@ -5,7 +5,7 @@ import textwrap
 from contextlib import contextmanager
 from typing import NamedTuple
 
-from fedlap.replication import participant, recovery
+from fedlap.replication import lineage, participant, recovery
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import BlobGraph
@@ -71,6 +71,42 @@ MUTATIONS = {
         "pending_indexes = []",
     ),
     "no_discard_of_lost_record": Mutation(participant, "backfill_blobs", "if lost_blobs and", "if False and"),
+    "any_lost_blob_discards_a_record": Mutation(
+        recovery, "_is_uncommitted", "reply.has_unreferenced_blob and ", ""
+    ),
+}
+
+LINEAGE_MUTATIONS = {
+    "highest_position_decides": Mutation(
+        lineage,
+        "choose_record",
+        "    if (choice :=",
+        "    holder_id = max(records, key=lambda node_id: records[node_id].position)\n"
+        "    if records[holder_id].payload:\n"
+        "        return Choice(records[holder_id], holder_id, tuple(records))\n"
+        "    if (choice :=",
+    ),
+    "majority_overwrites_another_lineage": Mutation(
+        lineage, "choose_record", "contains_record(chosen, own)", "True"
+    ),
+    "promise_counts_as_a_record": Mutation(
+        recovery,
+        "_choose_record",
+        "membership.majority_count",
+        "membership.majority_count - sum("
+        "each.promised_epoch > 0 and each.record == EMPTY_RECORD for each in (replica, *replies.values()))",
+    ),
+    "clock_identifies_descendants": Mutation(
+        lineage,
+        "choose_record",
+        "_find_majority(records, majority_count)",
+        "_find_majority(records, 1 if max(each.epoch for each in records.values()) "
+        "> 1000 * __import__('time').time() else majority_count)",
+    ),
+    "restore_contains_later_records": Mutation(
+        lineage, "contains_record", " and origin.position >= latest.position", ""
+    ),
+    "lost_records_start_an_empty_cluster": Mutation(recovery, "_choose_record", "> _UNUSED_PROMISE", "< 0"),
 }
 
 

@@ -1,0 +1,34 @@
+"""Absent volumes, lost records, restores and upgrades, under random clocks. No history overwrites another."""
+
+import pytest
+
+from tests.replication.simulation import disasters
+from tests.replication.simulation.mutations import LINEAGE_MUTATIONS, apply_mutation
+
+SEEDS = range(12)
+DISASTERS_BY_MUTATION = {
+    "highest_position_decides": disasters.restore_another_clusters_backup_on_one_machine,
+    "majority_overwrites_another_lineage": disasters.return_absent_volumes,
+    "promise_counts_as_a_record": disasters.lose_records_of_a_majority,
+    "clock_identifies_descendants": disasters.restore_beside_newer_disks,
+    "restore_contains_later_records": disasters.restore_beside_newer_disks,
+    "lost_records_start_an_empty_cluster": disasters.corrupt_every_record,
+}
+
+
+@pytest.mark.parametrize("disaster", disasters.DISASTERS)
+def test_disaster_keeps_the_data_and_its_remedy_works(disaster):
+    for seed in SEEDS:
+        assert not disasters.run_disaster(disaster, seed), f"seed {seed}"
+
+
+@pytest.mark.parametrize("name", LINEAGE_MUTATIONS)
+def test_disaster_catches_mutation(name):
+    with apply_mutation(LINEAGE_MUTATIONS[name]):
+        for seed in range(100):
+            violations = disasters.run_disaster(DISASTERS_BY_MUTATION[name], seed)
+            if any(
+                "lost the committed entries" in item or "another successor" in item for item in violations
+            ):
+                return
+    pytest.fail(f"no seed caught {name}")
