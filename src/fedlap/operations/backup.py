@@ -175,6 +175,7 @@ def _copy_ended_state(
         state = replace(
             state,
             aggregator_urls={},
+            draining_node_ids=(),
             audit_log=state.audit_log.append(_create_restore_entry(state, restored_node_id)),
         )
     record = create_record(record.position, state, target, source.has_blob)

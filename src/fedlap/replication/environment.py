@@ -43,6 +43,9 @@ class Disk(Protocol):
     async def read_state(self) -> tuple[int, Record]:
         """Return the promised epoch and the record. A missing or corrupt file reads as empty."""
 
+    async def read_committed_record(self) -> Record:
+        """Return a record that an earlier process knew to be committed, or an empty one."""
+
     async def write_promise(self, epoch: int) -> None: ...
 
     async def write_record(self, record: Record) -> None: ...

@@ -61,13 +61,19 @@ def is_member(record: Record, lineage: Lineage) -> bool:
     return record.lineage.id == lineage.id
 
 
-def choose_record(records: Records, own_id: str, majority_count: int, new_id: str) -> Choice | Conflict:
-    """Decide from the `records` of a recovery quorum and of `own_id`. A new lineage gets `new_id`."""
+def choose_record(
+    records: Records, salvaged: Records, own_id: str, majority_count: int, new_id: str
+) -> Choice | Conflict:
+    """Decide from the `records` of a recovery quorum and of `own_id`. A new lineage gets `new_id`.
+
+    A `salvaged` record stands in for a lost one. It is protected like any other, but adds to no majority.
+    """
+    holdings = {key: record for key, record in sorted({**records, **salvaged}.items()) if record.payload}
     if (choice := _find_majority(records, majority_count)) is None:
-        return _found_lineage(records, own_id, new_id)
-    chosen, own = choice.record, records[own_id]
-    if later_ids := _list_later_holders(records, chosen):
-        return Conflict(later_ids)
+        return _found_lineage(holdings, own_id, new_id)
+    chosen, own = choice.record, holdings.get(own_id, EMPTY_RECORD)
+    if later := {node_id: record for node_id, record in holdings.items() if _shows_outdated(record, chosen)}:
+        return Conflict(_list_latest_holders(later))
     if not (own_id in choice.member_ids or _is_backup_copy(own) or contains_record(chosen, own)):
         return Conflict((own_id,), "other_lineage")
     if not chosen.lineage.id:
@@ -95,34 +101,37 @@ def _find_majority(records: Records, majority_count: int) -> Choice | None:
     return None
 
 
-def _list_later_holders(records: Records, chosen: Record) -> tuple[str, ...]:
-    """Return the replicas whose lineage forked above `chosen`, which shows that its majority is outdated."""
-    return tuple(
-        node_id
-        for node_id, record in sorted(records.items())
-        for fork in record.lineage.forks
-        if fork.lineage_id == chosen.lineage.id and fork.position > chosen.position
+def _shows_outdated(record: Record, chosen: Record) -> bool:
+    """Return whether `record` includes more of the lineage of `chosen` than its majority holds."""
+    return any(
+        origin.lineage_id == chosen.lineage.id and origin.position > chosen.position
+        for origin in list_origins(record)
     )
 
 
-def _found_lineage(records: Records, own_id: str, new_id: str) -> Choice | Conflict:
+def _list_latest_holders(records: Records) -> tuple[str, ...]:
+    """Return one holder of each record that no other includes, so that a remedy saves the latest data."""
+    latest: dict[str, Record] = {}
+    for node_id, record in records.items():
+        if not any(contains_record(other, record) for other in latest.values()):
+            latest = {key: other for key, other in latest.items() if not contains_record(record, other)}
+            latest[node_id] = record
+    return tuple(latest)
+
+
+def _found_lineage(holders: Records, own_id: str, new_id: str) -> Choice | Conflict:
     """Start from the backup that includes all surviving data, or from nothing if there is none.
 
     A minority of disks cannot show which versions were announced, so it must not continue its jobs.
     """
-    holders = {node_id: record for node_id, record in sorted(records.items()) if record.payload}
     if not holders:
         return _replace_lineage(Choice(EMPTY_RECORD, own_id), Lineage(new_id, is_provisional=True))
     backups = {node_id: record for node_id, record in holders.items() if _is_backup_copy(record)}
     for holder_id, backup in backups.items():
         if all(contains_record(backup, record) for record in holders.values()):
             return _replace_lineage(Choice(backup, holder_id), replace(backup.lineage, id=new_id))
-    survivor_ids = tuple(
-        node_id
-        for node_id, record in holders.items()
-        if node_id not in backups and not any(contains_record(backup, record) for backup in backups.values())
-    )
-    return Conflict(survivor_ids or tuple(backups))
+    latest_ids = _list_latest_holders(holders)
+    return Conflict(tuple(node_id for node_id in latest_ids if node_id not in backups) or latest_ids)
 
 
 def _is_backup_copy(record: Record) -> bool:

@@ -128,6 +128,8 @@ class ReplicaState(Message, frozen=True):
     """The latest request to the leader of `leader_epoch`, or download from it, failed."""
     committed_position: tuple[Count, Count] = (0, 0)
     """Of the latest record of `lineage_id` that the replica knows to be committed."""
+    salvaged_record: Record = EMPTY_RECORD
+    """With `record`, if that is lost: the latest record that the replica had known to be committed."""
     has_unreferenced_blob: bool = False
     """One of the Query's `blobs` is not live in the replica's record."""
 

@@ -9,7 +9,7 @@ from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Membership
 from fedlap.replication.lineage import Choice, Conflict, choose_record, contains_record, is_member
-from fedlap.replication.messages import EMPTY_RECORD, Query, Record
+from fedlap.replication.messages import EMPTY_RECORD, Query, Record, ReplicaState
 from fedlap.replication.quorum import Broadcaster, Replies, try_request
 from fedlap.replication.replica import Replica
 
@@ -30,20 +30,17 @@ def is_recovery_quorum(membership: Membership, replies: Replies) -> bool:
 
 def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     membership = replica.membership
-    records = {membership.own_id: replica.record} | {key: reply.record for key, reply in replies.items()}
+    states: dict[str, Replica | ReplicaState] = {membership.own_id: replica, **replies}
+    records = {node_id: state.record for node_id, state in states.items()}
+    lost = {node_id: state for node_id, state in sorted(states.items()) if state.record == EMPTY_RECORD}
+    salvaged = {node_id: state.salvaged_record for node_id, state in lost.items()}
     # Only a quorum of all replicas founds a lineage, so each of them derives the same random id.
-    start_ids = sorted([replica.start_id, *(reply.start_id for reply in replies.values())])
-    new_id = compute_digest(" ".join(start_ids).encode())[:16]
-    choice = choose_record(records, membership.own_id, membership.majority_count, new_id)
-    if isinstance(choice, Choice) and not (choice.member_ids or choice.record.payload):
-        # An empty cluster would delete the blobs of disks that have lost only their record.
-        promises = {key: reply.promised_epoch for key, reply in replies.items()}
-        promises[membership.own_id] = replica.promised_epoch
-        if lost_ids := [
-            key for key in records if records[key] == EMPTY_RECORD and promises[key] > _UNUSED_PROMISE
-        ]:
-            return Conflict(tuple(sorted(lost_ids)), "lost_record")
-    return choice
+    new_id = compute_digest(" ".join(sorted(state.start_id for state in states.values())).encode())[:16]
+    choice = choose_record(records, salvaged, membership.own_id, membership.majority_count, new_id)
+    is_empty_start = isinstance(choice, Choice) and not (choice.member_ids or choice.record.payload)
+    # An empty cluster would delete the blobs of disks that have lost only their record.
+    used_ids = tuple(node_id for node_id, state in lost.items() if state.promised_epoch > _UNUSED_PROMISE)
+    return Conflict(used_ids, "lost_record") if is_empty_start and used_ids else choice
 
 
 async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:

@@ -42,6 +42,8 @@ class Replica:
         self.record = EMPTY_RECORD
         self.committed_record = EMPTY_RECORD
         """The latest record that this process has stored and knows to be committed."""
+        self.salvaged_record = EMPTY_RECORD
+        """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
         self.disk_stall_seconds = 0.0
         self.conflict: Conflict | None = None
         """Why recovery is halted."""
@@ -67,6 +69,8 @@ class Replica:
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
         self.promised_epoch = max(promised_epoch, self.record.epoch)
+        if self.record == EMPTY_RECORD:
+            self.salvaged_record = await self._disk.read_committed_record()
         await self.recheck_blobs(())
         self._incarnation = secrets.token_hex(8)
 
@@ -118,6 +122,7 @@ class Replica:
             self.disk_stall_seconds,
             self._is_leader_unreachable(),
             (committed if committed.lineage.id == lineage_id else EMPTY_RECORD).position,
+            self.salvaged_record if includes_record else EMPTY_RECORD,
             any(digest not in self.live_blobs for digest in queried_blobs),
         )
 
@@ -207,6 +212,7 @@ class Replica:
             # A leader starts a write only after its previous one is committed.
             self.observe_commit(record.lineage.id, (record.epoch, record.index - 1))
             self.record = record
+            self.salvaged_record = EMPTY_RECORD
             self.promised_epoch = max(self.promised_epoch, record.epoch)
             self._apply_change(change, missing_blobs)
 

@@ -125,11 +125,14 @@ class DisasterCluster(Cluster):
             self.violations.append(f"the cluster does not continue {history}")
 
     async def require_conflict(self, holders):
+        """Return the machines that the conflict names, which must be among `holders`."""
         await asyncio.sleep(HALT_SECONDS)
         statuses = [machine.participant.get_status() for machine in self.machines.values()]
         conflict_ids = {node_id for status in statuses for node_id in status.restore_conflict_ids}
-        if conflict_ids != {machine.membership.own_id for machine in holders}:
+        named = [machine for machine in holders if machine.membership.own_id in conflict_ids]
+        if not named or len(named) < len(conflict_ids):
             self.violations.append(f"the conflict names {sorted(conflict_ids)}")
+        return named or holders
 
 
 async def leave_minority_behind(cluster):
@@ -137,9 +140,17 @@ async def leave_minority_behind(cluster):
     majority, minority = cluster.split_machines()
     for machine in minority:
         machine.process.kill()
-    await cluster.wait_for_commits()
+        await cluster.wait_for_commits()
     cluster.stop_machines()
     return majority, minority
+
+
+async def save_survivor(cluster, survivors):
+    """Follow the remedy of `restore_conflict`, which must name the survivor with the latest record."""
+    survivor, *_ = await cluster.require_conflict(survivors)
+    if any(machine.image.record.position > survivor.image.record.position for machine in survivors):
+        cluster.violations.append("the conflict names an outdated survivor")
+    await cluster.restore_cluster(cluster.create_backup(survivor))
 
 
 async def return_absent_volumes(cluster):
@@ -167,8 +178,18 @@ async def lose_records_of_a_majority(cluster):
             [DiskImage(), DiskImage(promise), DiskImage(promise, EMPTY_RECORD, blobs)]
         )
     await cluster.restart_machines(images)
-    await cluster.require_conflict(minority)
-    await cluster.restore_cluster(cluster.create_backup(minority[0]))
+    await save_survivor(cluster, minority)
+
+
+async def corrupt_the_only_latest_record(cluster):
+    """The other disks that held the latest commits are wiped or rolled back."""
+    (corrupt, *others), minority = await leave_minority_behind(cluster)
+    record, old_image = corrupt.participant.replica.committed_record, minority[0].image
+    images = {machine: cluster.random.choice([DiskImage(), old_image.copy()]) for machine in others}
+    images[corrupt] = DiskImage(record.epoch, EMPTY_RECORD, corrupt.image.blobs, record)
+    await cluster.restart_machines(images | {machine: machine.image for machine in minority})
+    await cluster.require_conflict([corrupt])
+    await cluster.restore_cluster(DiskImage(0, record, corrupt.image.blobs))
 
 
 async def corrupt_every_record(cluster):
@@ -188,8 +209,7 @@ async def restore_beside_newer_disks(cluster):
     majority, minority = await leave_minority_behind(cluster)
     images = {each: DiskImage() for each in majority} | {each: each.image for each in minority}
     await cluster.restart_machines(images | {majority[0]: cluster.restore_backup(backup)})
-    await cluster.require_conflict(minority)
-    await cluster.restore_cluster(cluster.create_backup(minority[0]))
+    await save_survivor(cluster, minority)
 
 
 async def restore_beside_older_disks(cluster):
@@ -250,6 +270,7 @@ async def restore_under_faults(cluster):
 DISASTERS = (
     return_absent_volumes,
     lose_records_of_a_majority,
+    corrupt_the_only_latest_record,
     corrupt_every_record,
     restore_beside_newer_disks,
     restore_beside_older_disks,

@@ -28,9 +28,10 @@ class DiskImage:
     record: Record = EMPTY_RECORD
     blobs: dict[str, bool] = field(default_factory=dict)
     """Maps a digest to whether the copy is intact."""
+    committed_record: Record = EMPTY_RECORD
 
     def copy(self):
-        return DiskImage(self.promised_epoch, self.record, dict(self.blobs))
+        return DiskImage(self.promised_epoch, self.record, dict(self.blobs), self.committed_record)
 
     def has_intact_blobs(self):
         return all(self.blobs.get(digest) for digest in list_live_blobs(self.record.links))
@@ -46,6 +47,9 @@ class SimulatedDisk:
     async def read_state(self):
         await self._wait_for_device()
         return self._machine.image.promised_epoch, self._machine.image.record
+
+    async def read_committed_record(self):
+        return self._machine.image.committed_record
 
     async def write_promise(self, epoch):
         await self._write(lambda image: setattr(image, "promised_epoch", epoch))

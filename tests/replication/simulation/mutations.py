@@ -106,6 +106,7 @@ LINEAGE_MUTATIONS = {
     "restore_contains_later_records": Mutation(
         lineage, "contains_record", " and origin.position >= latest.position", ""
     ),
+    "salvaged_record_is_ignored": Mutation(lineage, "choose_record", "{**records, **salvaged}", "records"),
     "lost_records_start_an_empty_cluster": Mutation(recovery, "_choose_record", "> _UNUSED_PROMISE", "< 0"),
 }
 

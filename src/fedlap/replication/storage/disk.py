@@ -62,6 +62,10 @@ class FileDisk:
             )
         return promised_epoch or 0, record or EMPTY_RECORD
 
+    async def read_committed_record(self) -> Record:
+        read_file = functools.partial(state_files.read_record, file_name=state_files.COMMITTED_FILE_NAME)
+        return await self._read_file(read_file) or EMPTY_RECORD
+
     async def write_promise(self, epoch: int) -> None:
         await self._run_blocking(lambda: state_files.write_promise(self._directory, epoch))
 
