@@ -119,6 +119,15 @@ def test_first_reply_of_another_cluster_may_announce_the_stored_descriptor_at_a_
     assert driver.stored_job.chain.digests == driver.chain.digests
 
 
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_another_lineage_is_followed_at_any_position_but_only_from_a_server_with_a_leader(has_leader) -> None:
+    driver = Driver(create_chain(9)).start()
+    driver.announce(9, position=(7, 1, "cluster", "restored"))
+    position = RecordPosition(1, 0, "cluster", "original")
+    driver.end(ops.SendCheckIn, CheckInReply(False, position, has_leader=has_leader))
+    assert (driver.record.position == position) == has_leader
+
+
 def test_upgraded_cluster_that_gains_an_id_keeps_the_stored_job() -> None:
     driver = Driver(create_chain(9)).start()
     driver.announce(8, position=(7, 1))

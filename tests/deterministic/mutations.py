@@ -1,6 +1,7 @@
 """Planted bugs: edits of the shipped source, each of which one check of the simulation must catch."""
 
 from fedlap.aggregation import masked
+from fedlap.aggregator.exchange import ExchangeService
 from fedlap.client.state.check_ins import CheckIns
 from fedlap.client.state.job import JobState
 from fedlap.coordinator.api.operator_api import OperatorApi
@@ -8,6 +9,7 @@ from fedlap.coordinator.commit import preparer, selection
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.ledger import RoundLedger
 from fedlap.key_holder.store import KeyHolderStore
+from fedlap.protocol.device_messages import RecordPosition
 from fedlap.replication.leadership import Leadership
 from tests.replication.simulation.mutations import Mutation
 
@@ -56,4 +58,14 @@ MUTATIONS = {
         "envelopes = self.get_envelopes(",
         "return Release(tuple(contributions)); (",
     ),
+}
+
+LINEAGE_MUTATIONS = {
+    "aggregator_orders_lineages": Mutation(
+        ExchangeService,
+        "_handle_exchange",
+        "self._state.lineage_id not in (None, message.lineage_id)",
+        "False",
+    ),
+    "client_orders_lineages": Mutation(RecordPosition, "precedes", "other.lineage_id", "self.lineage_id"),
 }

@@ -23,8 +23,8 @@ def get_node_directory(cluster, host):
     return cluster.get_data_directory(host).parent
 
 
-def create_backup(cluster, host):
-    return backup.create_backup(get_node_directory(cluster, host), cluster.directory / "backup")
+def create_backup(cluster, host, name="backup"):
+    return backup.create_backup(get_node_directory(cluster, host), cluster.directory / name)
 
 
 async def restore_backup(cluster, empty_hosts):

@@ -1,7 +1,10 @@
+import asyncio
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 from msgspec.structs import replace
 
-from fedlap.coordinator.state.migration import create_record
+from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.operations import backup
 from fedlap.operations.backup import create_backup, restore_backup
@@ -12,7 +15,7 @@ from fedlap.protocol.log import BlobLog, Log
 from fedlap.replication.messages import EMPTY_RECORD, Fork, Lineage
 from fedlap.replication.state_files import COMMITTED_FILE_NAME, read_record, write_record
 from fedlap.storage.blobs import BlobStore
-from tests.support.cluster import provision_cluster
+from tests.support.cluster import provision_cluster, run_cluster
 
 LINEAGE = Lineage("first")
 
@@ -97,3 +100,106 @@ def test_corrupt_backup_restores_no_record(tmp_path, nodes):
     with pytest.raises(IntegrityError):
         restore_backup(tmp_path / "backup", nodes[1])
     assert read_record(nodes[1] / "data") == EMPTY_RECORD
+
+
+@pytest.mark.parametrize("fork_index", [None, 1])
+def test_history_that_lacks_the_backup_never_replaces_it(tmp_path, nodes, fork_index):
+    """The source has started empty, or from an older backup."""
+    digest = commit_job(nodes[0], 2)
+    create_backup(nodes[0], tmp_path / "backup")
+    forks = () if fork_index is None else (Fork(LINEAGE.id, (7, fork_index)),)
+    commit_job(nodes[1], 9, Lineage("second", forks=forks))
+    with pytest.raises(ConflictError, match="left unchanged"):
+        create_backup(nodes[1], tmp_path / "backup")
+    assert restore_backup(tmp_path / "backup", nodes[2]).jobs[0].descriptor_digest == digest
+
+
+def test_backup_of_an_earlier_release_is_not_replaced_by_a_cluster_that_lacks_its_jobs(tmp_path, nodes):
+    commit_job(nodes[0], 1, Lineage())
+    create_backup(nodes[0], tmp_path / "backup")
+    commit_job(nodes[1], 2, Lineage())
+    with pytest.raises(ConflictError, match="left unchanged"):
+        create_backup(nodes[1], tmp_path / "backup")
+
+
+def test_overlapping_backups_run_one_after_the_other(tmp_path, nodes, monkeypatch):
+    commit_job(nodes[0], 1)
+    copy_blobs, later_backups = backup._copy_ended_state, []
+
+    def start_later_backup(*arguments):
+        result = copy_blobs(*arguments)
+        if not later_backups:
+            commit_job(nodes[1], 2)
+            later_backups.append(None)
+            later_backups[0] = executor.submit(create_backup, nodes[1], tmp_path / "backup")
+            wait(later_backups, timeout=1.0)
+        return result
+
+    monkeypatch.setattr(backup, "_copy_ended_state", start_later_backup)
+    with ThreadPoolExecutor(1) as executor:
+        create_backup(nodes[0], tmp_path / "backup")
+        later_backups[0].result()
+    assert restore_backup(tmp_path / "backup", nodes[2]).jobs[0].job_id == "job-2"
+
+
+def test_backup_and_restore_leave_the_partial_files_of_their_source(tmp_path, nodes):
+    """A writer locks its file only after it has created it."""
+    commit_job(nodes[0], 1)
+    paths = [directory / "blobs" / ".partial-1" for directory in (nodes[0] / "data", tmp_path / "backup")]
+    paths[0].touch()
+    (tmp_path / "backup" / "lost+found").mkdir(parents=True)
+    create_backup(nodes[0], tmp_path / "backup")
+    paths[1].touch()
+    restore_backup(tmp_path / "backup", nodes[1])
+    assert all(path.exists() for path in paths)
+
+
+def test_backup_names_a_lost_blob_although_the_record_keeps_changing(tmp_path, nodes, monkeypatch):
+    directory, digest = nodes[0] / "data", commit_job(nodes[0], 1)
+    (directory / "blobs" / digest).unlink()
+    copy_blobs = backup._copy_ended_state
+
+    def commit_meanwhile(record, *arguments):
+        assert record.index < 10, "the backup repeats without end"
+        for name in ("record.json", COMMITTED_FILE_NAME):
+            write_record(directory, replace(record, index=record.index + 1), name)
+        return copy_blobs(record, *arguments)
+
+    monkeypatch.setattr(backup, "_copy_ended_state", commit_meanwhile)
+    with pytest.raises(NotFoundError, match=digest):
+        create_backup(nodes[0], tmp_path / "backup")
+
+
+@pytest.mark.parametrize("content", [None, b"corrupt"])
+@pytest.mark.parametrize("name", ["record.json", COMMITTED_FILE_NAME])
+def test_survivor_is_saved_with_either_of_its_record_files(tmp_path, nodes, name, content):
+    commit_job(nodes[1], 1)
+    path = nodes[1] / "data" / name
+    path.unlink() if content is None else path.write_bytes(content)
+    assert create_backup(nodes[1], tmp_path / "backup").jobs[0].job_id == "job-1"
+
+
+def test_former_leader_saves_its_unconfirmed_record_only_on_request(tmp_path, nodes, caplog):
+    """coordinator-2 owns epoch 7."""
+    directory = nodes[1] / "data"
+    commit_job(nodes[1], 1)
+    store, record = BlobStore(directory / "blobs"), read_record(directory)
+    state = replace(read_state(record, store), revocations=Log(["subject:other"]))
+    write_record(directory, replace(create_record((7, 2), state, store, store.has_blob), lineage=LINEAGE))
+    assert list(create_backup(nodes[1], tmp_path / "backup").revocations) == ["subject:stolen"]
+    assert "--include-unconfirmed" in caplog.text
+    state = create_backup(nodes[1], tmp_path / "backup", includes_unconfirmed=True)
+    assert list(state.revocations) == ["subject:other"]
+
+
+async def test_backup_of_a_coordinator_that_is_behind_fails(tmp_path):
+    async with run_cluster(tmp_path / "cluster", 3, 1) as cluster:
+        await cluster.operator.add_revocation("subject:first")
+        leader_id = await cluster.find_leader_id()
+        node_id = "coordinator-2" if leader_id == "coordinator-1" else "coordinator-1"
+        arguments = cluster.get_node_directory(node_id), tmp_path / "backup"
+        assert list((await asyncio.to_thread(create_backup, *arguments)).revocations) == ["subject:first"]
+        cluster.kill_node(node_id)
+        await cluster.operator.add_revocation("subject:second")
+        with pytest.raises(ConflictError, match=f"outdated: {node_id} lacks"):
+            await asyncio.to_thread(create_backup, *arguments)

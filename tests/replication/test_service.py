@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import errno
 import json
 import os
+import time
+from pathlib import Path
 
 import pytest
 
@@ -175,6 +178,54 @@ async def test_running_replicas_repair_damaged_files(tmp_path, monkeypatch):
         assert read_stored_record(leader).payload == b"state"
 
 
+@pytest.mark.parametrize("content", [None, b"{"])
+async def test_idle_replica_repairs_its_committed_record(tmp_path, content):
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        await leadership.write(b"state", [])
+        directory, name = leader.blobs.directory.parent, state_files.COMMITTED_FILE_NAME
+        await wait_until(lambda: state_files.read_record(directory, name).payload == b"state")
+        path = directory / name
+        intact_content = path.read_bytes()
+
+        path.unlink() if content is None else path.write_bytes(content)
+
+        await wait_until(lambda: path.exists() and path.read_bytes() == intact_content)
+
+
+@pytest.mark.parametrize("name", ["record.json", "promise.json"])
+async def test_unreadable_state_file_is_replaced_like_a_corrupt_one(tmp_path, monkeypatch, name):
+    async with run_services(tmp_path, 3) as services:
+        await (await find_leader(services))[1].write(b"state", [])
+        path = (await find_leader(services))[0].blobs.directory.parent / name
+    read_bytes = Path.read_bytes
+    with path.open() as damaged_file:
+
+        def fail_read(read_path):
+            if read_path == path and os.path.samestat(path.stat(), os.fstat(damaged_file.fileno())):
+                raise OSError(errno.EIO, "Input/output error")
+            return read_bytes(read_path)
+
+        monkeypatch.setattr(Path, "read_bytes", fail_read)
+        async with run_services(tmp_path, 3) as services:
+            await wait_until(lambda: not os.path.samestat(path.stat(), os.fstat(damaged_file.fileno())))
+            await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+
+
+async def test_blob_of_an_earlier_process_is_scrubbed_although_the_clock_is_behind_it(tmp_path):
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digest = leader.blobs.write_blob(b"blob")
+        await leadership.write(b"state", [digest])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+    path = leader.blobs.get_path(digest)
+    path.write_bytes(b"bolb")
+    os.utime(path, (time.time() + 3600,) * 2)
+
+    async with run_services(tmp_path, 3):
+        await wait_until(lambda: leader.blobs.verify_blob(digest))
+
+
 async def test_repair_blob_skips_a_corrupt_peer_and_reports_a_lost_blob(tmp_path, monkeypatch):
     monkeypatch.setattr(scrub, "INTERVAL_SECONDS", 3600.0)
     async with run_services(tmp_path, 3) as services:
@@ -197,11 +248,14 @@ async def test_repair_blob_skips_a_corrupt_peer_and_reports_a_lost_blob(tmp_path
         assert leader.get_status().missing_blob_count == 1
 
 
-async def test_single_coordinator_refuses_to_start_from_a_corrupt_record(tmp_path):
+@pytest.mark.parametrize(
+    ("node_id", "fix"), [("coordinator-1", "restore a backup"), ("key-holder-1", "start it empty")]
+)
+async def test_single_replica_refuses_to_start_from_a_corrupt_record(tmp_path, node_id, fix):
     provision_cluster(tmp_path, 1)
-    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
+    async with open_node(get_node_directory(tmp_path, node_id)) as node:
         (node.config.data_directory / "record.json").write_bytes(b"corrupt")
-        with pytest.raises(IntegrityError, match="restore a backup"):
+        with pytest.raises(IntegrityError, match=fix):
             await ReplicationService(node).run()
 
 
