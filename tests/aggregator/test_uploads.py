@@ -277,7 +277,7 @@ async def test_metrics_count_replies(leader, tmp_path):
 async def test_unexpected_error_in_a_rounds_task_ends_the_aggregator(tmp_path, monkeypatch, target):
     mock_type = mock.AsyncMock if "check" in target else mock.Mock
     monkeypatch.setattr(f"fedlap.aggregator.{target}", mock_type(side_effect=ZeroDivisionError))
-    with pytest.raises(ExceptionGroup) as failure:
+    with pytest.raises(ZeroDivisionError):
         async with run_aggregators(tmp_path) as leader:
             (task,) = (task for task in asyncio.all_tasks() if task.get_coro().__name__ == "run_aggregator")
             with contextlib.suppress(UnavailableError):
@@ -285,4 +285,3 @@ async def test_unexpected_error_in_a_rounds_task_ends_the_aggregator(tmp_path, m
                 for index in range(4):
                     await leader.send_upload(f"client-{index}", 1, leader.create_payload(1, index))
             await asyncio.wait([task], timeout=10)
-    assert failure.group_contains(ZeroDivisionError)

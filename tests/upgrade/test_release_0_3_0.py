@@ -9,10 +9,13 @@ import pytest
 
 from fedlap.client import events
 from fedlap.operations import create_backup, export_job, restore_backup, verify_export
+from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.replication.state_files import read_record
 from fedlap.transport.config import load_access_profile
 from tests.support.clients import Device, run_devices
+from tests.support.cluster import run_cluster
 from tests.upgrade.archives import check_jobs, extract_archive, run_nodes
 
 
@@ -35,7 +38,15 @@ def test_exports_verify_with_their_statements(root):
     assert "epsilon 8" in verify_export(root / "private-export").privacy
 
 
-async def test_running_and_queued_jobs_finish_and_the_backup_is_updated(root):
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+async def test_running_and_queued_jobs_finish_and_the_backup_is_updated(root, is_disk_lost):
+    groups = [
+        sorted((root / "cluster").glob(f"**/nodes/{role}-*/data")) for role in ("coordinator", "key-holder")
+    ]
+    for first, second, third in groups:
+        assert read_record(third).position < read_record(first).position
+        if is_disk_lost:
+            shutil.rmtree(second)
     async with run_nodes(root) as operator:
         await check_jobs(root, operator, {"finished": "finished", "running": "running", "queued": "queued"})
         await finish_job(root, "queued")
@@ -43,11 +54,24 @@ async def test_running_and_queued_jobs_finish_and_the_backup_is_updated(root):
             await export_job(operator, job_id, root / f"final-{job_id}", include_history=True)
             assert verify_export(root / f"final-{job_id}").version == version
         create_backup(root / "cluster" / "nodes" / "coordinator-3", root / "backup")
+    for directories in groups:
+        (lineage_id,) = {read_record(directory).lineage.id for directory in directories}
+        assert lineage_id
 
 
-async def test_backup_restores_and_its_jobs_continue(root):
+async def test_backup_is_not_replaced_by_that_of_a_new_cluster(root):
+    record = read_record(root / "backup")
+    async with run_cluster(root / "new", 1, 1) as cluster:
+        await cluster.operator.add_revocation("subject:phone")
+        with pytest.raises(ConflictError, match="left unchanged"):
+            create_backup(cluster.get_node_directory("coordinator-1"), root / "backup")
+    assert read_record(root / "backup") == record
+
+
+@pytest.mark.parametrize("lost_count", [2, 3])
+async def test_backup_restores_and_its_jobs_continue(root, lost_count):
     node_directories = sorted((root / "cluster" / "nodes").glob("coordinator-*"))
-    for directory in node_directories:
+    for directory in node_directories[:lost_count]:
         shutil.rmtree(directory / "data")
     restore_backup(root / "backup", node_directories[0])
     async with run_nodes(root) as operator:
