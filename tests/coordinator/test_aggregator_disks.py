@@ -56,7 +56,10 @@ async def test_job_status_names_the_spools_that_hold_no_update(tmp_path):
 
 
 def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_that_needs_it():
-    pool = AggregatorPool(AggregatorRegistry(), SimpleNamespace(state=SimpleNamespace(draining_node_ids=())))
+    pool = AggregatorPool(
+        AggregatorRegistry(lambda identity: False),
+        SimpleNamespace(state=SimpleNamespace(draining_node_ids=())),
+    )
 
     def record_status(node_id, client_ids, problem):
         status = AggregatorStatus("1", (RoundProgress(1, client_ids, 0),), storage_problem=problem)

@@ -160,6 +160,17 @@ async def test_prefetched_blobs_reach_a_majority_and_outlast_the_grace_period(tm
         assert holder.blobs.has_blob(digest)
 
 
+async def test_prefetched_blobs_that_no_record_references_are_deleted(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedlap.replication.replica.PREFETCH_RETENTION_SECONDS", 0.1, raising=False)
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digest = leader.blobs.write_blob(b"refused")
+        await leadership.prefetch_blobs([digest])
+        holder = next(item for item in services if item is not leader and item.blobs.has_blob(digest))
+        os.utime(holder.blobs.get_path(digest), (0, 0))
+        await wait_until(lambda: not holder.blobs.has_blob(digest))
+
+
 async def test_running_replicas_repair_damaged_files(tmp_path, monkeypatch):
     monkeypatch.setattr(scrub, "REVERIFY_SECONDS", 0.1)
     async with run_services(tmp_path, 3) as services:

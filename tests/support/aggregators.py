@@ -6,6 +6,7 @@ import contextlib
 import functools
 import itertools
 import secrets
+import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
@@ -165,8 +166,10 @@ class ScriptedLeader:
 
     async def exchange_messages(self, url: str, **fields: object) -> messages.ExchangeReply:
         async with self._exchange_locks[url]:
+            # The aggregators run on this host, so they share its monotonic clock.
+            lease = messages.Lease(time.monotonic(), 86_400)
             request = messages.ExchangeRequest(
-                **{"epoch": self.epoch, "number": next(self._counter)} | fields
+                **{"epoch": self.epoch, "number": next(self._counter), "lease": lease} | fields
             )
             return await self.post_message(url, messages.EXCHANGE_PATH, request, messages.ExchangeReply)
 

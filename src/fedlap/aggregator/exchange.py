@@ -52,7 +52,16 @@ class ExchangeService:
             for number, client_ids in message.duplicate_ids.items():
                 if (open_round := self._state.rounds.get(number)) is not None:
                     open_round.drop_duplicates(client_ids)
+            revocations = self._state.revocations
+            if self._state.view is not None:
+                revocations.renew_lease(message.lease)
             reports, idle_count = self._check_ins.exchange_reports(message, received_at)
             return create_response(
-                ExchangeReply(self._state.get_status(message.cursors), reports, idle_count)
+                ExchangeReply(
+                    self._state.get_status(message.cursors),
+                    reports,
+                    idle_count,
+                    time.monotonic(),
+                    () if message.view is None else revocations.lost_lists,
+                )
             )

@@ -76,6 +76,7 @@ async def _follow_lineage(directory: Path) -> None:
                 exchanges.wait_for_other_lineage(),
                 coordinators.register_continuously(address),
                 state.watch_round_tasks(),
+                state.revocations.save_continuously(),
                 limit_disk_continuously(
                     state, cache, node.config.data_directory, node.config.spool_limit_bytes
                 ),

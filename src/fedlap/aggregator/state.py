@@ -9,6 +9,7 @@ from concurrent.futures import Executor
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.load import LoadMeter
+from fedlap.aggregator.revocations import AggregatorRevocations
 from fedlap.aggregator.seal.fence import SealFence
 from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.range_checks import check_continuously
@@ -48,8 +49,7 @@ class AggregatorState:
         self._logs = LogLoader(coordinators.read_blob)
         self._manifest_digests: Log[str] = Log()
         self._ended_job_ids = LogSet()
-        self._revocations = LogSet()
-        node.verifier.set_revocations(self._revocations)
+        self.revocations = AggregatorRevocations(node)
         self._coordinators = coordinators
         self._executor = executor
         self._key_holders = node.key_holders
@@ -81,7 +81,9 @@ class AggregatorState:
 
     async def apply_view(self, view: ClusterView) -> None:
         """Fetch what `view` names, then adopt it in one step. Calls must not overlap."""
-        self._revocations.follow_log(await self._logs.load_log(view.revocations, str))
+        self.revocations.follow_log(
+            await self._logs.load_log(view.revocations, str), view.revocations_signature
+        )
         ended_job_ids = await self._logs.load_log(view.ended_job_ids, str)
         catalog = None if view.job is None else await self._load_catalog(view.job)
         # No await separates the catalog's newest manifests from the following changes.

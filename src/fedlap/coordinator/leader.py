@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
+from fedlap.coordinator.aggregators.leases import LeaseKeeper
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time
@@ -39,7 +40,8 @@ class Leader:
         self.key_holders = node.key_holders
         self.pool = AggregatorPool(registry, store)
         self._supervisor = JobSupervisor(store, blobs, self._create_runner)
-        self._channels = AggregatorChannels(node, self.pool, store, self._supervisor)
+        self.leases = LeaseKeeper(node, self.pool, store)
+        self._channels = AggregatorChannels(node, self.pool, store, self._supervisor, self.leases)
         self._monitor = LinkMonitor(node, leadership, self.pool)
         self._sealer = Sealer(node, store, blobs, self.pool, self._monitor)
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders)
@@ -60,6 +62,7 @@ class Leader:
         await run_until_first_exit(
             self._leadership.wait_until_lost(),
             self._channels.run(),
+            self.leases.run(),
             self._monitor.run(),
             self._registrations.run(),
             self._run_jobs(on_ready),
@@ -121,6 +124,7 @@ class Leader:
 
     async def _run_jobs(self, on_ready: Callable[["Leader"], None]) -> None:
         await upgrade_state(self.store, self.blobs)
+        await self.leases.wait_until_collected()
 
         async def start_serving() -> None:
             await self._channels.start_announcements()

@@ -14,13 +14,15 @@ from fedlap.coordinator.dashboard.overview import OverviewApi
 from fedlap.coordinator.dashboard.page_files import create_page_routes
 from fedlap.coordinator.key_holder_monitor import KeyHolderMonitor
 from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.state.encoding import decode_revocations
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import upgrade_record
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import CHECK_IN_PATH, AggregatorAddress
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
-from fedlap.protocol.node_messages import REGISTER_PATH
+from fedlap.protocol.node_messages import REGISTER_PATH, Registration
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
+from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.replication.service import Leadership, ReplicationService
 from fedlap.replication.terms import RETRY_AFTER_SECONDS, Terms
 from fedlap.runtime.link_probe import create_probe_route
@@ -55,20 +57,23 @@ class Coordinator:
     def __init__(self, node: NodeContext) -> None:
         self._node = node
         self._replication = ReplicationService(node, lambda digest: self._blobs.is_published(digest))
-        self._registry = AggregatorRegistry()
+        self._registry = AggregatorRegistry(node.verifier.is_revoked)
         self._terms: Terms[Leader] = Terms(self._replication, node.config)
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
-        node.verifier.set_revocations(self._blobs.revocations)
+        self._revocations = ReplicaRevocations(
+            node, self._replication, self._blobs.read_blob, decode_revocations, ("device", "aggregator")
+        )
         node.metrics.register(LeaderCollector(lambda: self._terms.leader))
 
     async def run(self) -> None:
         routes = [
             *self._replication.routes,
+            *self._revocations.routes,
             create_probe_route(self._node),
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
-            *OperatorApi(self._node, self._blobs, self._terms.require_leader).routes,
+            *OperatorApi(self._node, self._blobs, self._revocations, self._terms.require_leader).routes,
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
             web.get(REGISTER_PATH, self._list_registrations),
@@ -82,6 +87,7 @@ class Coordinator:
                 self._terms.run(self._lead),
                 _compile_in_background(),
                 self._blobs.follow_records(),
+                self._revocations.run(),
                 self._key_holders.run(),
             )
 
@@ -104,14 +110,14 @@ class Coordinator:
         return response
 
     async def _register_aggregator(self, request: web.Request) -> web.Response:
-        address, subject = await read_message(request, AggregatorAddress), get_identity(request).subject
-        if address.node_id != subject:
-            raise ForbiddenError(f"{subject} cannot register as {address.node_id}")
-        self._registry.register_aggregator(address)
+        address, identity = await read_message(request, AggregatorAddress), get_identity(request)
+        if address.node_id != identity.subject:
+            raise ForbiddenError(f"{identity.subject} cannot register as {address.node_id}")
+        self._registry.register_aggregator(Registration(address, identity.token_id))
         return create_response()
 
     async def _list_registrations(self, request: web.Request) -> web.Response:
-        return create_response(self._registry.list_addresses())
+        return create_response(self._registry.list_registrations())
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
         key_holders = await self._key_holders.probe_nodes() if self._terms.leader else ()

@@ -24,9 +24,11 @@ from fedlap.protocol.operator_messages import (
     REVOCATIONS_PATH,
     CoordinatorStatus,
     Revocation,
+    RevocationReply,
 )
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
+from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.replication.service import ReplicationService
 from fedlap.replication.terms import Terms
 from fedlap.runtime.config import load_node_config
@@ -78,7 +80,12 @@ class KeyHolder:
         self._replication = ReplicationService(node)
         self._blobs = ReplicaBlobs(self._replication)
         self._revocations = Revocations(self._blobs)
-        node.verifier.set_revocations(self._revocations.entries)
+        self._replica_revocations = ReplicaRevocations(
+            node,
+            self._replication,
+            self._blobs.read_blob,
+            lambda payload: decode_state(payload).revocation_log,
+        )
         self._executor = executor
         self._terms: Terms[KeyHolderLeader] = Terms(self._replication, node.config)
         self._state = KeyHolderState()
@@ -95,6 +102,7 @@ class KeyHolder:
     async def run(self) -> None:
         routes = [
             *self._replication.routes,
+            *self._replica_revocations.routes,
             *(self._create_route(path, *endpoint) for path, endpoint in ENDPOINTS.items()),
             web.get(
                 NODE_STATUS_PATH, self._get_node_status, roles=[*USER_ROLES, "coordinator", "aggregator"]
@@ -105,7 +113,10 @@ class KeyHolder:
             self._node, routes, lambda: self._replication.get_status().role != "recovering"
         ):
             await run_until_first_exit(
-                self._replication.run(), self._terms.run(self._lead), self._follow_records()
+                self._replication.run(),
+                self._terms.run(self._lead),
+                self._follow_records(),
+                self._replica_revocations.run(),
             )
 
     async def _lead(self, leadership: Leadership) -> None:
@@ -144,6 +155,9 @@ class KeyHolder:
             task = asyncio.ensure_future(method(self._terms.require_leader(), message))
             task.add_done_callback(lambda _: task.cancelled() or task.exception())
             reply = await asyncio.shield(task)
+            if isinstance(message, Revocation):
+                await self._replica_revocations.announce_entry(message.entry)
+                return create_response(RevocationReply())
             if isinstance(reply, np.ndarray):
                 return web.Response(body=reply.data.cast("B"))
             for result in reply.results if isinstance(reply, api.CheckReply) else ():

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -83,11 +84,15 @@ class OperatorClient:
 
     async def control_job(self, job_id: str, action: Literal["pause", "resume", "cancel"]) -> api.JobStatus:
         path = api.JOB_ACTION_PATH.format(job_id=quote(job_id, safe=""), action=action)
-        return await self._call_leader("POST", path, None, api.JobStatus)
+        return await self._call_leader("POST", _add_command_id(path), None, api.JobStatus)
 
     async def add_revocation(self, entry: str) -> None:
-        """Add token:ID or subject:NAME to the revocation list."""
-        await self._call_leader("POST", api.REVOCATIONS_PATH, api.Revocation(entry))
+        """Add token:ID or subject:NAME to the revocation list, and wait until it is in force."""
+        reply: api.RevocationReply | None = None
+        while reply is None or reply.awaited_node_ids:
+            reply = await self._call_leader(
+                "POST", api.REVOCATIONS_PATH, api.Revocation(entry), api.RevocationReply
+            )
 
     async def get_policy(self) -> PolicyReply:
         """Return the policy of the cluster's key holders."""
@@ -98,7 +103,9 @@ class OperatorClient:
         await self._call_leader("POST", ENROLLED_COUNT_PATH, EnrolledCount(count))
 
     async def drain_aggregator(self, node_id: str, is_draining: bool = True) -> None:
-        await self._call_leader("POST", api.DRAIN_PATH, api.DrainRequest(node_id, is_draining))
+        await self._call_leader(
+            "POST", _add_command_id(api.DRAIN_PATH), api.DrainRequest(node_id, is_draining)
+        )
 
     async def get_signature(self, job_id: str, version: int) -> str | None:
         """Return the cluster's signature of a version's manifest, or None if it has no signing key."""
@@ -186,6 +193,10 @@ class OperatorClient:
         self, operation: Callable[[str], Awaitable[ResultT]], get_progress: Callable[[], int] = int
     ) -> ResultT:
         return await self._leader_finder.run_on_leader(operation, self._retry_seconds, get_progress)
+
+
+def _add_command_id(path: str) -> str:
+    return f"{path}?{api.COMMAND_ID_PARAMETER}={secrets.token_hex(8)}"
 
 
 def open_operator_client(profile_path: Path | str) -> OperatorClient:

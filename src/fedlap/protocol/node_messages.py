@@ -3,14 +3,20 @@
 import msgspec
 
 from fedlap.protocol.announcements import Announcement, ClientReport
+from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import Digest, Identifier, Message
 from fedlap.protocol.log import LogReference
 
 # Served by every coordinator.
-REGISTER_PATH = "/node/v1/aggregators"  # POST AggregatorAddress, once a second; GET -> all of them
+REGISTER_PATH = "/node/v1/aggregators"  # POST AggregatorAddress, once a second; GET -> Registrations
 NODE_BLOB_PATH = "/node/v1/blobs/{digest}"  # GET, with Range
 
 EXCHANGE_PATH = "/node/v1/exchange"  # Served by aggregators: POST ExchangeRequest -> ExchangeReply
+
+
+class Registration(Message, frozen=True):
+    address: AggregatorAddress
+    token_id: str
 
 
 class JobView(Message, frozen=True):
@@ -32,6 +38,20 @@ class ClusterView(Message, frozen=True):
     """Revoked token ids and subjects, as TokenVerifier.set_revocations takes them."""
     ended_job_ids: LogReference[Identifier] = msgspec.field(default_factory=LogReference)
     """Finished and cancelled jobs. Their rounds never open again."""
+    revocations_signature: str | None = None
+
+
+class SignedRevocations(Message, frozen=True):
+    entries: tuple[str, ...]
+    signature: str
+
+
+class Lease(Message, frozen=True):
+    """The time for which an aggregator may admit clients under the revocations that it has."""
+
+    start_time: float
+    """The `local_time` of an earlier reply."""
+    duration_seconds: float
 
 
 class RoundProgress(Message, frozen=True):
@@ -74,6 +94,7 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     blobs: tuple[bytes, ...] = ()
     """Small blobs that `view` names, which spares the aggregator their download."""
     announcement: Announcement | None = None
+    lease: Lease | None = None
     is_takeover: bool = False
     """Report the clients that a former leader invited."""
     invited_ids: tuple[str, ...] = ()
@@ -91,3 +112,7 @@ class ExchangeReply(Message, frozen=True):
     reports: tuple[ClientReport, ...] = ()
     idle_count: int = 0
     """Uninvited clients that are due to return to this aggregator."""
+    local_time: float = 0.0
+    """The aggregator's monotonic clock."""
+    lost_revocations: tuple[SignedRevocations, ...] = ()
+    """In the reply to a view: earlier lists with entries that it lacks."""

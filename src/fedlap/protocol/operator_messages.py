@@ -15,9 +15,11 @@ JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or
 SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> empty; it has no effect
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
 POLICY_PATH = "/operator/v1/policy"  # GET -> the key holders' PolicyReply
-REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty
+REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> RevocationReply
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
 NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers
+COMMAND_ID_PARAMETER = "command_id"
+"""In the query of a job action or a drain: text that is new for each command, but not for its retries."""
 
 JobPhase = Literal["queued", "running", "paused", "finished", "cancelled"]
 
@@ -141,6 +143,11 @@ class JobList(Message, frozen=True):
 class Revocation(Message, frozen=True):
     entry: str
     """Either token:ID or subject:NAME."""
+
+
+class RevocationReply(Message, frozen=True):
+    awaited_node_ids: tuple[str, ...] = ()
+    """Silent aggregators, which may admit the token until their lease ends. A repetition awaits them."""
 
 
 class DrainRequest(Message, frozen=True):

@@ -26,6 +26,8 @@ from fedlap.replication.storage.blob_graph import BlobGraph, GraphChange, Links
 from fedlap.replication.storage.fetcher import BlobFetcher
 from fedlap.runtime.signals import ChangeSignal
 
+PREFETCH_RETENTION_SECONDS = 120.0
+
 logger = logging.getLogger(__name__)
 
 
@@ -61,10 +63,15 @@ class Replica:
         self._incoming_blobs: set[str] = set()
         self._incoming_links: dict[str, Links] = {}
         """Index blobs that are not in `live_blobs` yet. A retry of a long catch-up resumes from them."""
-        self._prefetched_blobs: set[str] = set()
+        self._prefetched_blobs: dict[str, float] = {}
+        """By digest, the time until which the blob awaits its record. A leader repeats its request."""
         self._disk = disk
         self._incarnation: str | None = None
         self._lock = asyncio.Lock()
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._incarnation is not None
 
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
@@ -252,20 +259,33 @@ class Replica:
         self.live_blobs.apply_change(change)
         self.missing_blobs = missing_blobs
         self._incoming_links = {}
-        self._prefetched_blobs -= change.added
+        if self._prefetched_blobs:
+            self._keep_prefetched_blobs(())
         for observe_change in self.change_observers:
             observe_change(change)
         self.changes.notify()
 
     async def _prefetch_blobs(self, digests: tuple[str, ...], source_id: str) -> None:
-        self._prefetched_blobs = {digest for digest in digests if digest not in self.live_blobs}
+        self._keep_prefetched_blobs(digests)
         # One at a time, so that the blobs of a commit do not queue behind these.
         for digest in sorted(await self._disk.find_missing_blobs(digests)):
             await self.fetcher.fetch_blobs([digest], source_id)
+            self._keep_prefetched_blobs(digests)
+
+    def _keep_prefetched_blobs(self, digests: Collection[str]) -> None:
+        now = asyncio.get_running_loop().time()
+        end_times = self._prefetched_blobs | dict.fromkeys(digests, now + PREFETCH_RETENTION_SECONDS)
+        self._prefetched_blobs = {
+            digest: end_time
+            for digest, end_time in end_times.items()
+            if end_time > now and digest not in self.live_blobs
+        }
 
     def is_blob_needed(self, digest: str) -> bool:
         """Until recovery ends, the local record says nothing about which blobs are live."""
-        needed_sets = (self.live_blobs, self._incoming_blobs, self._incoming_links, self._prefetched_blobs)
+        if self._prefetched_blobs.get(digest, 0.0) > asyncio.get_running_loop().time():
+            return True
+        needed_sets = (self.live_blobs, self._incoming_blobs, self._incoming_links)
         is_graph_known = self.is_recovered and not self.live_blobs.unread_indexes
         # A backup decodes `committed_record`, which may be one behind `record` for long.
         return not is_graph_known or any(

@@ -106,6 +106,11 @@ class ReplicationService:
         """Resign, if this node leads."""
         await self._participant.report_disk_failure(error)
 
+    @property
+    def is_loaded(self) -> bool:
+        """The replica has read its disk."""
+        return self._replica.is_loaded
+
     def get_status(self) -> ReplicaStatus:
         return self._participant.get_status()
 

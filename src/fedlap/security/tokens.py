@@ -3,7 +3,7 @@
 import secrets
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Container, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Sequence
 from typing import Literal, NamedTuple
 
 import jwt
@@ -148,10 +148,22 @@ class TokenVerifier:
         self._get_time = get_time
         self._verified: OrderedDict[str, tuple[Identity, float]] = OrderedDict()
         self._revocations: Container[str] = ()
+        self._require_current: Callable[[Identity], Awaitable[None]] | None = None
 
-    def set_revocations(self, entries: Container[str]) -> None:
-        """Look revocations up in `entries`, which may change. An entry is token:ID or subject:NAME."""
-        self._revocations = entries
+    def set_revocations(
+        self, entries: Container[str], require_current: Callable[[Identity], Awaitable[None]] | None = None
+    ) -> None:
+        """Look revocations up in `entries`, which may change. An entry is token:ID or subject:NAME.
+
+        `require_current` raises UnavailableError unless `entries` is recent enough to admit an identity.
+        """
+        self._revocations, self._require_current = entries, require_current
+
+    async def confirm_identity(self, identity: Identity) -> None:
+        """Check the revocations again, once this node knows that it has all of them."""
+        if self._require_current is not None:
+            await self._require_current(identity)
+            self._refuse_revoked(identity)
 
     def verify_token(self, token: str) -> Identity:
         """Return the token's identity, or raise UnauthenticatedError."""
@@ -163,11 +175,14 @@ class TokenVerifier:
         identity, expiry_unix_seconds = entry
         if not self._get_time() < expiry_unix_seconds:
             raise UnauthenticatedError(f"the token of {identity.subject} has expired")
-        if self._is_revoked(identity):
-            raise UnauthenticatedError(f"the token of {identity.subject} is revoked")
+        self._refuse_revoked(identity)
         return identity
 
-    def _is_revoked(self, identity: Identity) -> bool:
+    def _refuse_revoked(self, identity: Identity) -> None:
+        if self.is_revoked(identity):
+            raise UnauthenticatedError(f"the token of {identity.subject} is revoked")
+
+    def is_revoked(self, identity: Identity) -> bool:
         if identity.token_id in self._revoked_token_ids:
             return True
         # Grants from before release 0.4.0 have random ids that nobody recorded. They count as generation 0.

@@ -22,12 +22,14 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
     """Return `route` with a handler that admits only the roles in `web.post(path, handler, roles=...)`.
 
     Without `roles`, a path under /v1, /node or /operator admits only device, coordinator or operator.
+    With `is_deferrable=False`, a request does not wait for the node's revocations to be current.
     """
     options = dict(route.kwargs)
     prefix = route.path.split("/")[1]
     if "roles" not in options and prefix not in _DEFAULT_ROLES:
         raise ValueError(f"route {route.method} {route.path} must state its roles")
     roles: Collection[Role] | None = options.pop("roles") if "roles" in options else [_DEFAULT_ROLES[prefix]]
+    is_deferrable = options.pop("is_deferrable", True)
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         if roles is not PUBLIC:
@@ -36,6 +38,8 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
             get_connection(request).mark_authenticated(None if is_node else identity.subject)
             if not is_node:
                 await request.app[PACER_KEY].wait_for_admission(identity.subject)
+            if is_deferrable:
+                await verifier.confirm_identity(identity)
         return await route.handler(request)
 
     return web.RouteDef(route.method, route.path, handle_request, options)

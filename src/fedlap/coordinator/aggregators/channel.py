@@ -7,6 +7,7 @@ import time
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.aggregators.leases import LeaseKeeper
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.links.verdict import is_aggregator_lost
@@ -47,11 +48,13 @@ class AggregatorChannels:
         pool: AggregatorPool,
         store: StateStore,
         supervisor: JobSupervisor,
+        leases: LeaseKeeper,
     ) -> None:
         self._node = node
         self._pool = pool
         self._store = store
         self._supervisor = supervisor
+        self._leases = leases
         self._sessions: dict[str, _Session] = {}
         self._request_numbers = itertools.count(1)
         self._is_announcing = False
@@ -115,6 +118,7 @@ class AggregatorChannels:
                 is_timeout = isinstance(error.__cause__, TimeoutError)
                 if is_aggregator_lost(failure_count, is_timeout, pool.answered_at > start_time):
                     pool.drop_aggregator(node_id, error)
+                    self._leases.forget_incarnation(node_id)
                     self._sessions[node_id] = _Session(has_failed=True)
                     await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             except Exception as error:
@@ -124,12 +128,13 @@ class AggregatorChannels:
             else:
                 failure_count = 0
                 await pool.changed.wait_for_change(wait_seconds)
-        pool.drop_aggregator(node_id, "its registration has expired")
+        pool.drop_aggregator(node_id, "its registration has expired, or its token is revoked")
 
     async def _exchange_messages(self, address: AggregatorAddress, timeout_seconds: float) -> float:
         """Return the time until the next exchange is due."""
         pool, session, runner = self._pool, self._sessions[address.node_id], self._supervisor.runner
-        view = self._create_view()
+        view, revocation_count = self._create_view(), len(self._store.state.revocations)
+        grant = self._leases.issue_grant(address.node_id)
         job_id = view.job.job_id if view.job else None
         # Between two jobs the view is ahead of the runner.
         is_idle = job_id is None or self._supervisor.has_stopped_job(job_id)
@@ -142,6 +147,7 @@ class AggregatorChannels:
             view=None if view == session.view else view,
             blobs=(runner.chain.get_manifest_bytes(-1),) if runner and view != session.view else (),
             announcement=None if number in (0, session.announcement_number) else self._create_announcement(),
+            lease=grant.lease if grant else None,
             is_takeover=not session.has_reported,
             invited_ids=session.invited_ids,
             idle_check_ins_per_second=self._compute_idle_rate(),
@@ -154,8 +160,10 @@ class AggregatorChannels:
         known = pool.connected.get(address.node_id)
         if known is not None and known.address.incarnation != reply.status.incarnation:
             pool.drop_aggregator(address.node_id, "it restarted")
+            self._leases.forget_incarnation(address.node_id)
             self._sessions[address.node_id] = _Session()
             return 0.0
+        await self._leases.record_reply(address.node_id, revocation_count, grant, reply)
         pool.record_status(address, job_id, reply.status)
         runner = self._supervisor.runner
         session.view, session.idle_count = view, reply.idle_count
@@ -176,7 +184,11 @@ class AggregatorChannels:
             open_rounds = tuple(cohort.round for cohort in job.cohorts)
             job_view = JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, open_rounds)
         return ClusterView(
-            self._store.epoch, job_view, state.revocations.reference, state.ended_job_ids.reference
+            self._store.epoch,
+            job_view,
+            state.revocations.reference,
+            state.ended_job_ids.reference,
+            self._leases.get_signature(),
         )
 
     def _update_announcement_number(self) -> int:

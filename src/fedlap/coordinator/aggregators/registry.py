@@ -2,9 +2,12 @@
 
 import random
 import time
+from collections.abc import Callable
 
 from fedlap.protocol.device_messages import AggregatorAddress
+from fedlap.protocol.node_messages import Registration
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.security.tokens import Identity
 
 # The leader polls an aggregator, and lists a drained one, for this long after its last registration.
 _REGISTRATION_SECONDS = 600.0
@@ -15,25 +18,37 @@ _RECENT_SECONDS = 2.5
 class AggregatorRegistry:
     """Registrations, kept on every coordinator so that a new leader knows the aggregators at once."""
 
-    def __init__(self) -> None:
-        self._entries: dict[str, tuple[AggregatorAddress, float]] = {}
+    def __init__(self, is_revoked: Callable[[Identity], bool]) -> None:
+        self._is_revoked = is_revoked
+        self._entries: dict[str, tuple[Registration, float]] = {}
         self.changed = ChangeSignal()
 
-    def register_aggregator(self, address: AggregatorAddress) -> None:
-        is_new = address != self.get_address(address.node_id)
-        self._entries[address.node_id] = (address, time.monotonic())
+    def register_aggregator(self, registration: Registration) -> None:
+        node_id = registration.address.node_id
+        is_new = registration.address != self.get_address(node_id)
+        self._entries[node_id] = (registration, time.monotonic())
         if is_new:
             self.changed.notify()
 
-    def get_address(self, node_id: str) -> AggregatorAddress | None:
-        address, registered_at = self._entries.get(node_id, (None, 0.0))
-        return address if time.monotonic() < registered_at + _REGISTRATION_SECONDS else None
+    def is_revoked(self, node_id: str) -> bool:
+        entry = self._entries.get(node_id)
+        return entry is not None and self._is_revoked(Identity("aggregator", node_id, entry[0].token_id))
+
+    def get_address(
+        self, node_id: str, max_age_seconds: float = _REGISTRATION_SECONDS
+    ) -> AggregatorAddress | None:
+        """A registration ends with the revocation of the token that made it."""
+        registration, registered_at = self._entries.get(node_id, (None, 0.0))
+        is_valid = time.monotonic() < registered_at + max_age_seconds and not self.is_revoked(node_id)
+        return registration.address if registration and is_valid else None
+
+    def list_registrations(self) -> list[Registration]:
+        return [self._entries[address.node_id][0] for address in self.list_addresses()]
 
     def choose_address(self) -> AggregatorAddress | None:
         """Return a random one of the aggregators that have registered recently."""
-        start_time = time.monotonic() - _RECENT_SECONDS
         addresses = [
-            address for address, registered_at in self._entries.values() if registered_at > start_time
+            address for node_id in self._entries if (address := self.get_address(node_id, _RECENT_SECONDS))
         ]
         return random.choice(addresses) if addresses else None
 

@@ -1,5 +1,6 @@
 """The operator API: jobs, blobs, revocations, drains and the audit log."""
 
+import asyncio
 import contextlib
 import re
 from collections.abc import Callable, Iterator
@@ -7,15 +8,18 @@ from collections.abc import Callable, Iterator
 from aiohttp import web
 from msgspec.structs import replace
 
+from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.api.submission import Submission
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job
+from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import AUDIT_LOG_PATH, SIGNATURE_PATH, Actor, AuditLogPage, SignatureReply
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
+from fedlap.protocol.log import LogSet
+from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.runtime.node import NodeContext
 from fedlap.security.manifest_signatures import sign_manifest
 from fedlap.security.roles import USER_ROLES
@@ -25,13 +29,22 @@ from fedlap.transport.server import create_response, get_identity, read_message
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
+_ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5.0
 
 
 class OperatorApi:
-    def __init__(self, node: NodeContext, blobs: LocalBlobs, require_leader: Callable[[], Leader]) -> None:
+    def __init__(
+        self,
+        node: NodeContext,
+        blobs: LocalBlobs,
+        revocations: ReplicaRevocations,
+        require_leader: Callable[[], Leader],
+    ) -> None:
         self._require_leader = require_leader
         self._retained_job_count = node.config.retained_job_count
         self._manifest_key = node.credentials.manifest_key
+        self._revocations = revocations
+        self._recorded_revocations = LogSet()
         self._space = DiskSpace(node, blobs)
         self._staging = BlobStaging(blobs, self._space)
         self.routes = [
@@ -98,12 +111,15 @@ class OperatorApi:
         leader = await self._confirm_leader()
         actor = _get_actor(request)
 
-        def apply_action(job: JobRecord) -> JobRecord:
+        def apply_action(state: ServiceState) -> ServiceState:
+            job = state.get_job(job_id)
             if actor.role != "operator" and actor.subject != job.submitter:
                 raise ForbiddenError(f"{actor.subject} did not submit job {job_id}, and is not an operator")
-            return control_job(job, action, controller=actor.subject)
+            return state.replace_job(control_job(job, action, controller=actor.subject))
 
-        await leader.store.update_job(job_id, apply_action, actor)
+        await apply_command(
+            leader.store, apply_action, actor, request.query.get(api.COMMAND_ID_PARAMETER), request.path
+        )
         return create_response(leader.describe_job(leader.store.state.get_job(job_id)))
 
     async def _stage_blob(self, request: web.Request) -> web.Response:
@@ -137,12 +153,18 @@ class OperatorApi:
         leader = await self._confirm_leader()
 
         def add_revocation(state: ServiceState) -> ServiceState:
-            leader.blobs.revocations.follow_log(state.revocations)
-            is_revoked = entry in leader.blobs.revocations
+            self._recorded_revocations.follow_log(state.revocations)
+            is_revoked = entry in self._recorded_revocations
             return state if is_revoked else replace(state, revocations=state.revocations.append(entry))
 
         await leader.store.update_state(add_revocation, _get_actor(request))
-        return create_response()
+        _, awaited_ids = await asyncio.gather(
+            self._revocations.announce_entry(entry),
+            leader.leases.wait_for_acknowledgements(
+                len(leader.store.state.revocations), _ACKNOWLEDGEMENT_TIMEOUT_SECONDS
+            ),
+        )
+        return create_response(api.RevocationReply(awaited_ids))
 
     async def _drain_aggregator(self, request: web.Request) -> web.Response:
         drain = await read_message(request, api.DrainRequest)
@@ -161,7 +183,8 @@ class OperatorApi:
                 draining_node_ids=tuple(sorted(node_ids | ({drain.node_id} if drain.is_draining else set()))),
             )
 
-        await leader.store.update_state(set_draining, _get_actor(request))
+        command_id = request.query.get(api.COMMAND_ID_PARAMETER)
+        await apply_command(leader.store, set_draining, _get_actor(request), command_id, drain)
         return create_response()
 
     async def _sign_version(self, request: web.Request) -> web.Response:

@@ -125,9 +125,9 @@ class LinkMonitor:
             # The only live aggregator may be overloaded, and long rounds leave time to tell that from a cut.
             timeout_seconds = max(_SILENCE_SHARE * pool.timeout_seconds, _CONNECTION_TIMEOUT_SECONDS)
             if time.monotonic() > pool.answered_at + timeout_seconds:
-                for address in await self._prober.fetch_registrations(_CONNECTION_TIMEOUT_SECONDS):
-                    if pool.registry.get_address(address.node_id) is None:
-                        pool.registry.register_aggregator(address)
+                for registration in await self._prober.fetch_registrations(_CONNECTION_TIMEOUT_SECONDS):
+                    if pool.registry.get_address(registration.address.node_id) is None:
+                        pool.registry.register_aggregator(registration)
                 if urls := {item.node_id: item.url for item in pool.registry.list_addresses()}:
                     await self._run_probe(ProbeRequest(urls, 0, timeout_seconds), {}, {})
 

@@ -8,9 +8,8 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe, find_loaded_ids
-from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.errors import FedlapError
-from fedlap.protocol.node_messages import REGISTER_PATH
+from fedlap.protocol.node_messages import REGISTER_PATH, Registration
 from fedlap.protocol.probe_messages import PROBE_PATH, LinkResult, ProbeReply, ProbeRequest
 from fedlap.replication.service import Leadership
 from fedlap.runtime.link_probe import measure_links
@@ -70,9 +69,9 @@ class Prober:
         peer_ids = await asyncio.gather(*(probe_from(*item) for item in self._get_follower_urls().items()))
         return min(filter(None, peer_ids), default=None)
 
-    async def fetch_registrations(self, timeout_seconds: float) -> Collection[AggregatorAddress]:
+    async def fetch_registrations(self, timeout_seconds: float) -> Collection[Registration]:
         """Return the aggregators that have registered with followers. They may not reach the leader."""
-        addresses: list[AggregatorAddress] = []
+        addresses: list[Registration] = []
 
         async def fetch_from(url: str) -> None:
             with contextlib.suppress(FedlapError):
@@ -81,7 +80,7 @@ class Prober:
                         "GET",
                         url + REGISTER_PATH,
                         None,
-                        list[AggregatorAddress],
+                        list[Registration],
                         timeout_seconds=timeout_seconds,
                     )
                 )

@@ -31,6 +31,14 @@ class _Payload(msgspec.Struct, kw_only=True):
     current_job_index: int
 
 
+class _RevocationState(msgspec.Struct):
+    revocations: LogReference[str] = LogReference()
+
+
+class _RevocationPayload(msgspec.Struct):
+    state: _RevocationState
+
+
 @dataclass
 class EncodedState:
     payload: bytes = b""
@@ -42,6 +50,11 @@ class EncodedState:
 
 def is_format_1(payload: bytes) -> bool:
     return decode_message(payload, _Header).format_version == 1
+
+
+def decode_revocations(payload: bytes | None) -> LogReference[str]:
+    """Return the revocations of a payload of the current format, without the cost of its jobs' histories."""
+    return decode_message(payload, _RevocationPayload).state.revocations if payload else LogReference()
 
 
 class StateCodec:

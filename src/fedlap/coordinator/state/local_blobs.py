@@ -10,7 +10,7 @@ from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.log import BlobLog, LogSet
+from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.service import ReplicationService
@@ -26,7 +26,6 @@ class LocalBlobs(ReplicaBlobs):
     def __init__(self, replication: ReplicationService) -> None:
         super().__init__(replication)
         self.codec = StateCodec(self.read_blob)
-        self.revocations = LogSet()
         self._current_chain: ManifestChain | None = None
         self._current_digests = BlobLog()
         """`_current_chain` is a prefix of these."""
@@ -35,13 +34,11 @@ class LocalBlobs(ReplicaBlobs):
         """A payload, and the working blobs of its jobs."""
 
     async def follow_records(self) -> None:
-        """Decode every record of the replica, so that revocations apply and a takeover reads no history."""
+        """Decode every record of the replica, so that a takeover reads no history."""
         while True:
             payload = self._replication.get_payload()
             try:
                 state = await self.codec.decode_state(payload)
-                if payload is self._replication.get_payload():
-                    self.revocations.follow_log(state.revocations)
             except (FedlapError, OSError) as error:
                 logger.warning("decoding the record failed and is retried: %s", error)
                 await asyncio.sleep(_RETRY_SECONDS)

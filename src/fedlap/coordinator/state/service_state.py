@@ -44,6 +44,11 @@ class TimingHints(msgspec.Struct, frozen=True):
     aggregator_busy_share: float = 0.0
 
 
+class CommandOutcome(msgspec.Struct, frozen=True, array_like=True):
+    key: str
+    refusal: str | None
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     spec: JobSpec
@@ -112,6 +117,8 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     aggregator_urls: dict[str, str] = msgspec.field(default_factory=dict)
     """By node id, every aggregator that has registered with a leader."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
+    commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
+    """The commands that came with an id."""
 
     def get_job(self, job_id: str) -> JobRecord:
         for job in self.jobs:

@@ -36,7 +36,6 @@ class StateStore:
         self.state = state
         self._sequence = 1
         self.changed = ChangeSignal()
-        blobs.revocations.follow_log(state.revocations)
 
     @property
     def position(self) -> RecordPosition:
@@ -80,7 +79,6 @@ class StateStore:
             await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
             if _get_latest_version(state) != _get_latest_version(self.state):
                 await self._leadership.save_commit()
-            self._blobs.revocations.follow_log(state.revocations)
             for entry in state.audit_log[len(self.state.audit_log) :]:
                 logger.info("audit", extra=msgspec.to_builtins(entry))
             self.state = state

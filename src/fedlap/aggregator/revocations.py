@@ -1,0 +1,119 @@
+"""The revocations that an aggregator applies, and the lease without which it admits no client."""
+
+import asyncio
+import logging
+import time
+from typing import Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.errors import InvalidInputError, UnavailableError
+from fedlap.protocol.log import Log, LogSet
+from fedlap.protocol.node_messages import Lease, SignedRevocations
+from fedlap.runtime.node import NodeContext
+from fedlap.runtime.signals import ChangeSignal
+from fedlap.security.roles import USER_ROLES
+from fedlap.security.signed_revocations import is_signed_by_cluster
+from fedlap.security.tokens import Identity
+from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
+
+FILE_NAME = "revocations.json"
+
+# Holding a request slows a client's search through the servers, and a new leader ends it at once.
+_HOLD_SECONDS = 2.0
+_RETRY_AFTER_SECONDS = 0.25
+_SAVE_RETRY_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+class _StoredLists(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    lists: tuple[SignedRevocations, ...]
+
+
+class AggregatorRevocations:
+    """The signed list is also kept on disk, from which it returns to coordinators that have lost entries."""
+
+    def __init__(self, node: NodeContext) -> None:
+        self._node = node
+        self._path = node.config.data_directory / FILE_NAME
+        self._log: Log[str] = Log()
+        self._signature: str | None = None
+        self._entries = LogSet()
+        self.lost_lists = self._load_lists()
+        """Earlier lists with entries that the leader's lacks."""
+        self._lost_entries = {entry for item in self.lost_lists for entry in item.entries}
+        self._has_list = bool(self.lost_lists)
+        self._is_saved = True
+        self._start_time = time.monotonic()
+        self._lease_end_time = float("-inf")
+        self._renewed, self._changed = ChangeSignal(), ChangeSignal()
+        node.verifier.set_revocations(self, self._admit_request)
+
+    def __contains__(self, entry: object) -> bool:
+        return entry in self._entries or entry in self._lost_entries
+
+    def follow_log(self, log: Log[str], signature: str | None) -> None:
+        self._has_list = True
+        if log == self._log and signature == self._signature:
+            return
+        lists = self.lost_lists if log.count_shared_entries(self._log) == len(self._log) else self._list_all()
+        self._log, self._signature, self._is_saved = log, signature, False
+        self._entries.follow_log(log)
+        self.lost_lists = tuple(
+            item for item in lists if not all(entry in self._entries for entry in item.entries)
+        )
+        self._lost_entries = {entry for item in self.lost_lists for entry in item.entries}
+        self._changed.notify()
+
+    def renew_lease(self, lease: Lease | None) -> None:
+        """A lease counts from a time that this process reported, so a delayed request extends nothing."""
+        if lease is not None and self._start_time <= lease.start_time <= time.monotonic():
+            self._lease_end_time = lease.start_time + lease.duration_seconds
+            self._renewed.notify()
+
+    async def save_continuously(self) -> None:
+        while True:
+            await self._changed.wait_until(lambda: not self._is_saved)
+            self._is_saved, data = True, encode_message(_StoredLists(lists=self._list_all()))
+            try:
+                await asyncio.to_thread(write_file_durably, self._path, data, mode=SECRET_FILE_MODE)
+            except OSError as error:
+                logger.warning("saving %s failed and is retried: %s", self._path, error)
+                self._is_saved = False
+                await asyncio.sleep(_SAVE_RETRY_SECONDS)
+
+    async def _admit_request(self, identity: Identity) -> None:
+        if identity.role == "device":
+            is_known = await self._renewed.wait_until(
+                lambda: time.monotonic() < self._lease_end_time, _HOLD_SECONDS
+            )
+        else:
+            # The metrics stay readable without a leader, under the latest list.
+            is_known = self._has_list or identity.role not in USER_ROLES
+        if not is_known:
+            raise UnavailableError(
+                "this aggregator has no contact with a leader, so it cannot know which tokens are revoked",
+                _RETRY_AFTER_SECONDS,
+            )
+
+    def _list_all(self) -> tuple[SignedRevocations, ...]:
+        if self._signature is None:
+            return self.lost_lists
+        return (*self.lost_lists, SignedRevocations(tuple(self._log), self._signature))
+
+    def _load_lists(self) -> tuple[SignedRevocations, ...]:
+        """The file is a copy, so a damaged one is ignored, like the lists of another cluster."""
+        try:
+            lists = decode_message(self._path.read_bytes(), _StoredLists).lists
+        except FileNotFoundError:
+            return ()
+        except (OSError, InvalidInputError) as error:
+            logger.warning("%s is ignored: %s", self._path, error)
+            return ()
+        authorities = self._node.config.ca_path.read_text()
+        return tuple(
+            item for item in lists if is_signed_by_cluster(item.entries, item.signature, authorities)
+        )

@@ -1,0 +1,186 @@
+"""A revoked token is admitted nowhere: not by a node that is late, cut off, starting or restored."""
+
+import asyncio
+import shutil
+import signal
+
+import pytest
+
+from fedlap.operations.backup import create_backup, restore_backup
+from fedlap.protocol.device_messages import CHECK_IN_PATH
+from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.node_messages import REGISTER_PATH
+from fedlap.protocol.operator_messages import NODE_STATUS_PATH, REVOCATIONS_PATH, Revocation
+from fedlap.runtime.config import load_node_config
+from fedlap.security.files import load_node_credentials
+from fedlap.security.tokens import read_unverified_claims
+from tests.support.aggregators import create_node_client
+from tests.support.cluster import create_http_client, run_cluster, wait_until
+
+DOWNLOAD_PATH = f"/v1/revisions/{'0' * 64}/raw"
+
+
+def get_url(cluster, node_id):
+    return load_node_config(cluster.get_node_directory(node_id)).url
+
+
+async def request_status(cluster, node_id, path, role, subject, method="GET"):
+    """Return the HTTP status. That of a failed connection is 503."""
+    async with create_http_client(cluster.directory, role, subject) as http:
+        try:
+            async with http.request(method, get_url(cluster, node_id) + path) as response:
+                return response.status
+        except FedlapError as error:
+            return error.http_status
+
+
+async def request_download(cluster, subject):
+    return await request_status(cluster, "aggregator-1", DOWNLOAD_PATH, "device", subject)
+
+
+async def is_serving(cluster, node_id):
+    return await request_status(cluster, node_id, "/healthz", "viewer", "any") == 200
+
+
+async def wait_for_admission(cluster):
+    async def is_admitted():
+        return await request_status(cluster, "aggregator-1", CHECK_IN_PATH, "device", "other", "POST") == 400
+
+    await wait_until(is_admitted)
+    await wait_until(lambda: list_live_ids(cluster))
+
+
+async def list_live_ids(cluster):
+    statuses = [
+        item for item in (await cluster.operator.get_node_statuses()).values() if hasattr(item, "replica")
+    ]
+    return [health.node_id for status in statuses for health in status.aggregators if health.is_live]
+
+
+async def revoke_aggregator(cluster, node_id):
+    token = load_node_credentials(
+        load_node_config(cluster.get_node_directory(node_id)).credentials_path
+    ).token
+    await cluster.operator.add_revocation(f"token:{read_unverified_claims(token).jti}")
+
+
+async def test_the_request_after_a_revocation_is_refused_by_every_node(tmp_path):
+    async with run_cluster(tmp_path, 3, key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+        for index in range(10):
+            await cluster.operator.add_revocation(f"subject:user-{index}")
+            statuses = await asyncio.gather(
+                request_download(cluster, f"user-{index}"),
+                *(
+                    request_status(cluster, node_id, "/metrics", "viewer", f"user-{index}")
+                    for node_id in cluster.processes
+                ),
+            )
+            assert set(statuses) == {401}
+
+
+async def test_an_aggregator_that_missed_a_revocation_admits_no_client(tmp_path):
+    async with run_cluster(tmp_path, key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+        cluster.processes["aggregator-1"].send_signal(signal.SIGSTOP)
+        # A request of the leader now waits in the socket, and must not count as contact later.
+        await asyncio.sleep(1)
+        await cluster.operator.add_revocation("subject:stolen")
+        cluster.kill_node("coordinator-1")
+        cluster.processes["aggregator-1"].send_signal(signal.SIGCONT)
+        assert await request_status(cluster, "aggregator-1", CHECK_IN_PATH, "device", "stolen", "POST") in (
+            401,
+            503,
+        )
+        cluster.start_node("coordinator-1")
+        await wait_for_admission(cluster)
+        assert await request_download(cluster, "stolen") == 401
+
+
+async def test_a_revoked_aggregator_is_dropped_at_once(tmp_path):
+    async with run_cluster(tmp_path, 1, 2, key_holder_count=0) as cluster:
+
+        async def has_live_ids(*expected_ids):
+            return await list_live_ids(cluster) == list(expected_ids)
+
+        await wait_until(lambda: has_live_ids("aggregator-1", "aggregator-2"))
+        await revoke_aggregator(cluster, "aggregator-2")
+        await wait_until(lambda: has_live_ids("aggregator-1"), 30)
+
+
+@pytest.mark.parametrize("disk", ["intact", "outdated", "empty"])
+async def test_a_starting_coordinator_admits_no_revoked_token(tmp_path, disk):
+    async with run_cluster(tmp_path, 3, 2, key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+        if disk == "outdated":
+            cluster.kill_node("coordinator-1")
+        await revoke_aggregator(cluster, "aggregator-2")
+        await cluster.operator.add_revocation("subject:former")
+        for node_id in {"coordinator-1", "coordinator-3"} & set(cluster.processes):
+            cluster.kill_node(node_id)
+        if disk == "empty":
+            shutil.rmtree(cluster.get_node_directory("coordinator-1") / "data")
+        cluster.start_node("coordinator-1")
+
+        async def is_refused():
+            status = await request_status(cluster, "coordinator-1", NODE_STATUS_PATH, "viewer", "former")
+            assert status in (401, 503)
+            return status == 401
+
+        await wait_until(is_refused)
+        assert await request_status(cluster, "coordinator-1", NODE_STATUS_PATH, "viewer", "current") == 200
+        async with create_node_client(tmp_path, "aggregator-2") as http:
+            with pytest.raises(FedlapError, match="revoked"):
+                await http.request_json(
+                    "POST", get_url(cluster, "coordinator-1") + REGISTER_PATH, timeout_seconds=60
+                )
+
+
+async def test_an_empty_coordinator_without_peers_admits_no_token(tmp_path):
+    async with run_cluster(tmp_path, 3, key_holder_count=0) as cluster:
+        await cluster.operator.add_revocation("subject:former")
+        for number in (1, 2, 3):
+            cluster.kill_node(f"coordinator-{number}")
+        shutil.rmtree(cluster.get_node_directory("coordinator-1") / "data")
+        cluster.start_node("coordinator-1")
+        await wait_until(lambda: is_serving(cluster, "coordinator-1"))
+        assert await request_status(cluster, "coordinator-1", "/metrics", "viewer", "former") == 503
+
+
+@pytest.mark.parametrize("is_aggregator_restarted", [False, True])
+async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
+    tmp_path, is_aggregator_restarted
+):
+    async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+        directory = cluster.get_node_directory("coordinator-1")
+        await asyncio.to_thread(create_backup, directory, tmp_path / "backup")
+        # More than one segment of the log.
+        for index in range(80):
+            await cluster.operator.add_revocation(f"subject:user-{index}")
+        await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1"])
+        if is_aggregator_restarted:
+            await asyncio.to_thread(cluster.stop_nodes, ["aggregator-1"])
+            cluster.start_node("aggregator-1")
+            await wait_until(lambda: is_serving(cluster, "aggregator-1"))
+        shutil.rmtree(directory / "data")
+        await asyncio.to_thread(restore_backup, tmp_path / "backup", directory)
+        cluster.start_node("coordinator-1")
+        entries = await cluster.operator.read_audit_log()
+        assert [entry.target for entry in entries if entry.action == "revoke"][-1:] == ["subject:user-79"]
+        assert (
+            await request_status(cluster, "coordinator-1", "/operator/v1/jobs", "operator", "user-0") == 401
+        )
+        await wait_for_admission(cluster)
+        assert await request_download(cluster, "user-79") == 401
+
+
+async def test_the_reply_names_a_silent_aggregator(tmp_path):
+    async with run_cluster(tmp_path, key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+        cluster.processes["aggregator-1"].send_signal(signal.SIGSTOP)
+        url = get_url(cluster, "coordinator-1") + REVOCATIONS_PATH
+        reply = await cluster.operator.http.request_json(
+            "POST", url, Revocation("subject:a"), dict, timeout_seconds=60
+        )
+        assert reply == {"awaited_node_ids": ["aggregator-1"]}
