@@ -120,8 +120,10 @@ async def send_clients_to_a_deposed_leader(cluster):
     await cluster.wait_until(lambda: cluster.checker.get_announced_version("next") >= 2, 60.0)
 
 
-def test_clients_ignore_the_job_of_a_deposed_leader_and_would_follow_it_without_the_check():
+def test_clients_ignore_the_job_of_a_deposed_leader_and_would_follow_it_without_the_check(monkeypatch):
     """A client meets the deposed leader before it withdraws in about five of six executions."""
+    # Once its lease has ended, the deposed leader's aggregator answers no client, which would hide the check.
+    monkeypatch.setattr("fedlap.coordinator.aggregators.leases.MIN_LEASE_SECONDS", 3600.0)
     violations = []
     for seed in range(3):
         checker = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker

@@ -71,11 +71,11 @@ class Prober:
 
     async def fetch_registrations(self, timeout_seconds: float) -> Collection[Registration]:
         """Return the aggregators that have registered with followers. They may not reach the leader."""
-        addresses: list[Registration] = []
+        registrations: list[Registration] = []
 
         async def fetch_from(url: str) -> None:
             with contextlib.suppress(FedlapError):
-                addresses.extend(
+                registrations.extend(
                     await self._node.http.request_json(
                         "GET",
                         url + REGISTER_PATH,
@@ -86,7 +86,7 @@ class Prober:
                 )
 
         await asyncio.gather(*map(fetch_from, self._get_follower_urls().values()))
-        return addresses
+        return registrations
 
     async def _request_probe(self, url: str, request: ProbeRequest) -> ProbeReply:
         timeout_seconds = _REPLY_TIMEOUT_FACTOR * request.timeout_seconds
