@@ -444,6 +444,7 @@ components:
             type: array
             items: {type: number}
           default: []
+        nonce: {type: string}
         dithers:
           type: array
           items:
