@@ -1,6 +1,11 @@
 """The operator writes the descriptor, so no value in it may weaken what the policy promises."""
 
+import asyncio
+import tracemalloc
+from types import SimpleNamespace
+
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -61,3 +66,25 @@ def test_norm_is_clipped_at_a_scale_whose_inverse_overflows_float32():
     add_masks(sums, 0, [Mask(bytes.fromhex(job.open_envelope(payload).mask_seed), sums.size, "")], -1)
     levels = centre_words(sums, job.masking.ring_bits)[FIRST_VALUE_SUM:].astype(np.float64)
     assert np.linalg.norm(levels) <= compute_max_norm(job.masking, 2**16, contribution.stripe_count)
+
+
+async def test_sums_of_a_block_that_exceeds_the_memory_are_computed_on_demand(monkeypatch):
+    memory_bytes = 16 * 2**20
+    async with run_key_holders(POLICY, parameter_count=2**22, privacy_epsilon=8, upload_bits=16) as holders:
+        await holders.release_round(await holders.accept_updates(2))
+        expected_words = await holders.read_mask_sum()
+        assert 2 * expected_words.nbytes >= memory_bytes
+        updates = [holders.create_update(index, round_number=2) for index in range(2)]
+        monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(total=memory_bytes))
+        await holders.restart()
+        tracemalloc.start()
+        try:
+            await holders.check_updates(updates, 2)
+            while await holders.cache.add_pending_masks(holders.leader.store.state):
+                pass
+            for _ in range(2):
+                assert np.array_equal(await holders.read_mask_sum(), expected_words)
+            await asyncio.sleep(0)
+            assert tracemalloc.get_traced_memory()[0] < memory_bytes
+        finally:
+            tracemalloc.stop()

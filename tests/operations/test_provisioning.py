@@ -1,5 +1,6 @@
 """The commands that change a cluster directory, checked through the files that nodes load."""
 
+import errno
 import shutil
 import sqlite3
 import stat
@@ -295,3 +296,40 @@ def test_enrolment_registry_passes_only_its_path_to_sqlite_by_position(tmp_path,
     monkeypatch.setattr(sqlite3, "connect", lambda database, **options: connect(database, **options))
     record_enrolments(tmp_path, ["phone"])
     assert count_enrolments(tmp_path) == 1
+
+
+def read_all_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("file_name", ["node.toml", "ca.pem"])
+@pytest.mark.parametrize(
+    "command", ["rotate token add", "add-aggregator", "replace aggregator-1 --address 127.0.0.1:1"]
+)
+def test_command_that_meets_an_invalid_file_changes_nothing(tmp_path, run_command, command, file_name):
+    provision_cluster(tmp_path, aggregator_count=2)
+    path = get_node_directory(tmp_path, "aggregator-2") / file_name
+    path.write_text(path.read_text().replace("spool_limit_bytes", "spool_limit").replace("MII", "!"))
+    files = read_all_files(tmp_path)
+    with pytest.raises(InvalidInputError, match=file_name):
+        run_command("cluster", *command.split())
+    assert read_all_files(tmp_path) == files
+
+
+async def test_repetition_completes_a_command_that_a_full_disk_interrupted(
+    tmp_path, run_command, monkeypatch
+):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "the disk is full")
+
+    provision_cluster(tmp_path)
+    old_token = load_access_profile(tmp_path / "operator.toml").token
+    for step in ("add", "activate", "retire"):
+        with monkeypatch.context() as patch, pytest.raises(OSError, match="full"):
+            patch.setattr("fedlap.operations.provisioning.write_access_profile", fail_write)
+            changes.rotate_key(tmp_path, "token", step)
+        changes.rotate_key(tmp_path, "token", step)
+    async with open_node(get_node_directory(tmp_path, "aggregator-1")) as node:
+        assert node.verifier.verify_token(load_access_profile(tmp_path / "operator.toml").token)
+        with pytest.raises(UnauthenticatedError):
+            node.verifier.verify_token(old_token)

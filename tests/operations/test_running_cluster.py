@@ -20,11 +20,12 @@ from fedlap.model.history import list_history_blobs
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import load_topology
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import ConflictError, UnauthenticatedError
+from fedlap.protocol.errors import ConflictError, NotFoundError, UnauthenticatedError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.runtime.node import open_node
 from fedlap.storage.blobs import BlobStore
 from tests.operations.client_group import run_clients
 from tests.support.cluster import create_http_client, provision_cluster, reserve_port, run_cluster, wait_until
@@ -298,3 +299,20 @@ async def test_cluster_starts_and_renews_after_its_operator_subject_is_revoked(t
         await run_in_thread("token", "issue", "alice", *options)
         await run_in_thread("cluster", "renew")
         assert (await run_in_thread("job", "list")).exit_code == 0
+
+
+async def test_token_that_a_second_replacement_names_covers_the_old_machine(tmp_path, run_in_thread):
+    async with run_cluster(tmp_path, 1, 2) as cluster:
+        cluster.kill_node("aggregator-2")
+        old_directory = shutil.copytree(cluster.get_node_directory("aggregator-2"), tmp_path / "old")
+        url = load_topology(tmp_path).coordinators[0].url + NODE_BLOB_PATH.format(digest="a" * 64)
+        for _ in range(2):
+            steps = (await run_in_thread("cluster", "replace", "aggregator-2")).stdout
+        await run_in_thread("token", "revoke", re.search(r"token:aggregator[^`]+", steps)[0])
+        for directory, expected_error in (
+            (old_directory, UnauthenticatedError),
+            (cluster.get_node_directory("aggregator-2"), NotFoundError),
+        ):
+            async with open_node(directory) as node:
+                with pytest.raises(expected_error):
+                    await node.http.request_json("GET", url, timeout_seconds=60)

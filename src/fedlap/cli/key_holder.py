@@ -161,6 +161,31 @@ def revoke_credential(
     typer.echo(f"Revoked {entry}.")
 
 
+@app.command("jobs")
+def list_jobs(directory: DirectoryOption = _DEFAULT_DIRECTORY) -> None:
+    """List the jobs whose keys the key holders have."""
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+
+    for key in run_operator_call(
+        directory / OPERATOR_PROFILE_NAME, lambda client: client.list_job_keys(), _DIRECTORY_HINT
+    ):
+        typer.echo(key.job_id)
+
+
+@app.command("end-job")
+def end_job(
+    job_id: Annotated[str, typer.Argument(help="A job that `key-holder jobs` lists.")],
+    directory: DirectoryOption = _DEFAULT_DIRECTORY,
+) -> None:
+    """Delete the key and the seeds of a job whose cluster is gone. The job can never continue."""
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+
+    run_operator_call(
+        directory / OPERATOR_PROFILE_NAME, lambda client: client.delete_job_key(job_id), _DIRECTORY_HINT
+    )
+    typer.echo(f"Deleted the key of {job_id}.")
+
+
 @app.command("rotate")
 def rotate_key(
     kind: Annotated[Literal["identity", "certificate", "token"], typer.Argument(help="Which signing key.")],

@@ -1,12 +1,12 @@
 """A job's registration with the key holders, from its submission to its end."""
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.key_expiry import KeyExpiry
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, pause_for_lost_key
 from fedlap.coordinator.state.store import StateStore
@@ -21,18 +21,19 @@ from fedlap.protocol.errors import (
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.runtime.key_holders import KeyHolderClient
-from fedlap.runtime.retry import Backoff
 from fedlap.runtime.tasks import run_until_first_exit
-
-logger = logging.getLogger(__name__)
 
 
 async def register_job(
-    job: JobDescriptor, key_holders: KeyHolderClient, confirm_leadership: Callable[[], Awaitable[None]]
+    job: JobDescriptor,
+    key_holders: KeyHolderClient,
+    confirm_leadership: Callable[[], Awaitable[None]],
+    cluster_id: str = "",
+    lineage_id: str = "",
 ) -> JobDescriptor:
     """Return the masked `job` with a registered key. No job of the leader's state may have its id."""
     while True:
-        key = await key_holders.create_key(job.job_id)
+        key = await key_holders.create_key(job.job_id, cluster_id, lineage_id)
         job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
         try:
             await key_holders.register_job(encode_message(job))
@@ -68,7 +69,9 @@ class RegistrationKeeper:
         self._key_holders = key_holders
 
     async def run(self) -> None:
-        await run_until_first_exit(self._watch_running_jobs(), self._end_jobs())
+        await run_until_first_exit(
+            self._watch_running_jobs(), KeyExpiry(self._store, self._key_holders, self.lock).run()
+        )
 
     async def _watch_running_jobs(self) -> None:
         while True:
@@ -102,31 +105,6 @@ class RegistrationKeeper:
             else:
                 self.error = None
         self.error = None
-
-    async def _end_jobs(self) -> None:
-        """Have the key of each job that ends deleted. Every leader repeats that for the retained jobs."""
-        reported_digests: set[str] = set()
-        backoff = Backoff(1.0, 60.0)
-
-        def list_unreported_digests() -> set[str]:
-            return {
-                job.descriptor_digest for job in self._store.state.jobs if job.has_ended
-            } - reported_digests
-
-        while True:
-            await self._store.changed.wait_until(list_unreported_digests)
-            digests = list_unreported_digests()
-            try:
-                jobs = await self._blobs.load_descriptors(
-                    job for job in self._store.state.jobs if job.descriptor_digest in digests
-                )
-                if envelope_keys := [job.masking.envelope_key for _, job in jobs if job.masking]:
-                    await self._key_holders.end_jobs(envelope_keys)
-            except FedlapError as error:
-                logger.warning("the key holders were not told that a job has ended: %s", error)
-                await backoff.sleep()
-            else:
-                reported_digests |= digests
 
     def _get_running_job(self) -> JobRecord | None:
         job = self._store.state.get_current_job()

@@ -15,6 +15,7 @@ from fedlap.aggregation.envelope import certify_envelope_key
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.codec.ring import Words
+from fedlap.key_holder.claims import KeyClaims
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.mask_sums import Mask
@@ -82,6 +83,7 @@ class KeyHolderLeader:
         self._checkers: dict[api.RoundReference, EnvelopeChecker] = {}
         self._violations: dict[str | None, str | None] = {}
         """By descriptor digest."""
+        self._claims = KeyClaims()
         self._changed = ChangeSignal()
         self._has_ended = False
 
@@ -136,8 +138,14 @@ class KeyHolderLeader:
                 private_key = X25519PrivateKey.generate().private_bytes_raw().hex()
                 envelope_key = certify_envelope_key(self._identity_key, request.job_id, private_key)
                 job = JobKeyRecord(job_id=request.job_id, private_key=private_key, envelope_key=envelope_key)
+            if job.descriptor_digest is None:
+                job = replace(job, cluster_id=request.cluster_id, lineage_id=request.lineage_id)
             await self.store.write_state(self.store.state.put_job(job))
             return job.envelope_key
+
+    async def list_keys(self, request: api.KeyListRequest) -> api.KeyList:
+        await self._leadership.confirm()
+        return self._claims.list_keys(self.store.state, request.claimed_digests)
 
     async def register_job(self, request: api.JobRegistration) -> None:
         descriptor = decode_message(request.descriptor, JobDescriptor)

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
+import psutil
 
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, count_summed_words
@@ -14,6 +15,8 @@ from fedlap.protocol.job import JobDescriptor
 
 # A segment stays in the processor's cache while many masks are added. Smaller ones cost more calls.
 SEGMENT_SIZE = 2**19
+# A job has up to four rounds in memory.
+_MEMORY_SHARE_PER_ROUND = 1 / 8
 
 
 class Mask(NamedTuple):
@@ -35,8 +38,16 @@ class MaskSegment:
     """The sums [start, stop). The methods block and are thread-safe."""
 
     def __init__(
-        self, job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes], start: int, stop: int
+        self,
+        job: JobDescriptor,
+        round_number: int,
+        draw_secrets: Mapping[int, bytes],
+        start: int,
+        stop: int,
+        is_cached: bool = True,
     ) -> None:
+        """Unless `is_cached`, nothing is summed ahead, and each read computes its result."""
+        self._is_cached = is_cached
         self._job = job
         self._round_number = round_number
         self._draw_secrets = draw_secrets
@@ -48,6 +59,8 @@ class MaskSegment:
         self._lock = threading.Lock()
 
     def add_masks(self, masks: frozenset[Mask]) -> None:
+        if not self._is_cached:
+            return
         with self._lock:
             self._set_masks(self._masks | masks)
             self._get_noise()
@@ -58,6 +71,8 @@ class MaskSegment:
             words = -self._get_noise()
             if (count := released_count - self._start) > 0:
                 words[:count] += self._set_masks(masks)[:count]
+            if not self._is_cached:
+                self._sums, self._noise, self._masks = None, None, frozenset()
         words &= 2 ** self._job.get_masking().ring_bits - 1
         return words
 
@@ -84,7 +99,12 @@ def create_segments(
     job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes]
 ) -> list[MaskSegment]:
     count = count_summed_words(job.count_parameters(round_number), job.stripe_count)
+    # A cached word is stored twice, in the masks' sum and in the noise.
+    word_size_bytes = np.dtype(get_word_dtype(job.get_masking().ring_bits)).itemsize
+    cached_count = _MEMORY_SHARE_PER_ROUND * psutil.virtual_memory().total / (2 * word_size_bytes)
     return [
-        MaskSegment(job, round_number, draw_secrets, start, min(start + SEGMENT_SIZE, count))
+        MaskSegment(
+            job, round_number, draw_secrets, start, min(start + SEGMENT_SIZE, count), start < cached_count
+        )
         for start in range(0, count, SEGMENT_SIZE)
     ]

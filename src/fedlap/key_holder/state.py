@@ -32,6 +32,8 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     private_key: str
     envelope_key: EnvelopeKey
+    cluster_id: str = ""
+    lineage_id: str = ""
     descriptor_digest: str | None = None
     released_round: int = 0
     """No round up to this one gets another selection."""

@@ -23,7 +23,7 @@ from fedlap.operations.provisioning import (
     has_topology,
     load_authority,
     load_topology,
-    refuse_demo_policy,
+    validate_directory,
     write_cluster,
 )
 from fedlap.operations.topology import Topology
@@ -95,12 +95,13 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     if address is not None:
         new_peer = create_peer(role, node_id, address, [peer for peer in topology.peers if peer != old_peer])
         topology = topology.replace_peer(new_peer)
-        refuse_demo_policy(directory, topology)
-        if (node_directory / NODE_FILE_NAME).exists():
-            listen_host = choose_listen_host(new_peer.host)
-            update_node_settings(
-                node_directory, listen_host=listen_host, port=new_peer.port, url=new_peer.url
-            )
+    validate_directory(directory, topology)
+    token_id = authority.get_token_id(node_id)
+    if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
+        _revoke_at_key_holders(directory / KEY_HOLDER_DIRECTORY_NAME, token_id)
+    if address is not None and (node_directory / NODE_FILE_NAME).exists():
+        listen_host = choose_listen_host(new_peer.host)
+        update_node_settings(node_directory, listen_host=listen_host, port=new_peer.port, url=new_peer.url)
     write_cluster(directory, topology, authority.increment_generation(node_id))
     steps = [f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`."]
     if role == "coordinator" and new_peer != old_peer:
@@ -117,7 +118,6 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
             "Give the cluster's operator a new `fedlap key-holder grant`."
         ]
     revoke_command = "key-holder revoke" if role == "key_holder" else "token revoke"
-    token_id = authority.get_token_id(node_id)
     steps.append(f"Revoke the old token: `fedlap {revoke_command} token:{token_id}`.")
     if role == "key_holder":
         steps.append(
@@ -125,7 +125,6 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
             'queued ones first, and follow "A token or a machine is stolen" in the runbook.'
         )
     elif (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
-        _revoke_at_key_holders(directory / KEY_HOLDER_DIRECTORY_NAME, token_id)
         steps.append(f"Revoke it at the key holders too: `fedlap key-holder revoke token:{token_id}`.")
     elif (directory / KEY_HOLDER_GRANT_NAME).exists():
         steps.append(
@@ -138,7 +137,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
 def _revoke_at_key_holders(directory: Path, token_id: str) -> None:
     """Each key holder refuses `token_id` from its next deployment on, even if it loses its data."""
     authority = load_authority(directory)
-    token_ids = (*authority.revoked_token_ids, token_id)
+    token_ids = tuple(sorted({*authority.revoked_token_ids, token_id}))
     write_cluster(directory, load_topology(directory), replace(authority, revoked_token_ids=token_ids))
 
 

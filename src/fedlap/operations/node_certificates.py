@@ -12,6 +12,12 @@ from fedlap.security.certificates import encode_certificates, issue_certificate,
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
 
+def validate_certificate_files(config: NodeConfig) -> None:
+    """Raise InvalidInputError if ca.pem or the node's certificate exists and cannot be parsed."""
+    for path in (config.ca_path, config.certificate_path):
+        _read_certificates(path)
+
+
 def has_external_certificate(config: NodeConfig, authority: Authority) -> bool:
     """Return whether the node has a certificate that `authority` did not issue."""
     own_names = [certificate.subject for certificate in _list_own_authorities(authority)]

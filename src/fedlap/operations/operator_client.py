@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 import aiohttp
 
+from fedlap.protocol import key_holder_messages as key_api
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import (
     AUDIT_LOG_PATH,
@@ -22,6 +23,7 @@ from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.security.authority import list_covered_entries
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import AccessProfile, load_access_profile
 from fedlap.transport.http_client import HttpClient, create_client_context
@@ -87,12 +89,16 @@ class OperatorClient:
         return await self._call_leader("POST", _add_command_id(path), None, api.JobStatus)
 
     async def add_revocation(self, entry: str) -> None:
-        """Add token:ID or subject:NAME to the revocation list, and wait until it is in force."""
-        reply: api.RevocationReply | None = None
-        while reply is None or reply.awaited_node_ids:
-            reply = await self._call_leader(
-                "POST", api.REVOCATIONS_PATH, api.Revocation(entry), api.RevocationReply
-            )
+        """Add token:ID or subject:NAME to the revocation list, and wait until it is in force.
+
+        A node's token id covers its earlier generations.
+        """
+        for covered_entry in list_covered_entries(entry):
+            reply: api.RevocationReply | None = None
+            while reply is None or reply.awaited_node_ids:
+                reply = await self._call_leader(
+                    "POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry), api.RevocationReply
+                )
 
     async def get_policy(self) -> PolicyReply:
         """Return the policy of the cluster's key holders."""
@@ -101,6 +107,20 @@ class OperatorClient:
     async def send_enrolled_count(self, count: int) -> None:
         """The profile must be that of the key holders."""
         await self._call_leader("POST", ENROLLED_COUNT_PATH, EnrolledCount(count))
+
+    async def list_job_keys(self) -> tuple[key_api.HeldKey, ...]:
+        """The profile must be that of the key holders."""
+        request = key_api.KeyListRequest()
+        return (await self._call_leader("POST", key_api.KEY_LIST_PATH, request, key_api.KeyList)).keys
+
+    async def delete_job_key(self, job_id: str) -> None:
+        """The profile must be that of the key holders. No round of the job can be released afterwards."""
+        keys = tuple(key.envelope_key for key in await self.list_job_keys() if key.job_id == job_id)
+        if not keys:
+            raise NotFoundError(
+                f"the key holders have no key of job {job_id!r}; see `fedlap key-holder jobs`"
+            )
+        await self._call_leader("POST", key_api.END_PATH, key_api.EndRequest(keys))
 
     async def drain_aggregator(self, node_id: str, is_draining: bool = True) -> None:
         await self._call_leader(

@@ -1,7 +1,5 @@
 """The cluster directory: the topology, the authority, and the files generated from both."""
 
-import contextlib
-import secrets
 from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -11,10 +9,15 @@ import msgspec
 from fedlap.operations.addresses import choose_listen_host
 from fedlap.operations.demo_policy import find_demo_terms, refuse_demo_terms
 from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
+from fedlap.operations.inherited_credentials import find_sample_key, read_operator_subject
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
-from fedlap.operations.node_certificates import build_trust_bundle, write_node_certificates
+from fedlap.operations.node_certificates import (
+    build_trust_bundle,
+    validate_certificate_files,
+    write_node_certificates,
+)
 from fedlap.operations.topology import Topology
-from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.config import (
     NODE_FILE_NAME,
@@ -25,14 +28,13 @@ from fedlap.runtime.config import (
     load_node_config,
     update_node_settings,
 )
-from fedlap.runtime.key_holders import derive_legacy_sample_key
 from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file
 from fedlap.security.roles import Role
-from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
+from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
 from fedlap.storage.durable import write_file_durably
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
-from fedlap.transport.config import AccessProfile, load_access_profile, write_access_profile
+from fedlap.transport.config import AccessProfile, write_access_profile
 
 OPERATOR_PROFILE_NAME = "operator.toml"
 KEY_HOLDER_DIRECTORY_NAME = "key-holders"
@@ -67,7 +69,7 @@ def initialise_cluster(
 
 def add_key_holders(directory: Path, key_holders: Topology) -> None:
     """Create `key_holders` inside the cluster `directory`, and connect its nodes to them."""
-    topology = load_topology(directory)
+    validate_directory(directory, topology := load_topology(directory))
     create_cluster_directory(directory / KEY_HOLDER_DIRECTORY_NAME, key_holders)
     write_cluster(directory, topology, load_authority(directory))
 
@@ -85,15 +87,19 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     """Store `topology` and `authority`, and issue new credentials to every node and the operator.
 
     An existing node.toml keeps its settings except for those of `topology`. Node data is not touched.
+    `topology` and `authority` are stored last, so that a repetition of a failed command does all of it.
     """
-    refuse_demo_policy(directory, topology)
+    validate_directory(directory, topology)
     grant = _load_grant(directory)
     if authority.sample_key is None and topology.key_holder_policy is None:
-        authority = msgspec.structs.replace(authority, sample_key=_find_sample_key(directory, topology))
+        authority = msgspec.structs.replace(
+            authority, sample_key=find_sample_key(_load_node_configs(directory, topology))
+        )
     has_key_holders = (directory / KEY_HOLDER_DIRECTORY_NAME).exists()
     grant_issuer = ProfileIssuer(directory / KEY_HOLDER_DIRECTORY_NAME) if has_key_holders else None
-    write_toml_file(directory / _AUTHORITY_FILE_NAME, authority)
-    write_toml_file(directory / _TOPOLOGY_FILE_NAME, topology)
+    if not has_topology(directory):
+        # The certificates of a new directory would count as external ones without their authority.
+        _write_definition(directory, topology, authority)
     all_authorities = authority.ca_certificate + authority.retired_certificates
     write_file_durably(directory / _AUTHORITIES_FILE_NAME, all_authorities.encode())
     configs = [_write_settings(directory, peer, topology) for peer in topology.peers]
@@ -106,8 +112,29 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
             grant = grant_issuer.create_grant(authority.get_token_id(peer.node_id))
         if grant is not None:
             write_access_profile(config.key_holder_profile_path, grant.create_profile(config.role))
-    operator_profile = create_access_profile(directory, "operator", _read_operator_subject(directory))
+    _write_definition(directory, topology, authority)
+    operator_profile = create_access_profile(
+        directory, "operator", read_operator_subject(directory / OPERATOR_PROFILE_NAME)
+    )
     write_access_profile(directory / OPERATOR_PROFILE_NAME, operator_profile)
+
+
+def validate_directory(directory: Path, new_topology: Topology) -> None:
+    """Raise the error that write_cluster would meet in an existing file, before anything is written."""
+    _refuse_demo_policy(directory, new_topology)
+    for config in _load_node_configs(directory, new_topology):
+        validate_certificate_files(config)
+
+
+def _write_definition(directory: Path, topology: Topology, authority: Authority) -> None:
+    write_toml_file(directory / _TOPOLOGY_FILE_NAME, topology)
+    write_toml_file(directory / _AUTHORITY_FILE_NAME, authority)
+
+
+def _load_node_configs(directory: Path, topology: Topology) -> list[NodeConfig]:
+    """Omit the nodes whose directories are missing."""
+    paths = (get_node_directory(directory, peer.node_id) for peer in topology.peers)
+    return [load_node_config(path) for path in paths if (path / NODE_FILE_NAME).exists()]
 
 
 def get_node_directory(directory: Path, node_id: str) -> Path:
@@ -152,9 +179,7 @@ class ProfileIssuer:
             policy = topology.key_holder_policy or PrivacyPolicy()
             self._enroller = Enroller(policy, load_authority(self._key_holder_directory))
         self._token_issuer = authority.create_token_issuer()
-        node_directories = (get_node_directory(directory, peer.node_id) for peer in self._topology.peers)
-        configs = (load_node_config(path) for path in node_directories if (path / NODE_FILE_NAME).exists())
-        self._trust_bundle = build_trust_bundle(configs, authority)
+        self._trust_bundle = build_trust_bundle(_load_node_configs(directory, self._topology), authority)
 
     def create_profile(
         self, role: Role, subject: str, lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS
@@ -201,7 +226,7 @@ def _load_grant(directory: Path) -> KeyHolderGrant | None:
     return load_toml_file(path, KeyHolderGrant) if is_granted else None
 
 
-def refuse_demo_policy(directory: Path, new_topology: Topology) -> None:
+def _refuse_demo_policy(directory: Path, new_topology: Topology) -> None:
     """Raise ConflictError if `new_topology` is off loopback, and the key holders have the demo policy."""
     if new_topology.is_loopback or not has_topology(directory):
         return
@@ -219,25 +244,6 @@ def refuse_demo_policy(directory: Path, new_topology: Topology) -> None:
     else:
         terms = key_holders.list_demo_terms() if is_leaving else key_holders.demo_terms or ()
     refuse_demo_terms(terms, is_granted=grant is not None)
-
-
-def _find_sample_key(directory: Path, topology: Topology) -> str:
-    """Return the key that the aggregators of a directory from before release 0.4.0 use, or a new one."""
-    for peer in topology.aggregators:
-        if ((node_directory := get_node_directory(directory, peer.node_id)) / NODE_FILE_NAME).exists() and (
-            path := load_node_config(node_directory).key_holder_profile_path
-        ).exists():
-            return derive_legacy_sample_key(load_access_profile(path).token)
-    return secrets.token_hex(32)
-
-
-def _read_operator_subject(directory: Path) -> str:
-    """The operator's profile keeps its subject, because the default one may be revoked."""
-    with contextlib.suppress(FileNotFoundError, InvalidInputError):
-        claims = read_unverified_claims(load_access_profile(directory / OPERATOR_PROFILE_NAME).token)
-        if claims.role == "operator":
-            return claims.sub
-    return "operator"
 
 
 def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> NodeConfig:

@@ -12,15 +12,18 @@ from fedlap.protocol.privacy import EnvelopeKey, Key, PrivacyPolicy
 POLICY_PATH = "/key-holder/v1/policy"  # empty -> PolicyReply
 KEY_PATH = "/key-holder/v1/keys"  # KeyRequest -> EnvelopeKey
 REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> empty
+KEY_LIST_PATH = "/key-holder/v1/keys/list"  # KeyListRequest -> KeyList
 END_PATH = "/key-holder/v1/jobs/end"  # EndRequest -> empty
 RECORDED_RELEASE_PATH = "/key-holder/v1/releases/recorded"  # RoundReference -> RecordedRelease
 RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> Release; 409 if the selection is refused
 MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian words
 # For aggregators. An envelope's first verdict is durable before it is sent, and final.
 CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
-# For whoever runs the key holders.
+# For whoever runs the key holders, who may also call KEY_LIST_PATH and END_PATH.
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
 
+CLAIM_SECONDS = 60.0
+"""For this long after a leader has claimed a job, no restored copy of its cluster deletes the job's key."""
 MAX_QUERIES_PER_REQUEST = 1024
 MAX_MASK_SUM_COUNT = 2**23
 
@@ -46,6 +49,31 @@ class EnrolledCount(Message, frozen=True):
 
 class KeyRequest(Message, frozen=True):
     job_id: Identifier
+    cluster_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """That cluster's leader deletes the key if it has no such job, as after a restore."""
+    lineage_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """Of the coordinators' history. A restore keeps cluster_id, and changes this."""
+
+
+class KeyListRequest(Message, frozen=True):
+    claimed_digests: tuple[Digest, ...] = ()
+    """The descriptors of the caller's jobs that have not ended."""
+
+
+class HeldKey(Message, frozen=True):
+    job_id: Identifier
+    cluster_id: str
+    lineage_id: str
+    """Both ids are empty for a job from before release 0.4.0."""
+    envelope_key: EnvelopeKey
+    descriptor_digest: Digest | None
+    """None until the registration."""
+    is_claimed: bool
+    """A claim, or the key's first listing in this term, is less than CLAIM_SECONDS ago."""
+
+
+class KeyList(Message, frozen=True):
+    keys: tuple[HeldKey, ...]
 
 
 class JobRegistration(Message, frozen=True):

@@ -104,8 +104,12 @@ class KeyHolderClient:
     async def get_policy(self, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS) -> api.PolicyReply:
         return await self._call(api.POLICY_PATH, None, api.PolicyReply, timeout_seconds)
 
-    async def create_key(self, job_id: str) -> EnvelopeKey:
-        return await self._call(api.KEY_PATH, api.KeyRequest(job_id), EnvelopeKey)
+    async def create_key(self, job_id: str, cluster_id: str = "", lineage_id: str = "") -> EnvelopeKey:
+        return await self._call(api.KEY_PATH, api.KeyRequest(job_id, cluster_id, lineage_id), EnvelopeKey)
+
+    async def list_keys(self, claimed_digests: Iterable[str]) -> tuple[api.HeldKey, ...]:
+        request = api.KeyListRequest(tuple(claimed_digests))
+        return (await self._call(api.KEY_LIST_PATH, request, api.KeyList)).keys
 
     async def register_job(self, descriptor_bytes: bytes) -> None:
         await self._post(api.REGISTRATION_PATH, api.JobRegistration(descriptor_bytes))

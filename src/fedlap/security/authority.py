@@ -1,5 +1,6 @@
 """The cluster's secret keys, their rotation, and the credentials derived from them for a node."""
 
+import re
 import secrets
 from typing import Literal, Self
 
@@ -19,6 +20,10 @@ from fedlap.security.tokens import GRANT_NAME, TokenIssuer, TokenKey
 KeyKind = Literal["certificate", "token", "identity"]
 """Only the key holders' authority has identity keys, which certify envelope keys."""
 RotationStep = Literal["add", "activate", "retire"]
+
+_GENERATION_ENTRY = re.compile(
+    rf"(token:(?:{GRANT_NAME}|(?:coordinator|aggregator|key-holder)-\d+))\.([1-9]\d?\d?)((?:\.[0-9a-f]{{8}})?)"
+)
 
 
 class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -137,6 +142,16 @@ def create_authority(*, has_identity_key: bool = False) -> Authority:
         token_id_suffix=f".{secrets.token_hex(4)}",
         sample_key=None if has_identity_key else secrets.token_hex(32),
     )
+
+
+def list_covered_entries(entry: str) -> list[str]:
+    """Return the revocation `entry`, after those of the earlier generations if it names a node or a grant.
+
+    Nobody knows which generation an old machine has: a replacement may have been prepared and not deployed.
+    """
+    if (match := _GENERATION_ENTRY.fullmatch(entry)) is None:
+        return [entry]
+    return [f"{match[1]}.{generation}{match[3]}" for generation in range(int(match[2]) + 1)]
 
 
 def _create_key(kind: KeyKind) -> KeyPair:

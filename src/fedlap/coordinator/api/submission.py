@@ -160,7 +160,13 @@ class Submission:
                 return
             descriptor = await self._plan_job(replace(descriptor, nonce=secrets.token_hex(8)))
             if descriptor.masking is not None:
-                descriptor = await register_job(descriptor, self._leader.key_holders, store.confirm_state)
+                descriptor = await register_job(
+                    descriptor,
+                    self._leader.key_holders,
+                    store.confirm_state,
+                    store.state.cluster_id,
+                    store.lineage_id,
+                )
             descriptor_digest = await blobs.write_blob(encode_message(descriptor))
             manifest = Manifest(
                 job_id=descriptor.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests

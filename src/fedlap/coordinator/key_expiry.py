@@ -1,0 +1,88 @@
+"""Has the key holders delete the keys of this cluster's jobs that have ended, or that it no longer has.
+
+A restored cluster may be a copy beside the original. So it deletes a key of another lineage only once no
+leader has claimed that job for CLAIM_SECONDS.
+"""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Iterable
+
+from fedlap.coordinator.state.store import StateStore
+from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.privacy import EnvelopeKey
+from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.runtime.retry import Backoff
+
+_CLAIMS_PER_PERIOD = 20
+
+logger = logging.getLogger(__name__)
+
+
+class KeyExpiry:
+    def __init__(
+        self, store: StateStore, key_holders: KeyHolderClient, submission_lock: asyncio.Lock
+    ) -> None:
+        self._store = store
+        self._key_holders = key_holders
+        self._submission_lock = submission_lock
+
+    async def run(self) -> None:
+        """Act after each submission and each end of a job, and regularly while this cluster has keys."""
+        changed, interval_seconds = self._store.changed, api.CLAIM_SECONDS / _CLAIMS_PER_PERIOD
+        backoff = Backoff(1.0, api.CLAIM_SECONDS / 4)
+        await changed.wait_until(self._may_have_keys)
+        while True:
+            jobs = self._describe_jobs()
+            try:
+                has_keys = await self._delete_unused_keys()
+            except FedlapError as error:
+                logger.warning("the key holders were not told which jobs have ended: %s", error)
+                await backoff.sleep()
+            else:
+                backoff.reset()
+                await changed.wait_until(
+                    functools.partial(self._have_jobs_changed, jobs), interval_seconds if has_keys else None
+                )
+
+    def _may_have_keys(self) -> bool:
+        """A restore leaves an audit entry even if the backup has no job."""
+        state = self._store.state
+        return bool(self._key_holders.is_configured and state.cluster_id and (state.jobs or state.audit_log))
+
+    def _describe_jobs(self) -> tuple[int, int]:
+        """Return a value that changes with every submission and every end of a job."""
+        return len(self._store.state.jobs), len(self._store.state.ended_job_ids)
+
+    def _have_jobs_changed(self, description: tuple[int, int]) -> bool:
+        return self._describe_jobs() != description
+
+    async def _delete_unused_keys(self) -> bool:
+        """Claim the jobs that have not ended. Return whether the key holders had any key of this cluster."""
+        state = self._store.state
+        digests = {job.descriptor_digest for job in state.jobs}
+        ended_digests = {job.descriptor_digest for job in state.jobs if job.has_ended}
+        # A key without a descriptor has opened no envelope, and a submission may be about to use it.
+        keys = [
+            key
+            for key in await self._key_holders.list_keys(digests - ended_digests)
+            if key.descriptor_digest
+            and (key.cluster_id == state.cluster_id or key.descriptor_digest in digests)
+        ]
+        free_keys = [key for key in keys if key.lineage_id == self._store.lineage_id or not key.is_claimed]
+        if ended_keys := [key.envelope_key for key in free_keys if key.descriptor_digest in ended_digests]:
+            await self._key_holders.end_jobs(ended_keys)
+        # A listed key may be that of a submission in progress, here or under a later leader.
+        if self._select_orphaned_keys(free_keys) and not self._submission_lock.locked():
+            async with self._submission_lock:
+                await self._store.confirm_state()
+                orphaned_keys = self._select_orphaned_keys(free_keys)
+            await self._key_holders.end_jobs(orphaned_keys)
+        return bool(keys)
+
+    def _select_orphaned_keys(self, keys: Iterable[api.HeldKey]) -> list[EnvelopeKey]:
+        """Return those whose jobs a restore, an expiry or a failed submission has removed."""
+        digests = {job.descriptor_digest for job in self._store.state.jobs}
+        return [key.envelope_key for key in keys if key.descriptor_digest not in digests]

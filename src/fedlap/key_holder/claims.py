@@ -1,0 +1,24 @@
+"""Which keys a live cluster still needs. A restored copy of that cluster cannot know this itself."""
+
+import time
+from collections.abc import Collection
+
+from fedlap.key_holder.state import KeyHolderState
+from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.privacy import EnvelopeKey
+
+
+class KeyClaims:
+    """Serves one term. It knows no earlier claims, so a key's first listing counts as one."""
+
+    def __init__(self) -> None:
+        self._claim_times: dict[EnvelopeKey, float] = {}
+
+    def list_keys(self, state: KeyHolderState, claimed_digests: Collection[str]) -> api.KeyList:
+        now, keys, previous_times, self._claim_times = time.monotonic(), [], self._claim_times, {}
+        for job in state.jobs.values():
+            key, digest = job.envelope_key, job.descriptor_digest
+            self._claim_times[key] = now if digest in claimed_digests else previous_times.get(key, now)
+            is_claimed = now - self._claim_times[key] < api.CLAIM_SECONDS
+            keys.append(api.HeldKey(job.job_id, job.cluster_id, job.lineage_id, key, digest, is_claimed))
+        return api.KeyList(tuple(keys))

@@ -1,0 +1,153 @@
+"""No key outlives its job, and no job loses its key to the leader's clean-up."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from typer.testing import CliRunner
+
+from fedlap.cli.main import app
+from fedlap.coordinator.server import run_coordinator
+from fedlap.key_holder import claims
+from fedlap.key_holder.server import run_key_holder
+from fedlap.key_holder.store import KeyHolderStore
+from fedlap.operations.backup import create_backup, restore_backup
+from fedlap.operations.key_holders import connect_key_holders
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import ProfileIssuer, create_access_profile, get_node_directory
+from fedlap.protocol import key_holder_messages
+from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.job import JobSpec
+from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.storage.toml_files import write_toml_file
+from tests.coordinator.fleet import run_tasks
+from tests.support.cluster import provision_cluster, wait_until
+from tests.support.trainer import submit_tiny_job
+
+SPEC = JobSpec(rounds=2, clients_per_round=2)
+
+
+class Deployment:
+    def __init__(self, directory):
+        provision_cluster(directory)
+        self.directory, self.coordinator = directory, get_node_directory(directory, "coordinator-1")
+        self.operator = OperatorClient(create_access_profile(directory, "operator", "test"), 120)
+        self.job_ids = set()
+        """Those in the key holder's latest record."""
+
+    def run_coordinator(self):
+        return run_tasks([run_coordinator(self.coordinator)])
+
+    async def submit_job(self, job_id):
+        await submit_tiny_job(self.operator, self.directory / "model", SPEC, job_id)
+
+    async def run_command(self, *arguments):
+        arguments = ["key-holder", *arguments, "--directory", str(self.directory / "key-holders")]
+        return (await asyncio.to_thread(CliRunner().invoke, app, arguments, catch_exceptions=False)).output
+
+
+@pytest.fixture
+async def deployment(tmp_path, monkeypatch):
+    deployment, write_state = Deployment(tmp_path / "cluster"), KeyHolderStore.write_state
+
+    async def record_job_ids(store, state):
+        await write_state(store, state)
+        deployment.job_ids = set(state.jobs)
+
+    monkeypatch.setattr(KeyHolderStore, "write_state", record_job_ids)
+    key_holder = run_key_holder(get_node_directory(deployment.directory, "key-holder-1"))
+    async with run_tasks([key_holder]), deployment.operator:
+        yield deployment
+
+
+async def test_restore_deletes_the_keys_of_jobs_that_are_newer_than_the_backup(
+    deployment, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5, raising=False)
+    async with deployment.run_coordinator():
+        await deployment.submit_job("saved")
+        await asyncio.to_thread(create_backup, deployment.coordinator, tmp_path / "backup")
+        await deployment.submit_job("lost")
+    shutil.rmtree(deployment.coordinator / "data")
+    await asyncio.to_thread(restore_backup, tmp_path / "backup", deployment.coordinator)
+    assert deployment.job_ids == {"saved", "lost"}
+    async with deployment.run_coordinator():
+        await wait_until(lambda: not deployment.job_ids)
+
+
+async def test_restored_copy_deletes_no_key_while_the_original_cluster_runs(
+    deployment, tmp_path, monkeypatch
+):
+    clock, list_keys, claim_counts = SimpleNamespace(now=0.0), KeyHolderClient.list_keys, []
+
+    async def count_claims(client, digests):
+        started_at, keys = clock.now, await list_keys(client, digests)
+        claim_counts.append((started_at, len(digests)))
+        return keys
+
+    async def advance_clock_and_wait_for_both_leaders():
+        clock.now += 0.3
+        await wait_until(lambda: all(claim_counts.count((clock.now, count)) >= 2 for count in (0, 3)))
+
+    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
+    monkeypatch.setattr(claims, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(KeyHolderClient, "list_keys", count_claims)
+    provision_cluster(tmp_path / "copy", key_holder_count=0)
+    grant = ProfileIssuer(deployment.directory / "key-holders").create_grant()
+    write_toml_file(tmp_path / "grant.toml", grant)
+    connect_key_holders(tmp_path / "copy", tmp_path / "grant.toml")
+    copy_directory = get_node_directory(tmp_path / "copy", "coordinator-1")
+    async with deployment.run_coordinator() as (original,):
+        for job_id in ("running", "queued"):
+            await deployment.submit_job(job_id)
+        await asyncio.to_thread(create_backup, deployment.coordinator, tmp_path / "backup")
+        await deployment.submit_job("newer")
+        await asyncio.to_thread(restore_backup, tmp_path / "backup", copy_directory)
+        async with run_tasks([run_coordinator(copy_directory)]):
+            for _ in range(4):
+                await advance_clock_and_wait_for_both_leaders()
+            assert deployment.job_ids == {"running", "queued", "newer"}
+            original.cancel()
+
+            def advance_clock_and_check_deletion():
+                clock.now += 1
+                return not deployment.job_ids
+
+            await wait_until(advance_clock_and_check_deletion)
+
+
+async def test_only_a_command_deletes_the_key_of_another_cluster_s_job(deployment, monkeypatch):
+    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.1, raising=False)
+    async with deployment.run_coordinator():
+        await deployment.submit_job("foreign")
+    shutil.rmtree(deployment.coordinator / "data")
+    async with deployment.run_coordinator():
+        for job_id in ("first", "second"):
+            await deployment.submit_job(job_id)
+            await deployment.operator.control_job(job_id, "cancel")
+            await wait_until(lambda job_id=job_id: job_id not in deployment.job_ids)
+    assert await deployment.run_command("jobs") == "foreign\n"
+    with pytest.raises(NotFoundError, match="no key of job 'first'"):
+        await deployment.run_command("end-job", "first")
+    await deployment.run_command("end-job", "foreign")
+    assert not deployment.job_ids
+
+
+async def test_key_of_a_submission_in_progress_survives_the_end_of_another_job(deployment, monkeypatch):
+    register_job = KeyHolderClient.register_job
+
+    async def register_and_end_first_job(client, descriptor_bytes):
+        await register_job(client, descriptor_bytes)
+        await deployment.operator.control_job("first", "cancel")
+        await wait_until(lambda: "first" not in deployment.job_ids)
+
+    async with deployment.run_coordinator():
+        await deployment.submit_job("first")
+        with monkeypatch.context() as patch:
+            patch.setattr(KeyHolderClient, "register_job", register_and_end_first_job)
+            await deployment.submit_job("second")
+        await deployment.submit_job("third")
+        await deployment.operator.control_job("third", "cancel")
+        await wait_until(lambda: "third" not in deployment.job_ids)
+    assert deployment.job_ids == {"second"}
