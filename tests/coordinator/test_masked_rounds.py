@@ -1,6 +1,7 @@
 """Masked jobs on real servers and clients: one release per round, whatever interrupts the seal."""
 
 import asyncio
+import math
 import shutil
 
 import pytest
@@ -9,6 +10,7 @@ from fedlap import failpoints
 from fedlap.coordinator.commit.preparer import VersionPreparer
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
+from fedlap.operations.key_holders import PolicyOptions, change_policy
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
@@ -156,6 +158,29 @@ async def test_the_status_names_unreachable_key_holders_and_a_lost_key_pauses_th
         async with run_tasks([run_key_holder(directory)]):
             status = await wait_for_phase(operator, "tiny", "paused")
     assert status.reason_code == "key_lost" and "--from" in status.reason
+
+
+async def test_stricter_policy_pauses_a_running_job_until_it_is_relaxed(tmp_path):
+    tasks, holders = {}, tmp_path / "key-holders"
+    directory = holders / "nodes" / "key-holder-1"
+    async with (
+        run_servers(tmp_path, lambda node_id: tasks.update({node_id: asyncio.current_task()})) as operator,
+        run_clients(tmp_path, create_trainers()),
+    ):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000))
+        await wait_for_status(operator, "tiny", lambda status: status.latest_version > 1)
+        tasks["key-holder-1"].cancel()
+        await asyncio.wait([tasks["key-holder-1"]])
+        change_policy(holders, PolicyOptions(max_epsilon=8))
+        async with run_tasks([run_key_holder(directory)]):
+            paused = await wait_for_phase(operator, "tiny", "paused")
+        assert "requires a privacy_epsilon of at most 8" in paused.reason
+        change_policy(holders, PolicyOptions(max_epsilon=math.inf))
+        async with run_tasks([run_key_holder(directory)]):
+            await operator.control_job("tiny", "resume")
+            await wait_for_status(
+                operator, "tiny", lambda item: item.latest_version > paused.latest_version + 2
+            )
 
 
 async def test_concurrent_continuations_of_one_job_are_not_both_planned_with_its_remaining_budget(tmp_path):

@@ -279,7 +279,7 @@ async def test_stricter_policy_stops_a_registered_job_after_its_released_round(h
         await holders.release_round(updates, 2)
     with pytest.raises(InvalidInputError, match="policy"):
         await holders.check_updates([holders.create_update(5, round_number=2)], 2)
-    with pytest.raises(InvalidInputError, match="Cancel the job"):
+    with pytest.raises(InvalidInputError, match="policy"):
         await holders.leader.get_recorded_release(holders.get_reference(2))
     holders.policy = DEMO_POLICY
     await holders.restart()

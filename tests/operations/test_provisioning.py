@@ -1,10 +1,13 @@
 """The commands that change a cluster directory, checked through the files that nodes load."""
 
 import errno
+import fcntl
 import shutil
 import sqlite3
 import stat
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import jwt
 import pytest
@@ -13,8 +16,10 @@ from aiohttp import web
 from fedlap.operations import changes
 from fedlap.operations.client_lists import read_client_ids
 from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
+from fedlap.operations.key_holders import PolicyOptions, change_policy
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
+from fedlap.runtime import config as runtime_config
 from fedlap.runtime.config import load_node_config, update_node_settings
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
@@ -333,3 +338,36 @@ async def test_repetition_completes_a_command_that_a_full_disk_interrupted(
         assert node.verifier.verify_token(load_access_profile(tmp_path / "operator.toml").token)
         with pytest.raises(UnauthenticatedError):
             node.verifier.verify_token(old_token)
+
+
+@pytest.mark.parametrize("is_enrolment", [False, True])
+def test_concurrent_command_waits_and_undoes_no_change(tmp_path, monkeypatch, is_enrolment):
+    provision_cluster(tmp_path)
+    holders, flock = tmp_path / "key-holders", fcntl.flock
+    has_read, may_write, main_thread = threading.Event(), threading.Event(), threading.current_thread()
+    module, name = (runtime_config, "write_toml_file") if is_enrolment else (changes, "write_cluster")
+    write = getattr(module, name)
+
+    def delay_write(*arguments, **options):
+        if threading.current_thread() is not main_thread:
+            has_read.set()
+            assert may_write.wait(120)
+        write(*arguments, **options)
+
+    def release_other_command(*arguments):
+        if threading.current_thread() is main_thread:
+            may_write.set()
+        flock(*arguments)
+
+    monkeypatch.setattr(module, name, delay_write)
+    monkeypatch.setattr(fcntl, "flock", release_other_command)
+    command = (
+        (record_enrolments, holders, ["phone"]) if is_enrolment else (changes.renew_credentials, holders)
+    )
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(*command)
+        assert has_read.wait(120)
+        change_policy(holders, PolicyOptions(min_sum_size=100))
+        may_write.set()
+        future.result()
+    assert load_config(tmp_path, "key-holder-1").key_holder_policy.min_sum_size == 100

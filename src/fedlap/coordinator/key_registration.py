@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.key_expiry import KeyExpiry
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, pause_for_lost_key
+from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, pause_for_lost_key
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import (
@@ -102,6 +103,9 @@ class RegistrationKeeper:
                 await self._store.update_job(job_id, pause_for_lost_key)
             except FedlapError as error:
                 self.error = str(error)
+                if isinstance(error, InvalidInputError) and self._key_holders.is_configured:
+                    # Their policy has changed since the submission.
+                    await self._store.update_job(job_id, partial(pause_for_failure, failure=self.error))
             else:
                 self.error = None
         self.error = None

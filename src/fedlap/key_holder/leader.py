@@ -235,10 +235,7 @@ class KeyHolderLeader:
             descriptor, reply = await self._cache.load_descriptor(job), self._policy
             self._violations[digest] = find_policy_violation(descriptor, reply.policy, reply.identity_keys)
         if violation := self._violations[digest]:
-            raise InvalidInputError(
-                f"the key holders' policy or identity key has changed, and they refuse job {job.job_id}: "
-                f"{violation}. Cancel the job, and submit another --from it"
-            )
+            raise InvalidInputError(f"the key holders' new policy or identity key forbids it: {violation}")
 
     async def _map_in_turn(
         self, function: Callable[[ItemT], ResultT], items: Sequence[ItemT]

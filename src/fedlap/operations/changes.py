@@ -23,6 +23,7 @@ from fedlap.operations.provisioning import (
     has_topology,
     load_authority,
     load_topology,
+    serialise_changes,
     validate_directory,
     write_cluster,
 )
@@ -76,6 +77,7 @@ def create_cluster(
     add_key_holders(directory, key_holder_topology)
 
 
+@serialise_changes
 def add_aggregator(directory: Path, address: str) -> Path:
     """Add an aggregator and return its node directory."""
     topology = load_topology(directory)
@@ -86,6 +88,7 @@ def add_aggregator(directory: Path, address: str) -> Path:
     return get_node_directory(directory, peer.node_id)
 
 
+@serialise_changes
 def replace_node(directory: Path, node_id: str, address: str | None = None) -> list[str]:
     """Give `node_id` a new token id and optionally a new address. Return the operator's next steps."""
     topology, authority = load_topology(directory), load_authority(directory)
@@ -134,6 +137,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     return [f"Make sure that the old {node_id} is stopped and cannot start again.", *steps]
 
 
+@serialise_changes
 def _revoke_at_key_holders(directory: Path, token_id: str) -> None:
     """Each key holder refuses `token_id` from its next deployment on, even if it loses its data."""
     authority = load_authority(directory)
@@ -141,12 +145,14 @@ def _revoke_at_key_holders(directory: Path, token_id: str) -> None:
     write_cluster(directory, load_topology(directory), replace(authority, revoked_token_ids=token_ids))
 
 
+@serialise_changes
 def set_public_url(directory: Path, public_url: str | None) -> None:
     """Send clients to the load balancer at `public_url`, or with None directly to the nodes."""
     topology = replace(load_topology(directory), public_url=public_url and parse_public_url(public_url))
     write_cluster(directory, topology, load_authority(directory))
 
 
+@serialise_changes
 def renew_credentials(directory: Path) -> None:
     """Issue new certificates and tokens to all nodes and the operator, from the same keys."""
     if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
@@ -154,6 +160,7 @@ def renew_credentials(directory: Path) -> None:
     write_cluster(directory, load_topology(directory), load_authority(directory))
 
 
+@serialise_changes
 def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     """Apply one step of a rotation. Return what the operator does after restarting the nodes."""
     topology = load_topology(directory)
@@ -166,6 +173,7 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     return f"Then {prerequisite}run `fedlap cluster rotate {kind} {next_step}`."
 
 
+@serialise_changes
 def trust_issuer(
     directory: Path,
     name: str,
@@ -191,6 +199,7 @@ def trust_issuer(
     write_cluster(directory, topology, replace(authority, external_token_keys=keys))
 
 
+@serialise_changes
 def distrust_issuer(directory: Path, name: str) -> None:
     topology, authority = load_topology(directory), load_authority(directory)
     keys = tuple(key for key in authority.external_token_keys if key.name != name)

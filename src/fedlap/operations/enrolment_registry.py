@@ -7,6 +7,7 @@ from pathlib import Path
 
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
 from fedlap.storage.durable import SECRET_FILE_MODE
+from fedlap.storage.locks import wait_for_directory_lock
 
 _REGISTRY_FILE_NAME = "enrolled.sqlite"
 _LOCK_TIMEOUT_SECONDS = 60.0
@@ -33,8 +34,7 @@ def _count_clients(connection: sqlite3.Connection) -> int:
 def record_enrolments(directory: Path, client_ids: Iterable[str]) -> None:
     """Add `client_ids` in the key holders' `directory`, and write the total to each node.toml."""
     (directory / _REGISTRY_FILE_NAME).touch(SECRET_FILE_MODE)
-    with _open_registry(directory) as connection, connection:
-        connection.execute("BEGIN IMMEDIATE")  # Concurrent enrolments write their totals in order.
+    with wait_for_directory_lock(directory), _open_registry(directory) as connection, connection:
         connection.executemany("INSERT OR IGNORE INTO clients_v1 VALUES (?)", zip(client_ids))
         for path in directory.glob(f"nodes/*/{NODE_FILE_NAME}"):
             update_node_settings(path.parent, enrolled_count=_count_clients(connection))

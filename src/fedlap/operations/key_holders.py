@@ -26,6 +26,7 @@ from fedlap.operations.provisioning import (
     is_inside_cluster,
     load_authority,
     load_topology,
+    serialise_changes,
     write_cluster,
 )
 from fedlap.operations.topology import Topology
@@ -101,6 +102,7 @@ def create_separate_key_holders(directory: Path, addresses: str, options: Policy
     create_cluster_directory(directory, topology)
 
 
+@serialise_changes
 def connect_key_holders(directory: Path, grant_path: Path) -> None:
     """Connect the nodes of the cluster `directory` to the key holders that wrote `grant_path`."""
     topology, grant = load_topology(directory), load_toml_file(grant_path, KeyHolderGrant)
@@ -114,6 +116,7 @@ def connect_key_holders(directory: Path, grant_path: Path) -> None:
     write_cluster(directory, topology, load_authority(directory))
 
 
+@serialise_changes
 def write_grant(directory: Path, output_path: Path, *, replaces_earlier: bool = False) -> str:
     """Write a grant. Return the token id of the earlier ones, which it shares unless `replaces_earlier`."""
     load_policy(directory)
@@ -130,6 +133,7 @@ def load_policy(directory: Path) -> PrivacyPolicy:
     return policy
 
 
+@serialise_changes
 def change_policy(directory: Path, options: PolicyOptions) -> PrivacyPolicy:
     policy, topology = options.apply_to(load_policy(directory)), load_topology(directory)
     demo_terms = options.list_unstated_terms(topology.list_demo_terms(), policy)

@@ -1,7 +1,9 @@
 """The cluster directory: the topology, the authority, and the files generated from both."""
 
-from collections.abc import Sequence
+import functools
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any, TypeVar, cast
 from urllib.parse import urlsplit
 
 import msgspec
@@ -33,6 +35,7 @@ from fedlap.security.files import load_authority_file
 from fedlap.security.roles import Role
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
 from fedlap.storage.durable import write_file_durably
+from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 from fedlap.transport.config import AccessProfile, write_access_profile
 
@@ -44,6 +47,20 @@ KEY_HOLDER_GRANT_NAME = "key_holder_grant.toml"
 _TOPOLOGY_FILE_NAME = "cluster.toml"
 _AUTHORITIES_FILE_NAME = "authorities.pem"
 _AUTHORITY_FILE_NAME = "authority.toml"
+
+ChangeT = TypeVar("ChangeT", bound=Callable[..., Any])
+
+
+def serialise_changes(change: ChangeT) -> ChangeT:
+    """Make `change` lock the cluster directory that it reads and rewrites, its first argument."""
+
+    @functools.wraps(change)
+    def run_change(directory: Path, *arguments: Any, **options: Any) -> Any:
+        load_topology(directory)  # Its error explains a missing directory.
+        with wait_for_directory_lock(directory):
+            return change(directory, *arguments, **options)
+
+    return cast(ChangeT, run_change)
 
 
 def initialise_cluster(
@@ -67,6 +84,7 @@ def initialise_cluster(
         add_key_holders(directory, key_holder_topology)
 
 
+@serialise_changes
 def add_key_holders(directory: Path, key_holders: Topology) -> None:
     """Create `key_holders` inside the cluster `directory`, and connect its nodes to them."""
     validate_directory(directory, topology := load_topology(directory))

@@ -1,11 +1,25 @@
 """Exclusion of a second process from a directory."""
 
+import contextlib
 import fcntl
+import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
 from fedlap.protocol.errors import ConflictError
 from fedlap.storage.durable import create_directory_durably
+
+
+@contextlib.contextmanager
+def wait_for_directory_lock(directory: Path) -> Iterator[None]:
+    """Lock `directory` itself, which creates no file. The lock is not reentrant."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def lock_directory(directory: Path, conflict_message: str) -> IO[str]:
