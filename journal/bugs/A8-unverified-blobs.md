@@ -25,6 +25,7 @@ Every read of a server's disk that can reach a version or a release:
 
 Numba's cache of compiled kernels is code, like the installed packages, and has no checksum. Memory errors are outside the fault model.
 
-**Test.** `tests/coordinator/test_corrupt_blobs.py`. **Original script:** `corrupt_blob_changes_grid` passes.
+**Tests.** `tests/coordinator/test_corrupt_blobs.py`. With a mapped block, a job was created from bytes that changed after their verification.
+**Original script:** `corrupt_blob_changes_grid` passes.
 
 **Cost.** A submission hashes each block twice more, and holds up to two blocks in memory instead of mapping them. Not measured.

@@ -2,9 +2,14 @@
 
 from pathlib import Path
 
+import pytest
+
+from fedlap.codec.grid import add_grid
 from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.storage.blobs import BlobStore
+from tests.coordinator.fleet import run_servers
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.disk_faults import flip_bit, make_unreadable
 from tests.support.trainer import submit_tiny_job
@@ -37,3 +42,18 @@ async def test_downloads_and_a_new_grid_use_the_intact_copies(tmp_path):
         make_unreadable(directory / digests[1])
         await submit_tiny_job(cluster.operator, tmp_path / "model", SPEC, "second")
         assert await read_quanta("second") == await read_quanta("first") != ()
+
+
+async def test_no_grid_is_computed_from_bytes_that_change_after_their_verification(tmp_path, monkeypatch):
+    def damage_and_add_grid(job, read_block):
+        for path in tmp_path.glob("nodes/coordinator-1/data/blobs/*"):
+            if path.stat().st_size == job.layout.blocks[0].size_bytes:
+                flip_bit(path, 1001, 0x40)
+        return add_grid(job, read_block)
+
+    async with run_servers(tmp_path) as operator:
+        with monkeypatch.context() as patch, pytest.raises(FedlapError, match="does not match its digest"):
+            patch.setattr("fedlap.coordinator.api.submission.add_grid", damage_and_add_grid)
+            await submit_tiny_job(operator, tmp_path / "model", SPEC)
+        assert not (await operator.list_jobs()).jobs
+        await submit_tiny_job(operator, tmp_path / "model", SPEC)

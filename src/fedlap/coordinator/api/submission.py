@@ -83,11 +83,12 @@ class Submission:
         digests = dict(list_blob_sizes(job.model))
         with staging.hold_blobs(actor.subject, digests):
             await self._store_model(job)
+            # The grid never changes, so it is computed from bytes that are hashed after their read.
             descriptor = await asyncio.to_thread(
                 add_grid,
                 job.descriptor,
-                lambda block: np.memmap(
-                    self._blobs.store.get_path(job.model.block_digests[block]), np.uint16, "r"
+                lambda block: np.frombuffer(
+                    self._blobs.store.read_blob(job.model.block_digests[block]), np.uint16
                 ),
             )
             await self._store.prefetch_blobs(digests)
