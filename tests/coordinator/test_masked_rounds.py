@@ -5,6 +5,7 @@ import math
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap import failpoints
 from fedlap.coordinator.commit.preparer import VersionPreparer
@@ -158,6 +159,31 @@ async def test_the_status_names_unreachable_key_holders_and_a_lost_key_pauses_th
         async with run_tasks([run_key_holder(directory)]):
             status = await wait_for_phase(operator, "tiny", "paused")
     assert status.reason_code == "key_lost" and "--from" in status.reason
+
+
+async def test_key_holder_that_has_lost_its_latest_release_pauses_the_job(tmp_path, monkeypatch):
+    tasks, stores, write_state = {}, [], KeyHolderStore.write_state
+    directory = tmp_path / "key-holders" / "nodes" / "key-holder-1"
+
+    async def record_store(store, state):
+        await write_state(store, state)
+        stores.append(store)
+
+    monkeypatch.setattr(KeyHolderStore, "write_state", record_store)
+    async with run_servers(
+        tmp_path, lambda node_id: tasks.update({node_id: asyncio.current_task()})
+    ) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000))
+        async with run_clients(tmp_path, create_trainers()):
+            await wait_for_status(operator, "tiny", lambda status: status.latest_version >= 1)
+        store, version = stores[-1], (await operator.get_job("tiny")).latest_version
+        tasks["key-holder-1"].cancel()
+        await asyncio.wait([tasks["key-holder-1"]])
+        job = replace(store.state.jobs["tiny"], released_round=version - 1, rounds={})
+        monkeypatch.setattr("fedlap.key_holder.store.decode_state", lambda _: store.state.put_job(job))
+        async with run_tasks([run_key_holder(directory)]):
+            status = await wait_for_phase(operator, "tiny", "paused")
+    assert status.reason_code == "key_lost"
 
 
 async def test_stricter_policy_pauses_a_running_job_until_it_is_relaxed(tmp_path):

@@ -62,13 +62,13 @@ async def test_later_open_round_that_arrives_first_takes_the_last_of_the_budget(
         assert await check_clients(holders, last_round) == ["budget", "accepted"]
 
 
-async def test_round_that_is_never_released_stays_charged():
+async def test_update_that_is_never_released_stays_charged():
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         last_round = await spend_budgets(holders)
-        number = last_round + 1
-        updates = [holders.create_update(index, round_number=number) for index in (2, 3)]
-        await holders.check_updates(updates, number)
-        await holders.release_round(updates, number)
+        for number in (last_round, last_round + 1):
+            updates = [holders.create_update(index, round_number=number) for index in (2, 3)]
+            await holders.check_updates(updates, number)
+            await holders.release_round(updates, number)
         await holders.restart()
         assert await check_clients(holders, number + 1, (0, 4)) == ["budget", "accepted"]
 

@@ -100,8 +100,7 @@ async def test_released_round_keeps_its_noise_in_later_terms_and_the_next_pass_c
     settings = {"rounds": 20, "fleet_size": 80, "block_count": block_count, "overlap": block_count > 1}
     secrets = {}
     async with run_key_holders(NOISY_POLICY, **settings) as holders:
-        # The key holders accept a release that skips a round.
-        for number in (1, 2, 3, 5, 6, 7):
+        for number in range(1, 8):
             updates = [
                 holders.create_update(index, ZEROS, f"client-{number}-{index}", round_number=number)
                 for index in range(2)

@@ -20,7 +20,6 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_until_first_exit
 
@@ -92,13 +91,18 @@ class RegistrationKeeper:
             # JobSupervisor reports the error as that of the job.
             await self._store.changed.wait_until(has_stopped, self._pool.timeout_seconds)
             return
-        # No round has this number, so the answer is short.
-        reference = RoundReference(descriptor_digest, descriptor.spec.rounds + 1)
         while not await self._store.changed.wait_until(
             has_stopped, self._pool.timeout_seconds if descriptor.masking else None
         ):
+            # Every version that is committed before the request was released before it.
+            version, timeout_seconds = (
+                self._store.state.get_job(job_id).latest_version,
+                self._pool.timeout_seconds,
+            )
             try:
-                await self._key_holders.get_recorded_release(reference, self._pool.timeout_seconds / 4)
+                released_round = await self._key_holders.get_released_round(
+                    descriptor_digest, timeout_seconds / 4
+                )
             except NotFoundError:
                 await self._store.update_job(job_id, pause_for_lost_key)
             except FedlapError as error:
@@ -108,6 +112,8 @@ class RegistrationKeeper:
                     await self._store.update_job(job_id, partial(pause_for_failure, failure=self.error))
             else:
                 self.error = None
+                if released_round < version:
+                    await self._store.update_job(job_id, pause_for_lost_key)
         self.error = None
 
     def _get_running_job(self) -> JobRecord | None:

@@ -148,7 +148,7 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     if job.is_key_lost:
         return (
             "key_lost",
-            "the key holders lack the job's key or are past its round; cancel it, and submit again --from it",
+            "the key holders lack the job's key or are at another round; cancel it, and submit --from it",
         )
     if job.phase == "finished" and (reason := find_divergence(job)):
         return "finished_diverged", f"all {job.spec.rounds} rounds are committed, but {reason}"

@@ -199,8 +199,10 @@ class KeyHolderLeader:
             job = await self._get_job(reference)
             if reference.round > job.released_round:
                 await self._enforce_policy(job)
-                return api.RecordedRelease()
-            return api.RecordedRelease((await self.store.load_released_round(job, reference.round)).release)
+                await self._leadership.confirm()
+                return api.RecordedRelease(None, job.released_round)
+            released = await self.store.load_released_round(job, reference.round)
+            return api.RecordedRelease(released.release, job.released_round)
 
     async def release_round(self, request: api.ReleaseRequest) -> api.Release:
         number = request.round.round

@@ -121,6 +121,9 @@ class KeyHolderStore:
 
     async def record_release(self, job: JobKeyRecord, request: api.ReleaseRequest) -> JobKeyRecord:
         round_number = request.round.round
+        if round_number != job.released_round + 1:
+            # The record has lost releases, and with them the clients' costs and the noise to cancel.
+            raise ConflictError(f"the next round to release is {job.released_round + 1}, not {round_number}")
         if round_number not in job.rounds:
             raise ConflictError(f"the key holders have accepted no update of round {round_number}")
         ledger = await self._load_ledger(job, round_number)

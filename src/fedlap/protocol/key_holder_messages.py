@@ -144,6 +144,8 @@ class Release(Message, frozen=True):
 
 class RecordedRelease(Message, frozen=True):
     release: Release | None = None
+    released_round: Count = 0
+    """The job's latest released round."""
 
 
 class MaskSumRequest(Message, frozen=True):

@@ -25,6 +25,8 @@ ResultT = TypeVar("ResultT")
 
 _ADMINISTRATION_TIMEOUT_SECONDS = 2.0
 _RETRY_TIMEOUTS = 5
+# No round has this number, so the answer about it is short.
+_UNUSED_ROUND = 2**31 - 1
 _MAX_LEADER_POLL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
@@ -125,6 +127,12 @@ class KeyHolderClient:
     ) -> api.Release | None:
         reply = await self._call(api.RECORDED_RELEASE_PATH, reference, api.RecordedRelease, timeout_seconds)
         return reply.release
+
+    async def get_released_round(self, descriptor_digest: str, timeout_seconds: float) -> int:
+        """Raise InvalidInputError if the current policy forbids the job."""
+        reference = api.RoundReference(descriptor_digest, _UNUSED_ROUND)
+        reply = await self._call(api.RECORDED_RELEASE_PATH, reference, api.RecordedRelease, timeout_seconds)
+        return reply.released_round
 
     async def request_release(
         self,
