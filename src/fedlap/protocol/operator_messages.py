@@ -166,6 +166,8 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     eviction_reason: str | None = None
     is_check_overdue: bool = False
     """A complete upload has awaited the key holders for more than a stall timeout."""
+    storage_problem: str | None = None
+    """Why it can store no further update, while that halts the job."""
 
 
 class Resignation(msgspec.Struct, frozen=True):
