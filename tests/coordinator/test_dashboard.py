@@ -11,6 +11,7 @@ from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.coordinator.test_reported_losses import ScriptedTrainer
 from tests.support.cluster import run_cluster
 from tests.support.pages import CHROMIUM_OPTIONS, LAYOUT_CHECK_SCRIPT
 from tests.support.trainer import TinyTrainer, submit_tiny_job
@@ -135,6 +136,30 @@ async def test_a_diverged_job_is_never_shown_as_improving_and_names_the_queue_th
             submitter = (await operator.get_job("first")).submitter
             await expect(page.locator("#reason")).to_contain_text(
                 f"cancelled by {submitter} after the training"
+            )
+
+
+async def test_a_late_rise_is_no_improvement_and_the_noise_of_the_losses_is_named(tmp_path):
+    def get_loss(round_count):
+        return 3.0 - 0.1 * round_count if round_count < 12 else 6.0
+
+    settings = {"clients_per_round": 2, "local_steps": 4}
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", JobSpec(rounds=13, **settings), "exact")
+        await submit_tiny_job(
+            operator, tmp_path / "model", JobSpec(rounds=2, privacy_epsilon=8, **settings), "noisy"
+        )
+        async with run_clients(tmp_path, [ScriptedTrainer(get_loss) for _ in range(2)]):
+            await wait_for_phase(operator, "noisy", "finished")
+        profile = create_access_profile(tmp_path, "viewer", "alice")
+        async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
+            await sign_in(page, profile.token)
+            await page.select_option("#job-picker", "exact")
+            await expect(page.locator("#quality-answer .warning")).to_have_text("Not clear")
+            await expect(page.locator("#loss-note")).to_be_empty()
+            await page.select_option("#job-picker", "noisy")
+            await expect(page.locator("#loss-note")).to_contain_text(
+                "privacy noise with a standard deviation"
             )
 
 

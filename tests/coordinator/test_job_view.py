@@ -182,3 +182,60 @@ def test_an_overdue_job_and_a_pause_that_blocks_the_queue_are_problems():
     assert (find_job_problem(job, 2, now), find_job_problem(paused_job, 0, now)) == (None, None)
     assert find_job_problem(job, 0, now + 60).code == "job_overdue"
     assert find_job_problem(paused_job, 2, now).message == "Job job is paused, and blocks 2 queued jobs."
+
+
+@pytest.mark.parametrize(
+    ("losses", "expected_headline"),
+    [
+        ([3.0 - 1.8 * number / 11 for number in range(12)] + [1.3, 1.45, 1.6, 1.8, 2.0, 2.2], "No, worse"),
+        (
+            [3.0 - 1.8 * (number / 11) ** 2 for number in range(12)] + [1.3, 1.45, 1.6, 1.8, 2.0, 2.2],
+            "No, worse",
+        ),
+        ([3.0 - 0.04 * number for number in range(38)] + [4.0, 6.0], "Not clear"),
+        ([3.0 - 0.04 * number for number in range(39)] + [6.0], "Not clear"),
+    ],
+)
+def test_a_loss_whose_latest_values_rose_is_not_getting_better(losses, expected_headline):
+    answer = get_answers(create_job([6] * len(losses), losses))["quality"]
+    assert (answer.headline, answer.level) == (expected_headline, "warning")
+
+
+def test_a_job_is_not_getting_better_while_its_latest_losses_are_not_finite():
+    job = create_job([6] * 20, [3.0 - 0.05 * number for number in range(20)])
+    assert get_answers(job)["quality"].headline == "Yes"
+    history = (*job.history[:-1], replace(job.history[-1], train_loss=None, diverged_count=2))
+    assert get_answers(replace(job, history=history))["quality"].level == "warning"
+    assert get_answers(replace(job, accepted_version=22))["quality"].level == "warning"
+
+
+def test_a_small_rise_after_a_large_fall_states_the_fall():
+    losses = [0.019 + 1.026 * 0.6**number for number in range(30)] + [0.033] * 15
+    answer = get_answers(create_job([6] * 45, losses))["quality"]
+    assert answer.headline == "Yes, but past its best"
+    assert "from 1.045" in answer.detail and "a fall of 97%" in answer.detail
+
+
+def test_rotating_cohorts_with_constant_losses_show_no_change():
+    for seed in range(30):
+        generator = random.Random(seed)
+        client_losses, losses = [generator.uniform(2, 3) for _ in range(60)], []
+        for _ in range(60):
+            client_losses.append(client_losses.pop(generator.randrange(10)))
+            losses.append(sum(client_losses[:10]) / 10)
+        job = create_job([6] * 60, losses)
+        history = tuple(replace(item, counted_count=10, is_cohort_changing=True) for item in job.history)
+        assert get_answers(replace(job, history=history))["quality"].headline == "No clear change"
+
+
+def test_a_small_fall_counts_if_the_cohort_never_changed():
+    losses = [2.5 - 0.005 * number for number in range(40)]
+    assert get_answers(create_job([6] * 40, losses))["quality"].headline == "Yes"
+
+
+def test_privacy_noise_is_named_and_is_no_trend():
+    job = replace(create_job([6] * 6, [3.2, 3.1, 3.0, 2.4, 2.3, 2.2]), loss_error=0.8)
+    view = create_job_view(job, 0)
+    assert view.answers["quality"].headline == "No clear change"
+    assert "standard deviation of about 0.80" in view.loss_note
+    assert "noise hides" in get_answers(replace(create_job([6] * 6), loss_error=9.0))["quality"].detail

@@ -195,7 +195,7 @@ class JobRunner:
         while self.job.phase == "running":
             self._report_progress()
             if reason := self._divergence_reason or self.feedback.losses.find_diverged_round(
-                scheduler.open_rounds, self.job.resumed_version
+                scheduler.open_rounds, self.job.get_accepted_version()
             ):
                 logger.warning("job %s pauses: %s", self.job_id, reason)
                 return await self._store.update_job(
@@ -226,11 +226,13 @@ class JobRunner:
             open_round.handle_event(version, get_time())
             return False
 
+        summary = self._summarise_round(open_round, version, step_times)
+        change = scheduler.plan_next_cohort(get_time())
+        is_changing = any(set(item.client_ids) != set(open_round.client_ids) for item in change.cohorts)
         summaries = self.feedback.losses.merge_into_summaries(
-            (*self._list_recent_summaries(), self._summarise_round(open_round, version, step_times)),
+            (*self._list_recent_summaries(), replace(summary, is_cohort_changing=is_changing)),
             version.held_out_losses,
         )
-        change = scheduler.plan_next_cohort(get_time())
         timing = TimingHints(
             block_seconds=dict(scheduler.estimator.block_seconds),
             aggregator_weights=dict(self._load.weights),

@@ -86,6 +86,7 @@ class Leader:
             spec=job.spec,
             privacy=job.privacy,
             loss_error=job.loss_error,
+            accepted_version=job.accepted_version or 0,
             phase=job.phase,
             reason_code=reason_code,
             reason=reason,

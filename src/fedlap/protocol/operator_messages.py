@@ -90,6 +90,8 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Only in a masked job: the share of the trained stripes that at least min_sum_size updates held."""
     was_paused: bool = False
     """The job was paused while the round was open, so the time since the previous commit is no period."""
+    is_cohort_changing: bool = False
+    """The cohort that was planned at this commit has other clients."""
 
 
 class RefusalSummary(msgspec.Struct, frozen=True):
@@ -132,6 +134,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     privacy: str = ""
     loss_error: float = 0.0
     """The standard deviation of the privacy noise on a typical loss of `history`, in nats."""
+    accepted_version: int = 0
+    """The last round that was open when the job was resumed after a divergence."""
     expired_job_ids: tuple[str, ...] = ()
     """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
 

@@ -3,13 +3,18 @@
 import math
 import re
 from collections.abc import Callable, Sequence
-from itertools import pairwise
-from statistics import fmean, median
+from statistics import fmean
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from fedlap.coordinator.dashboard.quality import (
+    DIVERGENCE_CODES,
+    UNKNOWN_HEADLINE,
+    assess_quality,
+    describe_loss_noise,
+)
 from fedlap.coordinator.diagnosis import Problem
 from fedlap.protocol.operator_messages import JobPhase, JobStatus, RoundSummary
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY, UNRECORDED_KEYS_WARNING
@@ -17,15 +22,10 @@ from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY, UNRECO
 MAX_CHART_POINTS = 250
 _WINDOW_ROUNDS = 20
 _MIN_WINDOW_ROUNDS = 3
-_SIGNIFICANT_STANDARD_ERRORS = 3.0
-# A new cohort's loss differs from the previous one's by more than successive rounds do.
-_MIN_RISE_SHARE = 0.1
-_DIVERGENCE_CODES = ("diverged", "finished_diverged", "cancelled_diverged")
 _HIDDEN_TRANSFER_RATIO = 1.2
 # No end is estimated after this many periods without a commit, plus the time of a failover.
 _OVERDUE_PERIODS = 3
 _OVERDUE_MARGIN_SECONDS = 5.0
-_UNKNOWN_HEADLINE = "Not known yet"
 
 Series = dict[str, list[tuple[int, float | None]]]
 """By label, (round, value) pairs. None is a gap."""
@@ -56,6 +56,7 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     plan_reasons: tuple[str, ...]
     charts: dict[str, Series]
     rounds_per_point: int
+    loss_note: str
 
 
 def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
@@ -66,10 +67,10 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         if period is not None
     ][-_WINDOW_ROUNDS:]
     end = _estimate_end(job, [period for period, _ in timed_rounds], now_unix_seconds)
-    quality, transfers = _assess_loss(job), _assess_transfers(timed_rounds, job.spec.overlap)
+    quality, transfers = Answer(*assess_quality(job)), _assess_transfers(timed_rounds, job.spec.overlap)
     if job.phase in ("finished", "cancelled"):
         quality, transfers = (
-            replace(answer, headline="Not measured") if answer.headline == _UNKNOWN_HEADLINE else answer
+            replace(answer, headline="Not measured") if answer.headline == UNKNOWN_HEADLINE else answer
             for answer in (quality, transfers)
         )
     rounds_per_point = max(math.ceil(len(job.history) / MAX_CHART_POINTS), 1)
@@ -79,7 +80,7 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         phase=job.phase,
         submitter=job.submitter,
         reason=job.reason,
-        needs_attention=end.level == "warning" or job.reason_code in _DIVERGENCE_CODES,
+        needs_attention=end.level == "warning" or job.reason_code in DIVERGENCE_CODES,
         is_masked=job.privacy != PLAIN_PRIVACY,
         latest_version=job.latest_version,
         round_count=job.spec.rounds,
@@ -97,6 +98,7 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         plan_reasons=job.plan_reasons,
         charts=_create_charts(job.history, periods, rounds_per_point),
         rounds_per_point=rounds_per_point,
+        loss_note=describe_loss_noise(job),
     )
 
 
@@ -170,7 +172,7 @@ def _estimate_end(job: JobStatus, periods: Sequence[float], now_unix_seconds: fl
         level: Literal["neutral", "warning"] = "warning" if job.phase == "paused" else "neutral"
         return Answer(job.phase.capitalize(), last_commit_text, level, last_commit)
     if last_commit is None or not periods:
-        return Answer(_UNKNOWN_HEADLINE, "An estimate needs two consecutive rounds.")
+        return Answer(UNKNOWN_HEADLINE, "An estimate needs two consecutive rounds.")
     period_seconds, waited_seconds = _compute_trimmed_mean(periods), now_unix_seconds - last_commit
     if waited_seconds > _OVERDUE_PERIODS * period_seconds + _OVERDUE_MARGIN_SECONDS:
         detail = f"No commit for {format_duration(waited_seconds)}. A round took {period_seconds:.1f} s."
@@ -184,60 +186,10 @@ def _estimate_end(job: JobStatus, periods: Sequence[float], now_unix_seconds: fl
     )
 
 
-def _assess_loss(job: JobStatus) -> Answer:
-    """A rise of either loss decides, then held-out loss, unless it is too sparse to show a trend."""
-    held_out_losses = [item.held_out_loss for item in job.history if item.held_out_loss is not None]
-    train_losses = [item.train_loss for item in job.history if item.train_loss is not None]
-    rise = _describe_rise("Held-out", held_out_losses) or _describe_rise("Training", train_losses)
-    if job.reason_code in _DIVERGENCE_CODES:
-        return Answer("No, diverged", rise or "The service found that the loss diverged.", "warning")
-    if rise:
-        return Answer("No, worse", rise, "warning")
-    if job.history and not train_losses and not held_out_losses:
-        return Answer(_UNKNOWN_HEADLINE, "No loss was reported. Compare versions with fedlap eval.")
-    answer = _assess_trend("Held-out", held_out_losses)
-    if answer.level != "neutral" or len(held_out_losses) >= _WINDOW_ROUNDS:
-        return answer
-    return _assess_trend("Training", train_losses)
-
-
-def _describe_rise(name: str, losses: Sequence[float]) -> str | None:
-    """Return a sentence if each of the latest losses is clearly above the best earlier level."""
-    earlier, latest = losses[:-_MIN_WINDOW_ROUNDS], losses[-_MIN_WINDOW_ROUNDS:]
-    if len(earlier) < _MIN_WINDOW_ROUNDS:
-        return None
-    # The lowest of many noisy means is too low, so their window grows with their number.
-    length = min(max(len(earlier) // 5, _MIN_WINDOW_ROUNDS), _WINDOW_ROUNDS)
-    best = min(fmean(earlier[start : start + length]) for start in range(len(earlier) - length + 1))
-    # For normal noise this median is about the standard deviation, and a sudden rise does not change it.
-    deviation = median(abs(later - previous) for previous, later in pairwise(losses))
-    if min(latest) - best <= max(_SIGNIFICANT_STANDARD_ERRORS * deviation, _MIN_RISE_SHARE * abs(best)):
-        return None
-    return f"{name} loss rose from its best level, {best:.3f}, to {fmean(latest):.3f}."
-
-
-def _assess_trend(name: str, losses: Sequence[float]) -> Answer:
-    if len(losses) < 2 * _MIN_WINDOW_ROUNDS:
-        return Answer(_UNKNOWN_HEADLINE, f"A trend needs the loss of {2 * _MIN_WINDOW_ROUNDS} rounds.")
-    # The baseline does not grow with the job, because it would absorb the early rounds' improvement.
-    first, latest = losses[:_MIN_WINDOW_ROUNDS], losses[-min(len(losses) // 2, _WINDOW_ROUNDS) :]
-    detail = (
-        f"{name} loss {fmean(first):.3f} → {fmean(latest):.3f}, "
-        f"as means of its first {len(first)} and latest {len(latest)} values."
-    )
-    change = fmean(latest) - fmean(first)
-    # Successive differences measure the noise without the trend.
-    noise_variance = fmean((later - earlier) ** 2 for earlier, later in pairwise(losses)) / 2
-    standard_error = math.sqrt(noise_variance * (1 / len(first) + 1 / len(latest)))
-    if abs(change) <= _SIGNIFICANT_STANDARD_ERRORS * standard_error:
-        return Answer("No clear change", detail)
-    return Answer("Yes", detail, "good") if change < 0 else Answer("No, worse", detail, "warning")
-
-
 def _assess_transfers(timed_rounds: Sequence[tuple[float, float | None]], is_overlapped: bool) -> Answer:
     pairs = [(period, train_seconds) for period, train_seconds in timed_rounds if train_seconds]
     if len(pairs) < _MIN_WINDOW_ROUNDS:
-        return Answer(_UNKNOWN_HEADLINE, f"This needs the periods of {_MIN_WINDOW_ROUNDS} rounds.")
+        return Answer(UNKNOWN_HEADLINE, f"This needs the periods of {_MIN_WINDOW_ROUNDS} rounds.")
     period_seconds, train_seconds = map(_compute_trimmed_mean, zip(*pairs, strict=True))
     ratio = period_seconds / train_seconds
     ratio_text = f"{ratio:.2f}\N{MULTIPLICATION SIGN}"

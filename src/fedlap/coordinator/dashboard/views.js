@@ -119,6 +119,7 @@ function renderJob(job, isLive) {
   renderChildren("reason", isLive ? [job.reason] : []);
   renderChildren("refusals", job.refusals.map((text) => createElement("p", { className: "banner warning" }, text)));
   renderChildren("plan-reasons", job.plan_reasons.map((text) => createElement("li", {}, text)));
+  renderChildren("loss-note", [job.loss_note]);
   getElement("plan").hidden = !job.plan_reasons.length;
 
   const answers = { ...job.answers };

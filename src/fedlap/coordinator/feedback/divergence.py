@@ -19,13 +19,13 @@ _FORMER_DIVERGED_LOSS = 1000.0
 
 
 def find_divergence(job: JobRecord) -> str | None:
-    """Return the reason to pause. An operator who resumed the job has accepted the losses until then."""
+    """Return the reason to pause. An operator who resumed it after a divergence has accepted those losses."""
     history = list(job.history)
-    summaries = history[job.resumed_version :]
+    summaries = history[job.get_accepted_version() :]
     return (
         _find_diverged_majority(summaries, has_noise=job.loss_error > 0)
         or _find_train_rise(job, summaries)
-        or _find_diverged_held_out(history, job.resumed_version)
+        or _find_diverged_held_out(history, job.get_accepted_version())
         or _find_held_out_rise(job, history)
     )
 
@@ -57,14 +57,14 @@ def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary]) -> str |
     )
 
 
-def _find_diverged_held_out(history: Sequence[RoundSummary], resumed_version: int) -> str | None:
+def _find_diverged_held_out(history: Sequence[RoundSummary], accepted_version: int) -> str | None:
     """A held-out loss that is not finite counts only if version 0's was: an example may be the cause."""
     verdicts = [
         (version, detail.has_diverged)
         for version, loss, detail in list_held_out_losses(history)
         if loss is not None or detail.has_diverged
     ]
-    latest = [is_diverged for version, is_diverged in verdicts if version > resumed_version][-LATEST_COUNT:]
+    latest = [is_diverged for version, is_diverged in verdicts if version > accepted_version][-LATEST_COUNT:]
     if latest.count(True) < LATEST_COUNT or verdicts[0] == (0, True):
         return None
     return f"most clients' held-out loss was not finite in the last {LATEST_COUNT} measurements"
@@ -73,7 +73,7 @@ def _find_diverged_held_out(history: Sequence[RoundSummary], resumed_version: in
 def _find_held_out_rise(job: JobRecord, history: Sequence[RoundSummary]) -> str | None:
     curve = create_held_out_curve(history, job.loss_error)
     # Noise can hide version 0's loss. The first one that is known then stands for it.
-    start = max(int((curve.versions <= job.resumed_version).sum()), 1)
+    start = max(int((curve.versions <= job.get_accepted_version()).sum()), 1)
     if curve.size - start < LATEST_COUNT:
         return None
     level = max(map(curve.get_level, {0, *range(max(start - LATEST_COUNT, 0), start)}))

@@ -50,10 +50,10 @@ class LossReportStore:
         """Add the reported losses, and the held-out losses by version that came inside a masked sum."""
         return tuple(self._merge_into_summary(summary, released_losses) for summary in summaries)
 
-    def find_diverged_round(self, open_rounds: Sequence[RoundMachine], resumed_version: int) -> str | None:
+    def find_diverged_round(self, open_rounds: Sequence[RoundMachine], accepted_version: int) -> str | None:
         """Return the reason to pause if most clients of an open round reported that it diverged."""
         for open_round in open_rounds:
-            if open_round.number > resumed_version and (ids := self._diverged_ids.get(open_round.number)):
+            if open_round.number > accepted_version and (ids := self._diverged_ids.get(open_round.number)):
                 count, cohort_size = len(ids.intersection(open_round.client_ids)), len(open_round.client_ids)
                 # Exactly half suffices if the other half cannot reach min_updates, as in a cohort of two.
                 if 2 * count > cohort_size or (2 * count == cohort_size and count < self._job.min_updates):

@@ -78,7 +78,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     failure: str | None = None
     """The error with which the leader paused the job."""
     resumed_version: int = 0
-    """The divergence check ignores the rounds up to this version."""
+    """The last round that was open when the job was resumed."""
+    accepted_version: int | None = None
+    """The same, for a resumption after a divergence. None is resumed_version, as until release 0.3.0."""
     masters: dict[int, str] = msgspec.field(default_factory=dict)
     """Digest of the master copy of each block that a round has changed."""
     cohorts: tuple[Cohort, ...] = ()
@@ -90,6 +92,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def latest_version(self) -> int:
         return len(self.manifest_digests) - 1
+
+    def get_accepted_version(self) -> int:
+        """The divergence check ignores the rounds up to this version."""
+        return self.resumed_version if self.accepted_version is None else self.accepted_version
 
     def list_working_blobs(self) -> list[str]:
         """Return the digests that a later record releases. Only coordinators may read them."""
@@ -194,6 +200,10 @@ def control_job(
         raise ConflictError(f"cannot {action} job {job.job_id}: it is {job.phase}")
     if action == "cancel":
         divergence_reason = job.divergence_reason
+    if action == "resume":
+        version = job.latest_version + len(job.cohorts)
+        accepted_version = version if job.divergence_reason else job.get_accepted_version()
+        job = replace(job, resumed_version=version, accepted_version=accepted_version)
     job = replace(
         job,
         phase=phase,
@@ -202,8 +212,6 @@ def control_job(
         is_key_lost=False,
         failure=None,
     )
-    if action == "resume":
-        return replace(job, resumed_version=job.latest_version + len(job.cohorts))
     return _release_working_state(job) if job.has_ended else job
 
 

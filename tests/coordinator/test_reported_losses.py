@@ -1,0 +1,86 @@
+"""The losses in a job's status, and its self-pause, with real servers and real clients."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from fedlap.codec.floats import convert_to_float32
+from fedlap.protocol.job import JobSpec
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_status
+from tests.support.trainer import TinyTrainer, submit_tiny_job
+
+
+class ScriptedTrainer(TinyTrainer):
+    """`get_loss` gets the number of rounds so far. The held-out loss is 1 only for version 0's weights."""
+
+    def __init__(self, get_loss, weight_step=0.0, step_seconds=0.01):
+        super().__init__(step_seconds=step_seconds)
+        self._get_loss, self._weight_step, self.round_count = get_loss, weight_step, 0
+
+    def load_model(self, *arguments):
+        example_count = super().load_model(*arguments)
+        self._initial_weights = self._read_weights()
+        return example_count
+
+    def finish_round(self):
+        result = super().finish_round()
+        self.round_count += 1
+        delta = np.full_like(result.delta, self._weight_step)
+        return dataclasses.replace(result, delta=delta, train_loss=self._get_loss(self.round_count))
+
+    def evaluate_held_out(self):
+        return 1 + 1000 * abs(float(np.mean(self._read_weights() - self._initial_weights)))
+
+    def _read_weights(self):
+        return convert_to_float32(np.concatenate(self.blocks), self._job.layout.dtype)
+
+
+async def run_job(tmp_path, trainers, **settings):
+    """Return the status once the job has paused or finished."""
+    spec = JobSpec(**{"clients_per_round": len(trainers), "local_steps": 4, "update_rms": 0.01} | settings)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        return await wait_for_status(operator, "tiny", lambda status: status.phase in ("paused", "finished"))
+
+
+async def test_masked_loss_is_the_mean_and_half_of_the_cohort_can_raise_it(tmp_path):
+    trainers = [ScriptedTrainer(lambda count: 1.0), ScriptedTrainer(lambda count: 4.0 if count < 6 else 30.0)]
+    status = await run_job(tmp_path, trainers, rounds=14)
+    assert [summary.train_loss for summary in status.history] == [2.5] * 5 + [15.5] * 3
+    assert status.reason_code == "diverged"
+
+
+async def test_masked_held_out_loss_is_shown_only_for_the_measured_versions(tmp_path):
+    trainers = [ScriptedTrainer(lambda count: 2.0) for _ in range(2)]
+    status = await run_job(tmp_path, trainers, rounds=12, local_steps=20)
+    assert status.history[0].initial_held_out_loss == pytest.approx(1.0, abs=0.01)
+    assert [summary.round for summary in status.history if summary.held_out_loss is not None] == [4, 9]
+
+
+async def test_held_out_loss_excludes_the_clients_own_update(tmp_path):
+    trainers = [ScriptedTrainer(lambda count: 2.0, step, step_seconds=0.001) for step in (0.005, -0.005)]
+    status = await run_job(tmp_path, trainers, rounds=8, local_steps=100)
+    assert status.reason_code == "finished"
+    assert [summary.held_out_loss for summary in status.history[:6]] == pytest.approx([1.0] * 6, abs=0.05)
+
+
+async def test_only_a_resumption_after_a_divergence_accepts_the_risen_loss(tmp_path):
+    losses = [1.0]
+    trainers = [ScriptedTrainer(lambda count: losses[-1]) for _ in range(2)]
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        spec = JobSpec(rounds=10_000, clients_per_round=2, local_steps=4)
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        await wait_for_status(operator, "tiny", lambda status: status.latest_version >= 5)
+        version = (await operator.control_job("tiny", "pause")).latest_version
+        losses.append(5.0)
+
+        for expected_phase in ("paused", "running"):
+            await operator.control_job("tiny", "resume")
+            status = await wait_for_status(
+                operator,
+                "tiny",
+                lambda status, limit=version + 12: status.phase == "paused" or status.latest_version > limit,
+            )
+            assert status.phase == expected_phase
+            version = status.latest_version
