@@ -64,7 +64,7 @@ async def return_absent_volumes(cluster, role="coordinator"):
 
 @pytest.mark.parametrize("role", ["coordinator", "key-holder"])
 def test_job_finishes_after_a_start_without_the_volumes_and_their_rolling_return(role):
-    settings = Settings(rounds=6, is_masked=role == "key-holder")
+    settings = Settings(rounds=6, is_masked=True)
     cluster = run_simulation(lambda cluster: return_absent_volumes(cluster, role), 0, settings)
     assert not cluster.checker.violations
 

@@ -26,7 +26,7 @@ def nodes(tmp_path):
     return [get_node_directory(tmp_path, f"coordinator-{number}") for number in (1, 2, 3)]
 
 
-def commit_job(node_directory, index, lineage=LINEAGE):
+def commit_job(node_directory, index, lineage=LINEAGE, has_expired_jobs=True):
     """Make a running job with two blobs the node's only content, and return the permanent blob's digest."""
     store = BlobStore(node_directory / "data" / "blobs")
     for old_digest in store.list_digests():
@@ -42,6 +42,8 @@ def commit_job(node_directory, index, lineage=LINEAGE):
     )
     job = replace(job, phase="running", masters={0: store.write_blob(b"master")})
     state = ServiceState(jobs=(job,), current_job_id=job.job_id, revocations=Log(["subject:stolen"]))
+    if has_expired_jobs:
+        state = replace(state, ended_job_ids=Log([f"job-{number}" for number in range(1, index)]))
     record = replace(create_record((7, index), state, store, lambda digest: False), lineage=lineage)
     write_record(node_directory / "data", record)
     write_record(node_directory / "data", record, COMMITTED_FILE_NAME)
@@ -114,12 +116,22 @@ def test_history_that_lacks_the_backup_never_replaces_it(tmp_path, nodes, fork_i
     assert restore_backup(tmp_path / "backup", nodes[2]).jobs[0].descriptor_digest == digest
 
 
-def test_backup_of_an_earlier_release_is_not_replaced_by_a_cluster_that_lacks_its_jobs(tmp_path, nodes):
-    commit_job(nodes[0], 1, Lineage())
+@pytest.mark.parametrize("lineage", [Lineage(), LINEAGE], ids=["earlier_release", "rolled_back"])
+def test_later_record_that_never_had_the_saved_job_does_not_replace_the_backup(tmp_path, nodes, lineage):
+    commit_job(nodes[0], 1, lineage)
     create_backup(nodes[0], tmp_path / "backup")
-    commit_job(nodes[1], 2, Lineage())
+    commit_job(nodes[1], 2, lineage, has_expired_jobs=False)
     with pytest.raises(ConflictError, match="left unchanged"):
         create_backup(nodes[1], tmp_path / "backup")
+
+
+def test_update_repairs_a_corrupt_backup(tmp_path, nodes):
+    commit_job(nodes[0], 1)
+    create_backup(nodes[0], tmp_path / "backup")
+    for path in (tmp_path / "backup" / "blobs").iterdir():
+        path.write_bytes(b"corrupt")
+    create_backup(nodes[0], tmp_path / "backup")
+    assert restore_backup(tmp_path / "backup", nodes[1]).jobs[0].job_id == "job-1"
 
 
 def test_overlapping_backups_run_one_after_the_other(tmp_path, nodes, monkeypatch):

@@ -6,7 +6,6 @@ that are newer than the backup, and a restored job would give those version numb
 
 import contextlib
 import fcntl
-import math
 import os
 import socket
 import time
@@ -142,23 +141,28 @@ def _check_succession(record: Record, source_directory: Path, backup_directory: 
     is_included, lineage_id = contains_record(record, backup), list_origins(backup)[-1].lineage_id
     if not is_included and lineage_id == record.lineage.id:
         raise ConflictError(f"{backup_directory} holds a later record than {source_directory}")
-    if is_included and not lineage_id:
-        # Releases before 0.4.0 wrote no lineage, so only the content can tell two clusters apart.
-        old, new = (
-            read_state(backup, _open_blobs(backup_directory)),
-            read_state(record, _open_blobs(source_directory)),
-        )
-        versions = dict.fromkeys(new.ended_job_ids, math.inf) | {
-            job.job_id: job.latest_version for job in new.jobs
-        }
-        is_included = old.cluster_id in ("", new.cluster_id) and all(
-            versions.get(job.job_id, -1) >= job.latest_version for job in old.jobs
-        )
+    if is_included:
+        # A lineage shows neither a disk that was rolled back, nor which cluster of an earlier release it is.
+        state = read_state(record, _open_blobs(source_directory))
+        # The update repairs a backup whose own state is unreadable.
+        with contextlib.suppress(IntegrityError, NotFoundError):
+            is_included = _includes_jobs(state, read_state(backup, _open_blobs(backup_directory)))
     if not is_included:
         raise ConflictError(
             f"{backup_directory} holds a history that {source_directory} lacks, and is left unchanged. "
             "If the coordinators have lost their data, restore it. Otherwise back up into a new directory"
         )
+
+
+def _includes_jobs(state: ServiceState, saved: ServiceState) -> bool:
+    """Return whether `state` has every version of `saved`, or has expired its job."""
+    jobs, ended_job_ids = {job.job_id: job for job in state.jobs}, set(state.ended_job_ids)
+    return saved.cluster_id in ("", state.cluster_id) and all(
+        list(jobs[old.job_id].manifest_digests[: len(old.manifest_digests)]) == list(old.manifest_digests)
+        if old.job_id in jobs
+        else old.job_id in ended_job_ids
+        for old in saved.jobs
+    )
 
 
 def _copy_ended_state(

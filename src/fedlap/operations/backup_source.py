@@ -49,7 +49,7 @@ class BackupSource:
             return latest
         latest, committed = self._read_files()
         self._require_state(latest)
-        if not self._list_recovered_states(latest):
+        if not self._has_serving_peer(latest):
             return self._choose_survivor_record(latest, committed)
         start_time = time.monotonic()
         while self._config.node_id in self._states:
@@ -76,23 +76,21 @@ class BackupSource:
         return None
 
     def warn_if_unconfirmed(self, record: Record) -> None:
-        if self._membership.peer_ids and not self._list_recovered_states(record).keys() - {
-            self._config.node_id
-        }:
+        if self._membership.peer_ids and not self._has_serving_peer(record):
             logger.warning(
                 "warning: no peer of %s serves its history, so the backup may lack later versions",
                 self._config.node_id,
             )
 
-    def _list_recovered_states(self, record: Record) -> dict[str, ReplicaState]:
-        return {
-            node_id: state
+    def _has_serving_peer(self, record: Record) -> bool:
+        return any(
+            state.is_recovered and state.lineage_id == record.lineage.id
             for node_id, state in self._states.items()
-            if state.is_recovered and state.lineage_id == record.lineage.id
-        }
+            if node_id != self._config.node_id
+        )
 
     def _read_files(self) -> tuple[Record, Record]:
-        """Return the latest record and the committed one. Either stands in for a corrupt record.json."""
+        """Return the latest record and the committed one. That one stands in for a lost record.json."""
         directory, committed = self._config.data_directory, EMPTY_RECORD
         with suppress(IntegrityError):
             committed = state_files.read_record(directory, state_files.COMMITTED_FILE_NAME)
@@ -107,7 +105,7 @@ class BackupSource:
         return latest, committed if contains_record(latest, committed) else EMPTY_RECORD
 
     def _choose_survivor_record(self, latest: Record, committed: Record) -> Record:
-        """No replica runs this lineage, so the coordinator will never learn whether `latest` is committed."""
+        """No peer serves this lineage, so the coordinator cannot learn whether `latest` is committed."""
         membership = self._membership
         # A leader stores a record before any follower does, and the two are a majority of three.
         is_on_majority = (
