@@ -159,11 +159,16 @@ def test_backup_and_restore_leave_the_partial_files_of_their_source(tmp_path, no
     commit_job(nodes[0], 1)
     paths = [directory / "blobs" / ".partial-1" for directory in (nodes[0] / "data", tmp_path / "backup")]
     paths[0].touch()
-    (tmp_path / "backup" / "lost+found").mkdir(parents=True)
     create_backup(nodes[0], tmp_path / "backup")
     paths[1].touch()
     restore_backup(tmp_path / "backup", nodes[1])
     assert all(path.exists() for path in paths)
+
+
+def test_backup_fills_an_empty_mount_point(tmp_path, nodes):
+    commit_job(nodes[0], 1)
+    (tmp_path / "backup" / "lost+found").mkdir(parents=True)
+    assert create_backup(nodes[0], tmp_path / "backup").jobs[0].job_id == "job-1"
 
 
 def test_backup_names_a_lost_blob_although_the_record_keeps_changing(tmp_path, nodes, monkeypatch):

@@ -1,6 +1,5 @@
 """The formats of record.json, committed.json and promise.json. Every call blocks."""
 
-import errno
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -10,6 +9,7 @@ from fedlap.protocol.encoding import compute_digest, decode_message, encode_mess
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.replication.lineage import create_restored_lineage
 from fedlap.replication.messages import EMPTY_RECORD, Lineage, Record
+from fedlap.storage.blobs import CORRUPTION_ERRNOS
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
 RECORD_FILE_NAME = "record.json"
@@ -85,8 +85,7 @@ def _read_file(path: Path, file_type: type[_FileT]) -> _FileT | None:
     except FileNotFoundError:
         return None
     except OSError as error:
-        # A file system with checksums reports corruption as EIO.
-        if error.errno != errno.EIO:
+        if error.errno not in CORRUPTION_ERRNOS:
             raise
         raise IntegrityError(f"{path} is corrupt: {error}") from error
     except InvalidInputError as error:

@@ -20,7 +20,7 @@ _DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 _PARTIAL_PREFIX = ".partial-"
 _WRITEBACK_BYTES = 8 * 2**20
 # A bad sector, and the errors of ext4, XFS and Btrfs for a failed checksum or an inconsistent structure.
-_CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
+CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 
 
 @contextlib.contextmanager
@@ -31,7 +31,7 @@ def convert_read_errors(digest: str) -> Iterator[None]:
     except FileNotFoundError:
         raise NotFoundError(f"blob {digest} does not exist") from None
     except OSError as error:
-        if error.errno not in _CORRUPTION_ERRNOS:
+        if error.errno not in CORRUPTION_ERRNOS:
             raise
         raise IntegrityError(f"blob {digest} is unreadable: {error.strerror}") from error
 

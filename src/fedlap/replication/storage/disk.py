@@ -1,7 +1,6 @@
 """The Disk of a real replica: its data directory."""
 
 import asyncio
-import errno
 import functools
 import logging
 import os
@@ -139,13 +138,7 @@ class FileDisk:
     def _discard_if_corrupt(self, digest: str) -> bool:
         if not self._blobs.has_blob(digest):
             return True
-        try:
-            is_intact = self._blobs.verify_blob(digest)
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            is_intact = False
-        if not is_intact:
+        if not (is_intact := self._blobs.verify_blob(digest)):
             self.report_corruption(f"blob {digest} is corrupt and is deleted")
             self._blobs.delete_blob(digest)
         self.inherited_blobs.discard(digest)
