@@ -51,9 +51,9 @@ _WORDINGS = {
         "fedlap cluster replace",
         "Jobs are halted",
         "etcd ports",
-        "stop all coordinators, back this one up, move every data directory away, and restore that backup",
-        "stop all coordinators, try to back this one up into a new directory, move every data directory "
-        "away, and restore the latest backup",
+        "stop all coordinators, back this one up unless a backup is later, move every data directory away, "
+        "and restore that backup",
+        "stop all coordinators, move every data directory away, and restore the latest backup",
     ),
     "key-holder": _Wording(
         "key holder",
@@ -135,6 +135,8 @@ def _describe_replica(report: ReplicaReport) -> NodeRow:
     if (replica := report.replica) is None:
         return NodeRow(report.node_id, "unreachable", report.url, report.error or "")
     position = f"epoch {replica.record_epoch}, record {replica.record_index}"
+    if replica.lineage_id:
+        position += f", lineage {replica.lineage_id[:8]}"
     return NodeRow(report.node_id, replica.role, report.url, position)
 
 
