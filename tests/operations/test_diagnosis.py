@@ -123,7 +123,11 @@ def test_key_holders_appear_as_the_leader_reaches_them(roles, expected_codes):
     ],
 )
 def test_conflict_is_reported_once_with_the_fix_of_its_reason(reason, fix):
-    statuses = [create_status(1, "leader"), create_status(2, "follower"), create_status(3, "recovering")]
+    statuses = [
+        create_status(1, "leader", [create_health(1)]),
+        create_status(2, "follower"),
+        create_status(3, "recovering"),
+    ]
     replica = replace(statuses[2].replica, restore_conflict_ids=("coordinator-3",), conflict_reason=reason)
     report = diagnose_statuses(*statuses[:2], CoordinatorStatus(replica=replica))
     assert list_codes(report) == [("restore_conflict", "coordinator-3")] and fix in report.problems[0].fix
