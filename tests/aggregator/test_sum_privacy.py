@@ -65,3 +65,13 @@ async def test_the_leader_gets_no_sum_below_min_updates(leader):
     await leader.select_updates(leader.seal)
     with pytest.raises(ForbiddenError, match="1 updates is below min_updates = 2"):
         await leader.reduce_mean(leader.seal)
+
+
+async def test_the_leader_cannot_repeat_one_part_to_reach_min_updates(leader):
+    source_urls = {"aggregator-1": leader.urls[0], "aggregator-2": leader.urls[1], "alias": leader.urls[1]}
+    for url, client_ids in ((leader.urls[0], ()), (leader.urls[1], ("client-1",))):
+        request = api.SelectRequest(leader.seal.label, client_ids, source_urls, 2, 120)
+        await leader.post_message(url, api.SELECT_PATH, request, api.SelectReply)
+    request = api.RangeRequest(leader.seal.label, 0, PARAMETER_COUNT)
+    failure = await leader.post_message(leader.urls[0], api.REDUCE_PATH, request, api.PeerFailure)
+    assert failure.node_id == "alias" and "aggregator-2" in failure.message

@@ -8,12 +8,14 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.job import app
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.coordinator.server import run_coordinator
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.runtime.config import load_node_config, update_node_settings
 from fedlap.transport.config import write_access_profile
-from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 SPEC = JobSpec(rounds=1, clients_per_round=2, local_steps=2)
@@ -84,3 +86,22 @@ def test_the_default_that_earlier_releases_wrote_is_no_limit(tmp_path, stored_co
     assert load_node_config(tmp_path).retained_job_count == expected_count
     update_node_settings(tmp_path, retained_job_count=10)
     assert load_node_config(tmp_path).retained_job_count == 10
+
+
+async def test_a_restart_applies_the_limit_on_a_full_disk(tmp_path, monkeypatch):
+    directory = get_node_directory(tmp_path, "coordinator-1")
+    async with run_servers(tmp_path) as operator:
+        for job_id in ("first", "second", "third"):
+            await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id)
+            await wait_for_phase(operator, job_id, "running")
+            await operator.control_job(job_id, "cancel")
+    usage, expected_ids = shutil.disk_usage(tmp_path), ["first", "second", "third"]
+    for free_bytes, job_count in ((0, 3), (2**30, 1), (0, 1)):
+        update_node_settings(directory, retained_job_count=job_count)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path, size=free_bytes: usage._replace(free=size))
+        is_applied = (free_bytes, job_count) == (0, 1)
+        profile = create_access_profile(tmp_path, "operator", "operator")
+        async with run_tasks([run_coordinator(directory)]), OperatorClient(profile, 120) as operator:
+            assert await list_job_ids(operator) == (expected_ids[2:] if is_applied else expected_ids)
+            assert ((await operator.read_audit_log())[-1].action == "expire") == is_applied
+        assert not (is_applied and (directory / "data/reserve").exists())

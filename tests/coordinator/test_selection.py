@@ -65,3 +65,11 @@ def test_a_refused_selection_names_the_updates_that_cannot_be_counted():
         with pytest.raises(SelectionError, match="fewer than min_updates") as error:
             select_contributions(job, [create_reply(*contributions, shared_tag_ids={"a", "b"})])
         assert error.value.uncounted_ids == uncounted_ids
+
+
+def test_a_plain_selection_omits_the_only_update_that_an_aggregator_lacks():
+    *held, lone, second = (create_contribution(client_id) for client_id in "abcde")
+    assert select_contributions(PLAIN_JOB, [create_reply(*held), create_reply(lone)]) == held
+    assert select_contributions(PLAIN_JOB, [create_reply(*held), create_reply(held[0], lone)]) == held
+    assert len(select_contributions(PLAIN_JOB, [create_reply(*held), create_reply(lone, second)])) == 5
+    assert len(select_contributions(MASKED_JOB, [create_reply(*held), create_reply(lone)])) == 4

@@ -146,7 +146,7 @@ async def test_equal_submissions_to_two_histories_get_different_descriptors(tmp_
 async def test_a_model_that_would_fill_the_disk_is_refused_before_it_is_stored(tmp_path, monkeypatch):
     async with run_servers(tmp_path) as operator:
         model = await submit_tiny_job(operator, tmp_path / "model", SPEC, "running")
-        usage = shutil.disk_usage(tmp_path)._replace(free=17 * 2**20)
+        usage = shutil.disk_usage(tmp_path)._replace(free=5 * 2**20)
         monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
         with pytest.raises(ConflictError, match="does not fit the disk of coordinator-1"):
             await submit_tiny_job(operator, tmp_path / "large", SPEC, "large", parameter_count=2**18)

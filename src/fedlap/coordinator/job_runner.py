@@ -10,6 +10,7 @@ from fedlap import failpoints
 from fedlap.aggregation.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.aggregators.routing import choose_weights
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
@@ -70,8 +71,14 @@ class JobRunner:
 
     @property
     def weights(self) -> Mapping[str, float]:
-        """They change with a version, so that they cause no announcement of their own."""
-        return self._load.weights
+        """They change with a version or a cohort, so that they cause no announcement of their own."""
+        weights, pool = self._load.weights, self._pool
+        if self.chain.descriptor.masking is not None:
+            return weights
+        accepting = tuple(
+            (key, weights.get(key, 1.0)) for key in sorted(pool.live.keys() - pool.draining_ids)
+        )
+        return choose_weights(accepting, tuple(item.client_ids for item in self.scheduler.open_rounds))
 
     @property
     def poll_seconds(self) -> float:

@@ -8,15 +8,18 @@ from aiohttp import web
 
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
+from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.metrics import LeaderCollector
 from fedlap.coordinator.api.operator_api import OperatorApi
 from fedlap.coordinator.dashboard.overview import OverviewApi
 from fedlap.coordinator.dashboard.page_files import create_page_routes
 from fedlap.coordinator.key_holder_monitor import KeyHolderMonitor
 from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.reserve_file import keep_reserve, release_reserve_if_needed
 from fedlap.coordinator.state.encoding import decode_revocations
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import upgrade_record
+from fedlap.coordinator.state.service_state import expire_jobs, list_expired_ids
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import CHECK_IN_PATH, AggregatorAddress
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
@@ -44,6 +47,7 @@ async def run_coordinator(directory: Path) -> None:
     gc.set_threshold(_YOUNG_OBJECT_THRESHOLD)
     async with open_node(directory) as node:
         await asyncio.to_thread(upgrade_record, node.config.data_directory)
+        await asyncio.to_thread(release_reserve_if_needed, node.config)
         await Coordinator(node).run()
 
 
@@ -60,6 +64,7 @@ class Coordinator:
         self._registry = AggregatorRegistry(node.verifier.is_revoked)
         self._terms: Terms[Leader] = Terms(self._replication, node.config)
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
+        self._space = DiskSpace(node, self._blobs)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
         self._revocations = ReplicaRevocations(
             node, self._replication, self._blobs.read_blob, decode_revocations, ("device", "aggregator")
@@ -70,10 +75,13 @@ class Coordinator:
         routes = [
             *self._replication.routes,
             *self._revocations.routes,
+            *self._space.routes,
             create_probe_route(self._node),
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
-            *OperatorApi(self._node, self._blobs, self._revocations, self._terms.require_leader).routes,
+            *OperatorApi(
+                self._node, self._blobs, self._space, self._revocations, self._terms.require_leader
+            ).routes,
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
             web.get(REGISTER_PATH, self._list_registrations),
@@ -88,11 +96,16 @@ class Coordinator:
                 _compile_in_background(),
                 self._blobs.follow_records(),
                 self._revocations.run(),
+                keep_reserve(self._node.config.data_directory),
                 self._key_holders.run(),
             )
 
     async def _lead(self, leadership: Leadership) -> None:
         store = StateStore(leadership, self._blobs, await self._blobs.codec.decode_state(leadership.payload))
+        job_count = self._node.config.retained_job_count
+        # No submission, which otherwise applies the limit, may succeed on a full disk.
+        if list_expired_ids(store.state, job_count) and await self._space.is_disk_full(store.state):
+            await store.update_state(lambda state: expire_jobs(state, job_count))
         await Leader(self._node, leadership, store, self._blobs, self._registry).run(self._terms.set_leader)
 
     async def _redirect_check_in(self, request: web.Request) -> web.Response:

@@ -12,6 +12,8 @@ REDUCE_PATH = "/node/v1/seal/reduce"  # RangeRequest -> encoded sums over all ho
 UNFREEZE_PATH = "/node/v1/seal/unfreeze"  # SealLabel -> empty
 # For the other holders of the selection.
 PARTIAL_SUM_PATH = "/node/v1/seal/partial-sum"  # RangeRequest -> this aggregator's encoded sums
+SENDER_TOKEN_HEADER = "Fedlap-Sender-Token"
+"""In that reply: the sender's token, bound to the caller. Only the leader vouches for the sender's URL."""
 
 MAX_RANGE_SUM_COUNT = 2**20
 

@@ -113,9 +113,12 @@ class HttpClient:
     async def _add_token(
         self, request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
     ) -> aiohttp.ClientResponse:
-        token = self._token if isinstance(self._token, str) else self._token(get_origin(request.url))
-        request.headers.setdefault("Authorization", f"Bearer {token}")
+        request.headers.setdefault("Authorization", f"Bearer {self.get_token(request.url)}")
         return await send(request)
+
+    def get_token(self, url: str | yarl.URL) -> str:
+        """Return the token for the server of `url`."""
+        return self._token if isinstance(self._token, str) else self._token(get_origin(url))
 
     async def close_connections(self) -> None:
         """Close all connections, including those in use. The next request opens a new one."""

@@ -50,6 +50,7 @@ class SealService:
     def __init__(self, node: NodeContext, state: AggregatorState, metrics: AggregatorMetrics) -> None:
         self._node_id = node.config.node_id
         self._http = node.http
+        self._verifier = node.verifier
         self._state = state
         self._metrics = metrics
         self._part: _Part | None = None
@@ -103,15 +104,20 @@ class SealService:
     async def _handle_partial_sum(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RangeRequest)
         part = self._get_part(message)
-        if (caller_id := get_identity(request).subject) not in self._get_peer_urls(part):
+        caller_id = get_identity(request).subject
+        if (caller_url := self._get_peer_urls(part).get(caller_id)) is None:
             raise ForbiddenError(f"{caller_id} holds no other part of this selection")
-        return await _create_sums_response(await self._read_sums(part, message), len(part.client_ids))
+        response = await _create_sums_response(await self._read_sums(part, message), len(part.client_ids))
+        response.headers[api.SENDER_TOKEN_HEADER] = self._http.get_token(caller_url)
+        return response
 
     async def _handle_reduce(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RangeRequest)
         part = self._get_part(message)
         fetches = {
-            node_id: asyncio.create_task(self._fetch_partial_sum(url, message, part.request.timeout_seconds))
+            node_id: asyncio.create_task(
+                self._fetch_partial_sum(node_id, url, message, part.request.timeout_seconds)
+            )
             for node_id, url in self._get_peer_urls(part).items()
         }
         try:
@@ -130,13 +136,19 @@ class SealService:
             raise ForbiddenError(f"a sum of {update_count} updates is below min_updates = {job.min_updates}")
         return await _create_sums_response(sums, update_count)
 
-    async def _fetch_partial_sum(self, url: str, message: api.RangeRequest, timeout_seconds: float) -> bytes:
+    async def _fetch_partial_sum(
+        self, node_id: str, url: str, message: api.RangeRequest, timeout_seconds: float
+    ) -> bytes:
         async with self._http.request(
             "POST",
             url + api.PARTIAL_SUM_PATH,
             data=encode_message(message),
             timeout=aiohttp.ClientTimeout(total=timeout_seconds),
         ) as response:
+            # Otherwise a leader could reach min_updates with one part, repeated or beside sums of its own.
+            sender = self._verifier.verify_token(response.headers.get(api.SENDER_TOKEN_HEADER, ""))
+            if (sender.role, sender.subject) != ("aggregator", node_id):
+                raise ForbiddenError(f"{url} is the address of {sender.subject}, not of {node_id}")
             return await response.read()
 
     async def _read_sums(self, part: _Part, message: api.RangeRequest) -> Sums:

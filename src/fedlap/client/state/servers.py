@@ -1,11 +1,10 @@
 """The aggregators and caches that the leader last named, and the choice among them. No I/O."""
 
-import hashlib
 import logging
-import math
 from collections.abc import Sequence
 
 from fedlap.protocol.device_messages import AggregatorAddress, CheckInReply
+from fedlap.protocol.rendezvous import compute_rank
 
 logger = logging.getLogger(__name__)
 
@@ -76,12 +75,7 @@ class ServerDirectory:
         return any(aggregator.incarnation == incarnation for aggregator in self._announced)
 
     def _compute_rank(self, server_name: str) -> float:
-        """Rendezvous hash: the loss of a server moves only that server's clients.
-
-        Ranks are exponentially distributed, so the lowest rank / weight picks in proportion to the weights.
-        """
-        digest = hashlib.sha256(f"{self._client_id}/{server_name}".encode()).digest()
-        return -math.log1p(-int.from_bytes(digest[:4]) / 2**32)
+        return compute_rank(self._client_id, server_name)
 
     def _choose_url(self, urls: Sequence[str], now: float) -> str | None:
         """Return the first of `urls` without a recent failure, else the one that failed longest ago."""

@@ -19,9 +19,9 @@ from fedlap.transport.server import create_response, read_message
 
 SPACE_PATH = "/node/v1/disk-space"  # POST SpaceRequest -> SpaceReply
 
-MIN_RESERVE_BYTES = 16 * 2**20
-# For the blobs of the commits in progress, and the patches of the next rounds.
-_RESERVED_BLOCK_COUNT = 16
+MIN_RESERVE_BYTES = 4 * 2**20
+# The current job's next patches, each counted as a whole block.
+_RESERVED_PATCH_COUNT = 16
 _MASTER_BYTES_PER_PARAMETER = 4
 _PEER_TIMEOUT_SECONDS = 2.0
 
@@ -37,15 +37,13 @@ class SpaceReply(Message, frozen=True):
 
 
 def estimate_working_bytes(job: JobDescriptor, stored_master_blocks: Mapping[int, str]) -> int:
-    """Return the space that `job` needs on a coordinator besides what it has stored."""
+    """Return the space that a commit of `job` needs besides its stored blobs: masters, sums and a patch."""
     blocks = job.layout.blocks
     master_parameter_count = sum(
         blocks[index].parameter_count for index in set(job.schedule).difference(stored_master_blocks)
     )
-    block_count = min(_RESERVED_BLOCK_COUNT, 4 * job.spec.rounds)
-    return master_parameter_count * _MASTER_BYTES_PER_PARAMETER * job.stripe_count // STRIPE_COUNT + (
-        block_count * max(block.size_bytes for block in blocks)
-    )
+    parameter_count = master_parameter_count + 2 * max(block.parameter_count for block in blocks)
+    return parameter_count * _MASTER_BYTES_PER_PARAMETER * job.stripe_count // STRIPE_COUNT
 
 
 def find_space_shortage(
@@ -98,6 +96,9 @@ class DiskSpace:
         reply = SpaceReply(await asyncio.to_thread(self._measure_free_bytes), size_bytes)
         self._require_space({self._node.config.node_id: reply}, await self._compute_reserve(state))
 
+    async def is_disk_full(self, state: ServiceState) -> bool:
+        return await asyncio.to_thread(self._measure_free_bytes) < await self._compute_reserve(state)
+
     def _require_space(self, replies: Mapping[str, SpaceReply], reserve_bytes: int) -> None:
         config = self._node.config
         if node_id := find_space_shortage(replies, config.node_id, len(config.coordinators), reserve_bytes):
@@ -110,13 +111,16 @@ class DiskSpace:
 
     async def _compute_reserve(self, state: ServiceState) -> int:
         """One job runs at a time, so the largest need of an unended job suffices."""
-        sizes = [
-            estimate_working_bytes(descriptor, job.masters)
-            for job, descriptor in await self._blobs.load_descriptors(
-                job for job in state.jobs if not job.has_ended
+        sizes = [MIN_RESERVE_BYTES]
+        for job, descriptor in await self._blobs.load_descriptors(
+            job for job in state.jobs if not job.has_ended
+        ):
+            patch_count = min(job.spec.rounds - job.latest_version, _RESERVED_PATCH_COUNT)
+            patch_bytes = patch_count * max(block.size_bytes for block in descriptor.layout.blocks)
+            sizes.append(
+                estimate_working_bytes(descriptor, job.masters) + patch_bytes * (job.phase != "queued")
             )
-        ]
-        return max([MIN_RESERVE_BYTES, *sizes])
+        return max(sizes)
 
     def _measure_free_bytes(self) -> int:
         return shutil.disk_usage(self._blobs.store.directory).free

@@ -37,6 +37,7 @@ class OperatorApi:
         self,
         node: NodeContext,
         blobs: LocalBlobs,
+        space: DiskSpace,
         revocations: ReplicaRevocations,
         require_leader: Callable[[], Leader],
     ) -> None:
@@ -45,10 +46,9 @@ class OperatorApi:
         self._manifest_key = node.credentials.manifest_key
         self._revocations = revocations
         self._recorded_revocations = LogSet()
-        self._space = DiskSpace(node, blobs)
+        self._space = space
         self._staging = BlobStaging(blobs, self._space)
         self.routes = [
-            *self._space.routes,
             web.get(api.JOBS_PATH, self._list_jobs, roles=USER_ROLES),
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
             web.get(api.OPERATOR_BLOB_PATH, self._send_blob, roles=USER_ROLES),

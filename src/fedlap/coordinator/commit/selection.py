@@ -27,6 +27,8 @@ def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
         selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
         selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
+    else:
+        selection = _omit_exposed_updates(selection, replies, job.min_updates)
     if len(selection) < job.min_updates:
         raise SelectionError(
             f"{len(selection)} of {len(offered)} updates count, fewer than min_updates = {job.min_updates}",
@@ -46,6 +48,19 @@ def assign_contributions(
     for contribution in selection:
         parts[source_aggregator_ids[contribution]].append(contribution.client_id)
     return parts
+
+
+def _omit_exposed_updates(
+    selection: list[Contribution], replies: Collection[FreezeReply], min_updates: int
+) -> list[Contribution]:
+    """A version would show an aggregator the only update that it lacks. Omit that, while enough remain."""
+    held_sets = [set(reply.contributions) for reply in replies]
+    while len(selection) > min_updates:
+        lacked_lists = ([item for item in selection if item not in held] for held in held_sets)
+        if (exposed := next((lacked[0] for lacked in lacked_lists if len(lacked) == 1), None)) is None:
+            break
+        selection = [item for item in selection if item != exposed]
+    return selection
 
 
 def _rank_contribution(item: Contribution) -> tuple[int, int, int, str, str]:

@@ -21,13 +21,14 @@ def _iterate_changes(old: ServiceState, new: ServiceState) -> Iterator[tuple[Aud
     for job in new.jobs:
         if job.job_id not in old_jobs:
             yield "submit", job.job_id, f"descriptor {job.descriptor_digest}"
-            for job_id in job.expired_job_ids:
-                version = old_jobs[job_id].latest_version
-                yield "expire", job_id, f"at version {version}, by the submission of {job.job_id}"
         elif action := _find_job_action(old_jobs[job.job_id], job):
             cause = job.divergence_reason or job.failure
             reason = f": {cause}" if cause else ""
             yield action, job.job_id, f"at version {job.latest_version}{reason}"
+    new_ids = {job.job_id for job in new.jobs}
+    for job in old.jobs:
+        if job.job_id not in new_ids:
+            yield "expire", job.job_id, f"at version {job.latest_version}, because of retained_job_count"
     for entry in new.revocations[len(old.revocations) :]:
         yield "revoke", entry, ""
     for node_id in sorted(set(old.draining_node_ids) ^ set(new.draining_node_ids)):

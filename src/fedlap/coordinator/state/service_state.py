@@ -158,13 +158,19 @@ def add_job(state: ServiceState, job: JobRecord, retained_job_count: int | None)
                 raise ConflictError(f"another job already has the id {job.job_id!r}")
             return state
     require_queue_slot(state, job.job_id)
-    expired_ids = () if retained_job_count is None else _list_expired_ids(state, retained_job_count)
-    retained_jobs = (old for old in state.jobs if old.job_id not in expired_ids)
-    return replace(state, jobs=(*retained_jobs, replace(job, expired_job_ids=expired_ids)))
+    job = replace(job, expired_job_ids=list_expired_ids(state, retained_job_count))
+    return replace(state, jobs=(*expire_jobs(state, retained_job_count).jobs, job))
 
 
-def _list_expired_ids(state: ServiceState, retained_job_count: int) -> tuple[str, ...]:
+def expire_jobs(state: ServiceState, retained_job_count: int | None) -> ServiceState:
+    expired_ids = set(list_expired_ids(state, retained_job_count))
+    return replace(state, jobs=tuple(job for job in state.jobs if job.job_id not in expired_ids))
+
+
+def list_expired_ids(state: ServiceState, retained_job_count: int | None) -> tuple[str, ...]:
     """Jobs expire in the order of their ends. Those that hold only their submitter's model go first."""
+    if retained_job_count is None:
+        return ()
     end_indexes = {job_id: index for index, job_id in enumerate(state.ended_job_ids)}
     ended_jobs = sorted(
         (job for job in state.jobs if job.has_ended),
