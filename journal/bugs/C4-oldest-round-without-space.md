@@ -7,7 +7,7 @@
 | Both open rounds shared the spool in order of arrival | The later round must leave room for 1.5 equal shares of the oldest cohort. If that is too little, all its uploads are dropped, and their clients send them again |
 | Below 22 blocks of disk, the limits of spool and cache exceeded it, and idle spool files were not counted | Both limits use the same minimum for the cache. No file is idle. ENOSPC empties the cache |
 | Free space was measured at the start | It is measured every second, and the aggregator's own files are added |
-| Nothing reported a full disk | An aggregator reports why it can store no further update. If all do below `min_updates`, the reason is `aggregators_full`. As an outage, it replaces no client and doubles no deadline |
+| Nothing reported a full disk | An aggregator reports why it can store no further update. If all do below `min_updates`, `job status` and `cluster status` say `aggregators_full`. As an outage, it replaces no client and doubles no deadline |
 
 Three more ways to the same stall were found by reading:
 

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from fedlap import failpoints
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
+from fedlap.coordinator.diagnosis import diagnose_cluster
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.node_messages import AggregatorStatus, RoundProgress
@@ -51,6 +52,11 @@ async def test_job_status_names_the_spools_that_hold_no_update(tmp_path):
         status = await wait_for_status(
             operator, "tiny", lambda status: status.reason_code == "aggregators_full"
         )
+        problems = diagnose_cluster(await operator.get_node_statuses()).problems
+    assert [item.node_id for item in problems if item.code == "aggregators_full"] == [
+        "aggregator-1",
+        "aggregator-2",
+    ]
     assert "aggregator-1: its spool holds 0 updates" in status.reason
     assert "the 100 bytes that spool_limit_bytes allows" in status.reason
 

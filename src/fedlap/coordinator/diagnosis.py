@@ -275,6 +275,13 @@ def _find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterat
                 f"{health.node_id} blocked a round and is evicted: {health.eviction_reason}.",
                 "Repair its network or its disk. It is readmitted once its links pass a probe.",
             )
+        elif health.storage_problem:
+            yield Problem(
+                "aggregators_full",
+                health.node_id,
+                f"The job waits, because {health.node_id} can store no update: {health.storage_problem}.",
+                "Free disk space or add an aggregator. Or raise spool_limit_bytes and restart it.",
+            )
         elif health.is_check_overdue:
             yield Problem(
                 "range_checks_overdue",
