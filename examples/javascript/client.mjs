@@ -236,11 +236,11 @@ export class Client extends EventEmitter {
     }
     job.budget?.chargeRound(assignment.round);
     const { masking } = descriptor;
-    const header = { stepCount, baseDigest: assignment.base_digest };
+    const header = { stepCount, baseDigest: assignment.base_digest, round: assignment.round };
     let payload;
     if (masking) {
       const timeShare = Math.max(Math.round((16 * stepCount) / maxStepCount), 1);
-      Object.assign(header, { stripeCount: masking.max_stripes, timeShare, round: assignment.round, trainLoss });
+      Object.assign(header, { stripeCount: masking.max_stripes, timeShare, trainLoss });
       payload = encodeMaskedUpdate(delta, header, job.chain, this.#privacy.credential);
     } else {
       header.bits = uploadBits === "auto" ? 4 : uploadBits;

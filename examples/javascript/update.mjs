@@ -7,7 +7,7 @@ const CHUNK_VALUES = 65536;
 const GROUP_VALUES = 128;
 
 /** Encode the Float32Array `delta`. `drawUniform` returns numbers in [0, 1). */
-export function encodeUpdate(delta, { bits, stepCount, weight, baseDigest }, drawUniform = Math.random) {
+export function encodeUpdate(delta, { bits, stepCount, weight, baseDigest, round }, drawUniform = Math.random) {
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
   header.writeUInt8(1, 4);
@@ -16,6 +16,7 @@ export function encodeUpdate(delta, { bits, stepCount, weight, baseDigest }, dra
   header.writeUInt32LE(stepCount, 12);
   header.writeBigInt64LE(BigInt(weight), 16);
   header.write(baseDigest, 24, "hex");
+  header.writeUInt32LE(round, 56);
   const chunks = splitValues(delta, CHUNK_VALUES).map((chunk) =>
     bits === 16 ? encodePlainChunk(chunk) : encodeQuantisedChunk(chunk, bits, drawUniform),
   );

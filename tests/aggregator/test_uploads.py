@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fedlap import failpoints
+from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_LENGTH_HEADER
@@ -156,6 +157,32 @@ async def test_forged_borrowed_and_missing_tickets_are_refused(leader, monkeypat
         with pytest.raises(ForbiddenError):
             await leader.send_upload("client", 1, payload, headers={TICKET_HEADER: text})
     assert (await leader.get_status(leader.urls[0])).spool_bytes == 0
+
+
+async def test_ticket_of_another_member_of_the_cohort_is_refused(leader):
+    await leader.assign_clients(["client", "other"], leader.urls[0])
+    payload, headers = leader.create_payload(1, 0), {TICKET_HEADER: leader.create_ticket(1)}
+    assert (await leader.send_upload("client", 1, payload, headers=headers)).status == "received"
+    for method in ("GET", "PUT"):
+        with pytest.raises(ForbiddenError, match="another client"):
+            await leader.send_upload("other", 1, payload, method=method, headers=headers)
+    assert [item.client_id for item in (await leader.freeze_round(1)).contributions] == ["client"]
+
+
+async def test_ticket_that_was_stored_by_release_0_3_0_is_accepted(leader):
+    await leader.assign_clients(["client"], leader.urls[0])
+    headers = {TICKET_HEADER: f"3/{leader.job.job_id}/1"}
+    reply = await leader.send_upload("client", 1, leader.create_payload(1, 0), headers=headers)
+    assert reply.status == "received"
+
+
+async def test_plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base(leader):
+    terms = UpdateTerms(round=1, base_digest=leader.get_base_digest(2))
+    encoder = leader.scheme.create_encoder(UpdateMetadata(terms=terms, width=4, step_count=1, weight=1), b"s")
+    payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 1e-4, np.float32)))
+    assert (await leader.send_upload("client", 1, payload)).status == "received"
+    reply = await leader.send_upload("client", 2, payload)
+    assert (reply.status, reply.reason) == ("invalid", "base")
 
 
 @pytest.mark.parametrize("offset", ["-1", "x", "9" * 30])

@@ -55,7 +55,7 @@ def test_update_vector(vector):
     payload = bytes.fromhex(vector["payload"])
     header = UpdateHeader(**{name: vector[name] for name in UpdateHeader.__dataclass_fields__})
     validator = UpdateValidator(
-        load_chain(0).descriptor, header.parameter_count, header.base_digest, len(payload)
+        load_chain(0).descriptor, header.parameter_count, header.base_digest, len(payload), header.round
     )
     validator.feed(payload)
     assert validator.finish() == header

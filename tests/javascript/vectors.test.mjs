@@ -172,7 +172,7 @@ for (const vector of updates) {
 for (const bits of [2, 4, 8]) {
   test(`${bits} bits: the encoder is unbiased in every chunk`, () => {
     const delta = Float32Array.from({ length: 65536 + 131 }, (_, index) => 1e-3 * Math.sin(index));
-    const header = { bits, stepCount: 1, weight: 1, baseDigest: "00".repeat(32) };
+    const header = { bits, stepCount: 1, weight: 1, baseDigest: "00".repeat(32), round: 1 };
     const drawCount = 8;
     const samples = Array.from({ length: drawCount }, (_, draw) =>
       decodeTerms(encodeUpdate(delta, header, () => (draw + 0.5) / drawCount)),

@@ -282,8 +282,8 @@ class ScriptedLeader:
         total_weight = sum(parse_header(payload).weight for payload in payloads)
         return compute_mean(sums, total_weight, get_fraction_bits(self.job))
 
-    def create_ticket(self, round_number: int) -> str:
-        return Ticket(self.job.job_id, round_number, "client").encode()
+    def create_ticket(self, round_number: int, client_id: str = "client") -> str:
+        return Ticket(self.job.job_id, round_number, client_id).encode()
 
     async def assign_clients(self, client_ids: Sequence[str], url: str) -> None:
         """Add clients to the cohort of every round that is open in the view of the aggregator at `url`."""
@@ -326,7 +326,7 @@ class ScriptedLeader:
             headers or {}
         )
         if TICKET_HEADER not in headers:
-            headers[TICKET_HEADER] = self.create_ticket(round_number)
+            headers[TICKET_HEADER] = self.create_ticket(round_number, client_id)
             await self.assign_clients([client_id], self.urls[aggregator_index])
         if body is None and method == "PUT":
             body = iterate_chunks(memoryview(payload)[offset:])

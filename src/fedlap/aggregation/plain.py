@@ -65,12 +65,13 @@ class PlainScheme:
             metadata.terms.base_digest,
             metadata.weight,
             metadata.step_count,
+            metadata.terms.round,
         )
         return _PlainEncoder(header, secret)
 
     def create_validator(self, terms: UpdateTerms, size_bytes: int) -> _PlainValidator:
         parameter_count = self._job.count_parameters(terms.round)
-        return _PlainValidator(self._job, parameter_count, terms.base_digest, size_bytes)
+        return _PlainValidator(self._job, parameter_count, terms.base_digest, size_bytes, terms.round)
 
     def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Sliceable], sign: int = 1) -> None:
         fold.fold_updates(sums, start, payloads, self._fraction_bits, sign)

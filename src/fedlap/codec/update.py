@@ -21,7 +21,7 @@ SUPPORTED_BITS = (2, 4, 8, 16)
 
 _MAGIC = b"FLUP"
 _FORMAT_VERSION = 1
-_HEADER = struct.Struct("<4sBB2sIIq32s8s")
+_HEADER = struct.Struct("<4sBB2sIIq32sI4s")
 HEADER_SIZE_BYTES = _HEADER.size
 
 InvalidUpdateReason = Literal[
@@ -45,6 +45,8 @@ class UpdateHeader:
     """Digest of the base version's manifest."""
     weight: int
     step_count: int
+    round: int = 0
+    """Distinguishes rounds 1 and 2, which may share a base. Clients before release 0.4.0 send 0."""
 
 
 def compute_chunk_size(parameter_count: int, bits: int) -> int:
@@ -70,6 +72,7 @@ def encode_header(header: UpdateHeader) -> bytes:
         header.step_count,
         header.weight,
         bytes.fromhex(header.base_digest),
+        header.round,
         b"",
     )
 
@@ -78,12 +81,11 @@ def parse_header(payload: Buffer) -> UpdateHeader:
     """Parse the first HEADER_SIZE_BYTES of `payload`."""
     if len(payload) < HEADER_SIZE_BYTES:
         raise InvalidUpdateError("size", f"update has {len(payload)} bytes, fewer than its header")
-    magic, version, bits, padding, parameter_count, step_count, weight, base, reserved = _HEADER.unpack(
-        bytes(payload[:HEADER_SIZE_BYTES])
-    )
+    fields = _HEADER.unpack(bytes(payload[:HEADER_SIZE_BYTES]))
+    magic, version, bits, padding, parameter_count, step_count, weight, base, round_number, reserved = fields
     if (magic, version) != (_MAGIC, _FORMAT_VERSION) or bits not in SUPPORTED_BITS or any(padding + reserved):
         raise InvalidUpdateError("format", f"header is not that of update format {_FORMAT_VERSION}")
-    return UpdateHeader(bits, parameter_count, base.hex(), weight, step_count)
+    return UpdateHeader(bits, parameter_count, base.hex(), weight, step_count, round_number)
 
 
 def _write_chunk(values: Floats, bits: int, seed: int, output: Bytes) -> None:
@@ -142,12 +144,20 @@ class UpdateValidator:
     The verdict does not depend on how the payload is split. After an error, every call raises it again.
     """
 
-    def __init__(self, job: JobDescriptor, parameter_count: int, base_digest: str, size_bytes: int) -> None:
+    def __init__(
+        self,
+        job: JobDescriptor,
+        parameter_count: int,
+        base_digest: str,
+        size_bytes: int,
+        round_number: int = 0,
+    ) -> None:
         if all(size_bytes != compute_update_size(parameter_count, bits) for bits in SUPPORTED_BITS):
             raise InvalidUpdateError("size", f"no update of {parameter_count} values has {size_bytes} bytes")
         self._job = job
         self._parameter_count = parameter_count
         self._base_digest = base_digest
+        self._round_number = round_number
         self._size_bytes = size_bytes
         self._header: UpdateHeader | None = None
         self._remaining_parameters = parameter_count
@@ -203,6 +213,8 @@ class UpdateValidator:
     def _check_header(self, header: UpdateHeader) -> UpdateHeader:
         if header.base_digest != self._base_digest:
             raise InvalidUpdateError("base", f"base is {header.base_digest}, expected {self._base_digest}")
+        if header.round not in (0, self._round_number):
+            raise InvalidUpdateError("base", f"round is {header.round}, expected {self._round_number}")
         expected_size = compute_update_size(self._parameter_count, header.bits)
         if (header.parameter_count, self._size_bytes) != (self._parameter_count, expected_size):
             raise InvalidUpdateError(

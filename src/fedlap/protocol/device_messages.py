@@ -192,12 +192,15 @@ class Ticket(Message, frozen=True):
 
     def encode(self) -> str:
         """Return Assignment.ticket, which is opaque to clients."""
-        return f"3/{self.job_id}/{self.round}"
+        return f"3/{self.job_id}/{self.round}/{self.client_id}"
 
     @classmethod
     def decode(cls, text: str, client_id: str) -> "Ticket":
-        if (match := re.fullmatch(r"3/([\w.-]{1,64})/([1-9][0-9]{0,8})", text, re.ASCII)) is None:
+        """A ticket that a client stored before release 0.4.0 names no client."""
+        if (match := re.fullmatch(r"3/([\w.-]{1,64})/([1-9][0-9]{0,8})(?:/(.+))?", text, re.ASCII)) is None:
             raise ForbiddenError("the ticket is missing or was not issued by this service")
+        if match[3] not in (None, client_id):
+            raise ForbiddenError(f"the ticket was issued to another client than {client_id}")
         return cls(match[1], int(match[2]), client_id)
 
 
