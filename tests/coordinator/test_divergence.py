@@ -15,6 +15,7 @@ from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.feedback.losses import LossReportStore
 from fedlap.protocol.device_messages import LossReport
 from fedlap.protocol.log import Log
+from fedlap.protocol.losses import LossDetail
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.jobs import create_job, create_summary
 from tests.support.masking import MaskedJob
@@ -66,6 +67,13 @@ def test_the_scatter_of_a_small_cohort_pauses_no_job_and_hides_no_rise(level):
         generator = random.Random(seed)
         losses = [level * (3 if number >= 150 else 1) * generator.gauss(1, 0.2) for number in range(170)]
         assert 150 < find_first_pause(list_summaries(losses)) <= 160
+
+
+def test_skewed_small_losses_pause_no_job():
+    for seed in range(5):
+        generator = random.Random(seed)
+        losses = [0.05 * generator.lognormvariate(0, 0.8) for _ in range(200)]
+        assert not any(find_divergence(create_record(list_summaries(losses[:end]))) for end in range(30, 200))
 
 
 @pytest.mark.parametrize(
@@ -122,10 +130,16 @@ def test_the_default_noise_pauses_no_healthy_job(name, cohort_size):
 
 
 @pytest.mark.parametrize("cohort_size", [100, 2000])
-@pytest.mark.parametrize("name", ["From 2.5 to 10", "From 2.5 to 100", "60% are not finite"])
+@pytest.mark.parametrize("name", ["From 2.5 to 10", "From 2.5 to 300, widely spread", "60% are not finite"])
 def test_the_default_noise_hides_no_diverged_job(name, cohort_size):
     for seed in range(6):
         assert 0 < self_pause.find_pause_round(name, cohort_size, True, seed) - self_pause.CHANGE_ROUND < 30
+
+
+def test_first_held_out_losses_together_stand_for_a_noisy_version_0():
+    generator, detail = random.Random(0), LossDetail(error=0.8)
+    losses = [generator.gauss(2.5 if number < 12 else 4.5, 0.8) for number in range(50)]
+    assert find_first_pause(list_summaries(losses, "held_out_loss", held_out_detail=detail)) > 12
 
 
 def find_pause_with_one_faulty_client(job, faulty_words):

@@ -65,7 +65,8 @@ class _LossDecoder:
         bins = self._select_bins(all_bins[:-1]) if self._has_noise else all_bins[:-1]
         count, count_deviation = float(bins.sum()), self.bin_deviation * math.sqrt(np.count_nonzero(bins))
         has_diverged = diverged_count > max(count, _MIN_REPORT_COUNT, _MAX_OUTLIER_SHARE * update_count)
-        detail = LossDetail(diverged_count=diverged_count, has_diverged=has_diverged)
+        is_high = self._has_noise and self._is_majority_high(all_bins, update_count)
+        detail = LossDetail(diverged_count=diverged_count, has_diverged=has_diverged, is_high=is_high)
         if count < max(_MIN_REPORT_COUNT, _COUNT_DEVIATIONS * count_deviation):
             return MeasuredLoss(None, detail)
 
@@ -86,6 +87,10 @@ class _LossDecoder:
             max_shift=self._compute_shift(inliers, forged_weight),
         )
         return MeasuredLoss(mean, detail)
+
+    def _is_majority_high(self, bins: _Bins, update_count: int) -> bool:
+        min_weight = max(update_count / 2, self.bin_deviation * math.sqrt(bins[2:].size))
+        return bool(bins[:2].sum() < update_count / 2 and bins[2:].sum() > min_weight)
 
     def _compute_mean(self, bins: _Bins) -> float:
         return float(bins @ self.knots / bins.sum())

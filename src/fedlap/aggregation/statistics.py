@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.losses import HIGH_LOSS
 from fedlap.protocol.privacy import MaskingParameters
 
 PAIR_COUNT = (FIRST_VALUE_SUM - FIRST_STATISTICS_SUM) // 2
@@ -24,7 +25,7 @@ _DIGIT_UNIT = 2.0**-24
 _MAX_EXACT_LOSS = 2.0**20
 _EXACT_KNOTS = np.array([0, *(2.0**power for power in (-4, -2, 0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 17, 20))])
 # Every bin that is read adds its noise, so the first two span a language model's losses.
-_NOISY_KNOTS = np.array([0, *(6 * 2.0**power for power in range(BIN_COUNT - 2))])
+_NOISY_KNOTS = np.array([0, *(HIGH_LOSS * 2.0**power for power in range(BIN_COUNT - 2))])
 _EVALUATION_INTERVAL_STEPS = 100
 
 

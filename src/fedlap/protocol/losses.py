@@ -4,6 +4,9 @@ from typing import NamedTuple
 
 from fedlap.protocol.encoding import Message
 
+HIGH_LOSS = 6.0
+"""Under a guarantee, the losses up to here have the least noise."""
+
 
 class LossDetail(Message, frozen=True):
     """How far a loss can be trusted. The defaults describe an exact loss."""
@@ -18,6 +21,8 @@ class LossDetail(Message, frozen=True):
     """Clients whose loss was not finite, and is not in the mean."""
     has_diverged: bool = False
     """They outnumber the other clients that reported this loss."""
+    is_high: bool = False
+    """Most losses seem to exceed HIGH_LOSS, even if noise hides their mean. One round proves nothing."""
 
 
 class MeasuredLoss(NamedTuple):

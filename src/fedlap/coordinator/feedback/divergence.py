@@ -10,10 +10,13 @@ from fedlap.coordinator.feedback.loss_curve import (
 )
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
 from fedlap.coordinator.state.service_state import JobRecord
+from fedlap.protocol.losses import HIGH_LOSS
 from fedlap.protocol.operator_messages import RoundSummary
 
 # Held-out loss is measured on the same examples every time, so this share of the margin suffices.
 _HELD_OUT_MARGIN_SHARE = 0.5
+_POOLED_COUNT = 10
+_MIN_HIGH_ROUNDS, _HIGH_WINDOW_ROUNDS = 7, 10
 # Release 0.3.0 recorded this training loss for a round in which all clients diverged.
 _FORMER_DIVERGED_LOSS = 1000.0
 
@@ -49,8 +52,13 @@ def _find_diverged_majority(summaries: Sequence[RoundSummary], has_noise: bool) 
 
 def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary]) -> str | None:
     curve, factor = create_train_curve(summaries, job.loss_error), job.spec.divergence_factor
-    if (level := curve.find_best_level()) is None or (loss := curve.find_rise(level, factor - 1)) is None:
+    if (level := curve.find_best_level()) is None:
         return None
+    if (loss := curve.find_rise(level, factor - 1)) is None:
+        high_count = sum(item.train_detail.is_high for item in summaries[-_HIGH_WINDOW_ROUNDS:])
+        if high_count < _MIN_HIGH_ROUNDS or factor * level.loss > HIGH_LOSS:
+            return None
+        return f"the training loss rose from {level.loss:.3f} to above {HIGH_LOSS:g} for most clients"
     return (
         f"the training loss rose from {level.loss:.3f} to {loss:.3f}, and stayed above "
         f"divergence_factor = {factor} times its best level for {LATEST_COUNT} rounds"
@@ -78,7 +86,14 @@ def _find_held_out_rise(job: JobRecord, history: Sequence[RoundSummary]) -> str 
         return None
     level = max(map(curve.get_level, {0, *range(max(start - LATEST_COUNT, 0), start)}))
     share = _HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1)
-    if curve.select_values(slice(start, None)).find_rise(level, share) is None:
-        return None
-    first = f"{curve.losses[0]:.3f} at version {curve.versions[0]:.0f}"
-    return f"the held-out loss rose from {first} to {curve.losses[-1]:.3f}"
+    levels = {start: level}
+    if start == 1 and curve.errors[0] > share * level.loss / 4 and curve.size > _POOLED_COUNT:
+        # Version 0's loss is too noisy to show this margin, so the first ones together also stand for it.
+        levels[_POOLED_COUNT] = curve.select_values(slice(_POOLED_COUNT)).compute_mean_level()
+    for index, reference in levels.items():
+        if (loss := curve.select_values(slice(index, None)).find_rise(reference, share)) is not None:
+            if index != start:
+                return f"the held-out loss rose from {reference.loss:.3f} in its first values to {loss:.3f}"
+            first = f"{curve.losses[0]:.3f} at version {curve.versions[0]:.0f}"
+            return f"the held-out loss rose from {first} to {curve.losses[-1]:.3f}"
+    return None

@@ -22,9 +22,20 @@ _RISE_ERRORS = 4.0
 _SCATTER_WEIGHT = 0.75
 _MEDIAN_ERROR_FACTOR = 1.25
 _SCATTER_RADIUS = 40
-# Larger differences between successive values are themselves a symptom of divergence.
+_TAIL_DEVIATIONS = 2
+_LONG_LAG, _MIN_LAG_MULTIPLE = 4, 8
+# Among fewer values, differences above this share of the loss may be the divergence itself.
+_MIN_SCATTER_COUNT = 10
 _MAX_SCATTER_SHARE = 0.3
 _MEDIAN_ABSOLUTE_NORMAL = 0.6745
+
+
+def _estimate_deviation(values: NDArray[np.float64], lag: int) -> float:
+    """Medians of differences ignore a step. First ones ignore curvature better, and second ones a slope."""
+    first = values[lag:] - values[:-lag]
+    differences = (first / math.sqrt(2), (first[lag:] - first[:-lag]) / math.sqrt(6))
+    median = min(np.quantile(np.abs(item), 0.5, method="lower") for item in differences)
+    return float(median / _MEDIAN_ABSOLUTE_NORMAL)
 
 
 class Level(NamedTuple):
@@ -58,16 +69,24 @@ class LossCurve(NamedTuple):
         losses = self.losses[max(index - _SCATTER_RADIUS, 0) : index + _SCATTER_RADIUS]
         if losses.size < LATEST_COUNT:
             return 0.0
-        median = min(
-            np.quantile(np.abs(np.diff(losses, order)), 0.5, method="lower") / math.sqrt(variance)
-            for order, variance in ((1, 2), (2, 6))
-        )
-        return float(min(median / _MEDIAN_ABSOLUTE_NORMAL, _MAX_SCATTER_SHARE * abs(np.median(losses))))
+        scale = abs(float(np.median(losses)))
+        # Successive rounds share clients, so with enough values a longer lag shows more of the scatter.
+        lags = (1, _LONG_LAG) if losses.size >= _MIN_LAG_MULTIPLE * _LONG_LAG else (1,)
+        if losses.min() > 0:
+            # Losses are skewed upwards. This is the deviation of a Gaussian with the same upper tail.
+            log_deviation = min(max(_estimate_deviation(np.log(losses), lag) for lag in lags), 1.0)
+            scatter = scale * math.expm1(_TAIL_DEVIATIONS * log_deviation) / _TAIL_DEVIATIONS
+        else:
+            scatter = max(_estimate_deviation(losses, lag) for lag in lags)
+        return scatter if losses.size >= _MIN_SCATTER_COUNT else min(scatter, _MAX_SCATTER_SHARE * scale)
 
     def get_level(self, index: int) -> Level:
         scatter = self.estimate_scatter(index)
         error = max(float(self.errors[index]), _SCATTER_WEIGHT * scatter)
         return Level(float(self.losses[index]), error, scatter)
+
+    def compute_mean_level(self) -> Level:
+        return Level(float(self.losses.mean()), float(np.linalg.norm(self.errors)) / self.size)
 
     def find_best_level(self) -> Level | None:
         """Return an upper confidence bound of the lowest mean before the latest values."""
