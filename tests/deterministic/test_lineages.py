@@ -125,6 +125,27 @@ def test_disk_with_a_promise_and_no_record_counts_as_lost(damage):
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
 
 
+def test_job_pauses_while_most_key_holders_have_lost_their_records():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        volumes = await detach_volumes(cluster, "key-holder")
+        wiped, corrupt, intact = volumes
+        cluster.replace_disk(wiped)
+        for name in (state_files.RECORD_FILE_NAME, state_files.COMMITTED_FILE_NAME):
+            (cluster.get_data_directory(corrupt) / name).write_text("{")
+        for host in volumes:
+            host.start_process()
+        assert await list_conflict_ids(cluster) == [intact.name]
+        assert (await get_job(cluster)).reason_code == "key_lost"
+        await restart_hosts(cluster, {corrupt: volumes[corrupt]})
+        assert await list_conflict_ids(cluster) == []
+        await cluster.run_as_operator(cluster.operator.control_job(JOB_ID, "resume"))
+        await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, Settings(rounds=4, is_masked=True)).checker.violations
+
+
 def test_restore_with_a_slow_clock_does_not_let_a_newer_disk_continue_its_job():
     async def run_schedule(cluster):
         await cluster.start()

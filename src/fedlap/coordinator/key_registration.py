@@ -110,11 +110,20 @@ class RegistrationKeeper:
                 if isinstance(error, InvalidInputError) and self._key_holders.is_configured:
                     # Their policy has changed since the submission.
                     await self._store.update_job(job_id, partial(pause_for_failure, failure=self.error))
+                elif await self._have_key_holders_lost_data(timeout_seconds / 4):
+                    await self._store.update_job(job_id, pause_for_lost_key)
             else:
                 self.error = None
                 if released_round < version:
                     await self._store.update_job(job_id, pause_for_lost_key)
         self.error = None
+
+    async def _have_key_holders_lost_data(self, timeout_seconds: float) -> bool:
+        """A conflict with another lineage halts only one of them."""
+        reports = await self._key_holders.get_reports(timeout_seconds)
+        return any(
+            item.replica and item.replica.conflict_reason in ("minority", "lost_record") for item in reports
+        )
 
     def _get_running_job(self) -> JobRecord | None:
         job = self._store.state.get_current_job()
