@@ -1,5 +1,7 @@
 # A job that diverges in its first round
 
+The margins below are those of release 0.3.0. [D3](bugs/D3-self-pause-misses.md) has the current rule.
+
 **Problem.** The coordinator pauses a job when the training loss stays above 1.5 times its best level. The
 commonest cause of divergence, a learning rate that is far too large, leaves no low level to compare with,
 because the reported loss is the mean over a round's steps. SmolLM2 (initial loss 2.9), 2 clients, 8 steps:

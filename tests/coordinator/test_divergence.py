@@ -56,6 +56,12 @@ def test_divergence_needs_a_sustained_rise_by_the_factor(losses, factor, expecte
     assert find_first_pause(list_summaries(losses), divergence_factor=factor) == expected_round
 
 
+def test_a_late_loss_changes_the_verdict_on_a_finished_job():
+    for last_loss, is_diverged in [(None, False), (9.0, True)] * 3:
+        record = create_record(list_summaries([2.0] * 5 + [9.0, 9.0, last_loss]), phase="finished")
+        assert [find_divergence(record) is not None for _ in range(2)] == [is_diverged] * 2
+
+
 def test_a_slow_rise_is_compared_with_the_best_level_of_the_whole_job():
     losses = [2.0 + number / 300 for number in range(320)]
     assert 300 < find_first_pause(list_summaries(losses)) < 310

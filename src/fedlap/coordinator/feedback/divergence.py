@@ -1,5 +1,6 @@
 """Decides from a job's history whether it has diverged. No I/O. See journal/divergence.md."""
 
+import weakref
 from collections.abc import Sequence
 
 from fedlap.coordinator.feedback.loss_curve import (
@@ -20,9 +21,21 @@ _MIN_HIGH_ROUNDS, _HIGH_WINDOW_ROUNDS = 7, 10
 # Release 0.3.0 recorded this training loss for a round in which all clients diverged.
 _FORMER_DIVERGED_LOSS = 1000.0
 
+_final_reasons: dict[int, str | None] = {}
+"""By the id of a finished job's history. Every list of jobs asks for all of them, on the leader's loop."""
+
 
 def find_divergence(job: JobRecord) -> str | None:
     """Return the reason to pause. An operator who resumed it after a divergence has accepted those losses."""
+    if job.phase != "finished":
+        return _judge_history(job)
+    if (key := id(job.history)) not in _final_reasons:
+        _final_reasons[key] = _judge_history(job)
+        weakref.finalize(job.history, _final_reasons.pop, key)
+    return _final_reasons[key]
+
+
+def _judge_history(job: JobRecord) -> str | None:
     history = list(job.history)
     summaries = history[job.get_accepted_version() :]
     return (
