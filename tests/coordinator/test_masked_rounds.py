@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import failpoints
+from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.coordinator.commit.preparer import VersionPreparer
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
@@ -207,6 +208,24 @@ async def test_stricter_policy_pauses_a_running_job_until_it_is_relaxed(tmp_path
             await wait_for_status(
                 operator, "tiny", lambda item: item.latest_version > paused.latest_version + 2
             )
+
+
+async def test_uploads_of_a_job_that_the_key_holders_refuse_show_no_failed_link(tmp_path, monkeypatch):
+    delays, get_progress = [], OpenRound.get_progress
+
+    async def refuse_job(*arguments):
+        raise InvalidInputError("the policy forbids the job")
+
+    def record_delay(open_round, *arguments):
+        progress = get_progress(open_round, *arguments)
+        delays.extend([progress.check_delay_seconds] * bool(open_round.unchecked))
+        return progress
+
+    monkeypatch.setattr(KeyHolderClient, "check_updates", refuse_job)
+    monkeypatch.setattr(OpenRound, "get_progress", record_delay)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(2))
+        await wait_until(lambda: delays[-3:] == [0.0] * 3)
 
 
 async def test_concurrent_continuations_of_one_job_are_not_both_planned_with_its_remaining_budget(tmp_path):

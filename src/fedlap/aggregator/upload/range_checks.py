@@ -7,7 +7,7 @@ import logging
 
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import SpooledUpload
-from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.key_holder_messages import CheckRequest
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.retry import Backoff
@@ -38,8 +38,11 @@ async def _send_queries(open_round: OpenRound, key_holders: KeyHolderClient) -> 
             )
         except FedlapError as error:
             logger.warning("the range check of round %d failed: %s", open_round.number, error)
+            is_refusal = isinstance(error, InvalidInputError | NotFoundError)
+            open_round.is_job_refused = is_refusal and key_holders.is_configured
             await backoff.sleep()
             continue
+        open_round.is_job_refused = False
         backoff.reset()
         open_round.record_verdicts(zip(uploads, reply.results, strict=True))
 

@@ -61,6 +61,8 @@ class OpenRound:
         self.uploads: dict[str, SpooledUpload] = {}
         self.unchecked: dict[SpooledUpload, float] = {}
         """Complete masked uploads that await the key holders' verdict, with the time of their completion."""
+        self.is_job_refused = False
+        """The key holders answer that they do not serve the job, so no link delays `unchecked`."""
         self.contributions: dict[str, Contribution] = {}
         """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
         self.credential_tags: dict[str, str] = {}
@@ -106,7 +108,9 @@ class OpenRound:
             refusal_counts=dict(self.refusal_counts),
             sum_size_bytes=self.sum_count * self._scheme.sum_dtype.itemsize,
             selection_size=self.selection_size,
-            check_delay_seconds=now - next(iter(self.unchecked.values()), now),
+            check_delay_seconds=0.0
+            if self.is_job_refused
+            else now - next(iter(self.unchecked.values()), now),
         )
 
     def start_upload(
