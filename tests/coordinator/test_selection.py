@@ -73,3 +73,12 @@ def test_a_plain_selection_omits_the_only_update_that_an_aggregator_lacks():
     assert select_contributions(PLAIN_JOB, [create_reply(*held), create_reply(held[0], lone)]) == held
     assert len(select_contributions(PLAIN_JOB, [create_reply(*held), create_reply(lone, second)])) == 5
     assert len(select_contributions(MASKED_JOB, [create_reply(*held), create_reply(lone)])) == 4
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a round that needs the update commits, since it would otherwise never close"
+)
+def test_a_plain_round_of_exactly_min_updates_exposes_no_update():
+    replies = [create_reply(create_contribution(client_id)) for client_id in "ab"]
+    with pytest.raises(SelectionError):
+        select_contributions(PLAIN_JOB, replies)

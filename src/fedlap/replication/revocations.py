@@ -20,7 +20,7 @@ from fedlap.replication.terms import RETRY_AFTER_SECONDS
 from fedlap.runtime.config import PeerConfig
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.runtime.tasks import run_all, run_until_first_exit
 from fedlap.security.roles import USER_ROLES, Role
 from fedlap.security.tokens import Identity
 from fedlap.transport.server import create_response, read_message
@@ -30,6 +30,8 @@ PEER_REVOCATIONS_PATH = "/node/v1/revocations"  # POST RevocationQuery -> Revoca
 _MAX_AGE_SECONDS = 1.0
 """A request is admitted by a poll that began at most this long before it."""
 _PEER_TIMEOUT_SECONDS = 1.0
+_FIRST_TIMEOUT_SECONDS = 3.0
+"""A process that starts is busy, and has no connections yet."""
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 _LOAD_TIMEOUT_SECONDS = 2.0
 _RETRY_SECONDS = 1.0
@@ -173,25 +175,28 @@ class ReplicaRevocations:
     async def _poll_on_request(self) -> None:
         while True:
             await self._changed.wait_until(lambda: self._requested_at > self._polled_at)
-            start_time = time.monotonic()
-            if await self._poll_peers():
-                self._confirmed_at = start_time
+            await self._poll_peers()
+
+    async def _poll_peers(self) -> None:
+        """Any recovered majority has every committed revocation, so requests wait for no further reply."""
+        start_time, is_first = time.monotonic(), self._polled_at == float("-inf")
+        missing_count = (len(self._peers) + 1) // 2 + 1 - self._is_recovered()
+
+        def publish_result() -> None:
             self._polled_at = start_time
+            if missing_count <= 0:
+                self._confirmed_at = start_time
             self._changed.notify()
 
-    async def _poll_peers(self) -> bool:
-        """Return whether a recovered majority answered, one of which has every committed revocation."""
-        missing_count = (len(self._peers) + 1) // 2 + 1 - self._is_recovered()
-        tasks = [asyncio.create_task(self._query_peer(peer, _PEER_TIMEOUT_SECONDS)) for peer in self._peers]
-        try:
-            for task in asyncio.as_completed(tasks):
-                missing_count -= await task
-                if missing_count <= 0:
-                    break
-        finally:
-            for query in tasks:
-                query.cancel()
-        return missing_count <= 0
+        async def count_reply(peer: PeerConfig) -> None:
+            nonlocal missing_count
+            if await self._query_peer(peer, _FIRST_TIMEOUT_SECONDS if is_first else _PEER_TIMEOUT_SECONDS):
+                missing_count -= 1
+                if missing_count == 0:
+                    publish_result()
+
+        await run_all(*map(count_reply, self._peers))
+        publish_result()
 
     async def _query_peer(self, peer: PeerConfig, timeout_seconds: float, entry: str | None = None) -> bool:
         """Return whether the peer answered, and is recovered."""

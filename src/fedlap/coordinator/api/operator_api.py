@@ -29,7 +29,7 @@ from fedlap.transport.server import create_response, get_identity, read_message
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
-_ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5.0
+_ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 4.0
 
 
 class OperatorApi:
