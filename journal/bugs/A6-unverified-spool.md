@@ -28,7 +28,7 @@ finds write errors but no bit flips. The checksum is not cryptographic: whoever 
 `tests/coordinator/test_aggregator_disks.py` with real clients. On 4d3e2e4 the seals returned sums of the damaged bytes.
 
 **Original scripts.** All four pass, and `damaged_spool_blocks_round --header`. `upload_fuzzer` found no wrong version among 124 masked and 118
-plain ones.
+plain ones. Nor did it among 129 and 142 while 97 and 94 random bits of spool files were flipped.
 
 **Cost.** `python benchmarks/spool.py --updates 8`, CPU ms per plain update of 52 MB. Medians of two runs each, on a busy machine (load 26 on 32 cores):
 
