@@ -1,0 +1,27 @@
+# C2: a submission had effects before its checks
+
+**Found by** model testers of privacy, stress, the core and the operator's tools. Refused submissions evicted the keys of queued jobs. A model that
+did not fit filled every disk. Retries got a false 409 or 404, or waited 30 minutes for a frozen leader.
+
+**Cause.** The key was registered and the blobs were stored first, and the id and the queue were checked last. Nothing checked the space.
+
+**Fix.**
+
+- The order is: repetition, queue, settings, policy, space; then the model's replication; then, under one lock and shielded from a disconnect,
+  the checks again, the key and the record. The client asks for the checks before it uploads (`/operator/v1/submission-checks`).
+- The space check asks every coordinator. Each `PUT` checks the leader's again, and `ENOSPC` is a final 409.
+- A descriptor has a nonce, so a key that is bound to another descriptor belongs to a dead attempt. The leader confirms its epoch, has that key deleted,
+  and takes a new one. Letting a registration replace the descriptor would have let a deposed leader unbind a committed job.
+- During a transfer the client polls that node's status, and moves on after 10 s of silence. Its 30 s of retries start again with each staged blob.
+- Each upload renews the pins of its subject's earlier blobs, so staging may last a day. A refusal cuts them to 120 s. Followers keep prefetched blobs for
+  120 s after the leader's last request.
+- `undrain` refuses an unknown name, and `drain` can be repeated after the aggregator has stopped.
+
+**The same mistake elsewhere:** [commands that applied twice](new-retried-commands.md).
+
+**Tests.** `tests/coordinator/test_submission.py`, and `prefetched_blobs_that_no_record_references_are_deleted` in `tests/replication/test_service.py`.
+On 4d3e2e4 they fail, except that of concurrent copies, and that of `find_space_shortage`, which is new.
+
+**Original scripts.** All five pass, also `--three`, and a copy of `repeated-submission-origin-expired` that sets `retained_job_count = 10`.
+
+**Cost.** A job is planned up to three times, and its model is hashed once more. The reserve covers the running job's next 16 patches at least, not all.
