@@ -59,7 +59,11 @@ def test_evictions_remove_every_failed_link_but_leave_one_aggregator_that_takes_
         counts = {node_id: generator.randrange(3) for node_id in "abcde"}
         remaining_ids = counts.keys() - choose_evictions(links, counts, draining_ids).keys()
         assert remaining_ids - draining_ids
-        assert len(remaining_ids - draining_ids) == 1 or not any(set(link) <= remaining_ids for link in links)
+        assert not any(set(link) <= remaining_ids for link in links)
+
+
+def test_a_draining_aggregator_is_evicted_if_the_other_end_of_its_link_is_the_last_one():
+    assert choose_evictions({("b", "a"): "error"}, {"a": 5, "b": 3}, {"a"}).keys() == {"a"}
 
 
 FAILED, SLOW, FAST = LinkResult(1.0, "timeout"), LinkResult(0.9), LinkResult(0.1)

@@ -214,7 +214,6 @@ def drain_aggregator(node_id: NodeId, profile: ProfileOption = DEFAULT_PROFILE_P
     from fedlap.operations import drain
 
     run_operator_call(profile, lambda client: drain.drain_aggregator(client, node_id, typer.echo))
-    typer.echo(f"{node_id} holds no updates and can be stopped.")
 
 
 @app.command("undrain")

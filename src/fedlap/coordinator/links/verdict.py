@@ -99,15 +99,20 @@ def choose_evictions(
 
     `update_counts` has every live aggregator. The last one that takes uploads is never evicted.
     """
-    links = {link: error for link, error in failed_links.items() if update_counts.keys() & link}
+    links = dict(failed_links)
     reasons: dict[str, str] = {}
-    while links:
-        link_counts = Counter(node_id for link in links for node_id in link if node_id in update_counts)
+    while True:
+        remaining_ids = update_counts.keys() - reasons.keys()
+        accepting_ids = remaining_ids.difference(draining_ids)
+        candidate_ids = {node_id for node_id in remaining_ids if accepting_ids - {node_id}}
+        link_counts = Counter(node_id for link in links for node_id in link if node_id in candidate_ids)
+        if not link_counts:
+            return reasons
         # A link to a node that cannot be evicted leaves no choice. Ties go against the node whose own
         # requests fail, and then against the one whose clients have the fewest updates to send again.
         *_, node_id = max(
             (
-                any(update_counts.keys() & link == {node_id} for link in links),
+                any(candidate_ids.intersection(link) == {node_id} for link in links),
                 link_count,
                 sum(source == node_id for source, _ in links),
                 node_id in draining_ids,
@@ -117,8 +122,6 @@ def choose_evictions(
             for node_id, link_count in link_counts.items()
         )
         own_links = {link: links.pop(link) for link in sorted(links) if node_id in link}
-        if update_counts.keys() - {*reasons, *draining_ids, node_id}:
-            (source, target), error = next(iter(own_links.items()))
-            remainder = f", and {len(own_links) - 1} more of its links fail" if len(own_links) > 1 else ""
-            reasons[node_id] = f"requests from {source} to {target} fail ({error}){remainder}"
-    return reasons
+        (source, target), error = next(iter(own_links.items()))
+        remainder = f", and {len(own_links) - 1} more of its links fail" if len(own_links) > 1 else ""
+        reasons[node_id] = f"requests from {source} to {target} fail ({error}){remainder}"
