@@ -7,12 +7,9 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.dashboard.job_view import (
     MAX_CHART_POINTS,
-    apply_cluster_problems,
     create_job_view,
-    find_job_problem,
-    format_duration,
 )
-from fedlap.coordinator.diagnosis import Problem
+from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY
@@ -60,6 +57,7 @@ def create_job(periods, losses=None, paused_rounds=(), **spec_fields):
 
 def get_answers(job, seconds_since_commit=0.0):
     last_commit = job.history[-1].committed_unix_seconds if job.history else START_UNIX_SECONDS
+    job = replace(job, progress=JobProgress(seconds_since_commit, 23.0))
     return create_job_view(job, last_commit + seconds_since_commit).answers
 
 
@@ -162,26 +160,14 @@ def test_an_ended_job_awaits_no_answer():
     assert [answers[name].headline for name in ("quality", "transfers")] == ["Not measured"] * 2
 
 
-@pytest.mark.parametrize(
-    ("code", "privacy", "is_halted"),
-    [
-        ("key_holder_no_majority", "", True),
-        ("key_holder_no_majority", PLAIN_PRIVACY, False),
-        ("no_aggregator", PLAIN_PRIVACY, True),
-    ],
-)
-def test_a_halted_job_has_no_end_time(code, privacy, is_halted):
-    view = create_job_view(replace(create_job([6] * 10), privacy=privacy), START_UNIX_SECONDS + 60)
-    view = apply_cluster_problems(view, [Problem(code, None, "Halted.", "")])
-    assert (view.is_halted, view.answers["end"].unix_seconds is None) == (is_halted, is_halted)
+@pytest.mark.parametrize("periods", [[5, 5, 150, 5], [5, 150, 0.1, 5], [5, 5, 5, 5, 150], [5, 5, 15, 5]])
+def test_one_outage_changes_no_estimate_of_a_young_job(periods):
+    assert "at 5.0 s a round" in get_answers(create_job(periods))["end"].detail
 
 
-def test_an_overdue_job_and_a_pause_that_blocks_the_queue_are_problems():
-    job, now = create_job([6] * 10), START_UNIX_SECONDS + 60
-    paused_job = replace(job, phase="paused", reason_code="paused")
-    assert (find_job_problem(job, 2, now), find_job_problem(paused_job, 0, now)) == (None, None)
-    assert find_job_problem(job, 0, now + 60).code == "job_overdue"
-    assert find_job_problem(paused_job, 2, now).message == "Job job is paused, and blocks 2 queued jobs."
+def test_an_outage_alone_gives_no_estimate_but_slow_rounds_do():
+    assert get_answers(create_job([5, 150]))["end"].headline == "Not known yet"
+    assert "at 150.0 s a round" in get_answers(create_job([150] * 3))["end"].detail
 
 
 @pytest.mark.parametrize(

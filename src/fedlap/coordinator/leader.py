@@ -13,6 +13,7 @@ from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
 from fedlap.coordinator.links.monitor import LinkMonitor
+from fedlap.coordinator.progress import ProgressWatch
 from fedlap.coordinator.scheduling.round_machine import Reason
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
@@ -45,6 +46,7 @@ class Leader:
         self._monitor = LinkMonitor(node, leadership, self.pool)
         self._sealer = Sealer(node, store, blobs, self.pool, self._monitor)
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders)
+        self._progress = ProgressWatch(store)
         self.submission_lock = self._registrations.lock
 
     @property
@@ -64,6 +66,7 @@ class Leader:
             self._channels.run(),
             self.leases.run(),
             self._monitor.run(),
+            self._progress.run(),
             self._registrations.run(),
             self._run_jobs(on_ready),
         )
@@ -97,6 +100,9 @@ class Leader:
             latest_version=job.latest_version,
             manifest_digests=tuple(job.manifest_digests) if has_history else (),
             history=tuple(job.history) if has_history else (),
+            progress=self._progress.measure_progress(job, runner.scheduler if runner else None)
+            if job.phase == "running"
+            else None,
             open_rounds=tuple(
                 OpenRoundStatus(
                     round=item.number,

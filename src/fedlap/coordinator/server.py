@@ -5,6 +5,7 @@ import gc
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
@@ -134,11 +135,18 @@ class Coordinator:
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
         key_holders = await self._key_holders.probe_nodes() if self._terms.leader else ()
-        aggregators = self._terms.leader.pool.list_health() if self._terms.leader else ()
-        return create_response(
-            CoordinatorStatus(
-                replica=self._replication.get_status(),
-                aggregators=aggregators,
-                key_holders=key_holders,
-            )
+        status = CoordinatorStatus(
+            replica=self._replication.get_status(),
+            key_holders=key_holders,
+            grant_refusal=self._node.key_holders.grant_refusal,
         )
+        if (leader := self._terms.leader) is not None:
+            state = leader.store.state
+            job = state.get_current_job()
+            status = replace(
+                status,
+                aggregators=leader.pool.list_health(),
+                job=job and leader.describe_job(job, has_history=False),
+                queued_job_count=sum(job.phase == "queued" for job in state.jobs),
+            )
+        return create_response(status)

@@ -12,4 +12,5 @@ def format_report(report: ClusterReport) -> str:
         for row in list_node_rows(report)
     ]
     lines += [f"\nProblem: {problem.message}\n    Fix: {problem.fix}" for problem in report.problems]
-    return "\n".join(lines if report.problems else [*lines, "\nNo problems."])
+    lines += [f"\nNotice: {notice.message}\n    Fix: {notice.fix}" for notice in report.notices]
+    return "\n".join(lines if report.problems or report.notices else [*lines, "\nNo problems."])

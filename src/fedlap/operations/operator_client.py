@@ -19,7 +19,7 @@ from fedlap.protocol.accountability import (
     AuditLogPage,
     SignatureReply,
 )
-from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.protocol.errors import NotFoundError, TokenRefusedError, UnauthenticatedError, UnavailableError
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit
@@ -153,7 +153,10 @@ class OperatorClient:
             await asyncio.to_thread(writer.finish, digest)
 
     async def get_node_statuses(self) -> dict[str, api.CoordinatorStatus | UnavailableError]:
-        """Return, by URL, each coordinator's own status or the reason why it gave none."""
+        """Return, by URL, each coordinator's own status or the reason why it gave none.
+
+        Raise UnauthenticatedError if one refuses the token and none accepts it.
+        """
 
         async def get_status(url: str) -> api.CoordinatorStatus | UnavailableError:
             try:
@@ -165,8 +168,14 @@ class OperatorClient:
                 )
             except UnavailableError as error:
                 return error
+            except UnauthenticatedError as error:
+                return TokenRefusedError(str(error))
 
-        return dict(zip(self._urls, await asyncio.gather(*map(get_status, self._urls)), strict=True))
+        statuses = await asyncio.gather(*map(get_status, self._urls))
+        refusals = [status for status in statuses if isinstance(status, TokenRefusedError)]
+        if refusals and all(isinstance(status, UnavailableError) for status in statuses):
+            raise UnauthenticatedError(str(refusals[0]))
+        return dict(zip(self._urls, statuses, strict=True))
 
     async def _stage_blob(self, url: str, path: Path) -> bool:
         """Return False if the leader had the blob."""

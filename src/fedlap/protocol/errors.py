@@ -72,6 +72,10 @@ class UnavailableError(FedlapError):
         self.leader_url = leader_url
 
 
+class TokenRefusedError(UnavailableError):
+    """One replica gives no status because it refuses the token. Its clock or its keys may be the cause."""
+
+
 class ErrorReply(msgspec.Struct, frozen=True, omit_defaults=True):
     """Body of every response with status 400 or above."""
 

@@ -23,6 +23,8 @@ COMMAND_ID_PARAMETER = "command_id"
 
 JobPhase = Literal["queued", "running", "paused", "finished", "cancelled"]
 
+MAX_CLOCK_SKEW_SECONDS = 300.0
+"""Between replicas. Each judges the expiry of tokens by its own clock."""
 MAX_BLOB_SIZE_BYTES = 16 * 2**30
 MAX_SUBMISSION_SIZE_BYTES = 16 * 2**20
 # An upload slower than this counts as stalled.
@@ -111,6 +113,18 @@ class OpenRoundStatus(msgspec.Struct, frozen=True, kw_only=True):
     deadline_seconds: float | None
 
 
+class JobProgress(msgspec.Struct, frozen=True):
+    wait_seconds: float
+    """Since the job's start, latest commit or resumption."""
+    max_wait_seconds: float
+    lacks_clients: bool = False
+    """Fewer than min_updates clients are in contact."""
+
+    @property
+    def is_overdue(self) -> bool:
+        return self.wait_seconds > self.max_wait_seconds
+
+
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     spec: JobSpec
@@ -126,6 +140,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     latest_version: int
     manifest_digests: tuple[Digest, ...] = ()
     """Empty in a JobList, like `history`."""
+    progress: JobProgress | None = None
+    """Only while the job runs."""
     open_rounds: tuple[OpenRoundStatus, ...] = ()
     plan_reasons: tuple[str, ...] = ()
     """Why the period, the cohort and the invitations are what they are."""
@@ -171,7 +187,7 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     is_check_overdue: bool = False
     """A complete upload has awaited the key holders for more than a stall timeout."""
     storage_problem: str | None = None
-    """Why it can store no further update, while that halts the job."""
+    """Why it can store no further update."""
 
 
 class Resignation(msgspec.Struct, frozen=True):
@@ -184,6 +200,8 @@ class Resignation(msgspec.Struct, frozen=True):
         "no_aggregator_reachable",
         "no_key_holder_reachable",
         "handover_requested",
+        "grant_refused",
+        "clock_skewed",
     ]
     message: str
     age_seconds: float = 0.0
@@ -213,6 +231,12 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Replicas that halt this one's recovery: their data may be the latest, but belongs to no majority."""
     conflict_reason: ConflictReason | None = None
     lineage_id: str = ""
+    disk_error: str | None = None
+    """The error of the latest write, unless a later one succeeded."""
+    peer_lag_seconds: dict[str, float] = msgspec.field(default_factory=dict)
+    """Reported by the leader only: for how long each follower that is behind has lacked a commit."""
+    unix_seconds: float | None = None
+    """The replica's clock."""
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):
@@ -221,6 +245,8 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     replica: ReplicaStatus | None
     error: str | None
     """Why `replica` is None."""
+    is_token_refused: bool = False
+    """The replica runs, and `error` is its answer to the caller's token."""
 
 
 class CoordinatorStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -229,3 +255,8 @@ class CoordinatorStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Reported by the leader only."""
     key_holders: tuple[ReplicaReport, ...] = ()
     """Reported by the leader only."""
+    job: JobStatus | None = None
+    """Reported by the leader only: the current job, without its history."""
+    queued_job_count: int = 0
+    grant_refusal: str | None = None
+    """Why most key holders refuse this coordinator's grant."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
+from fedlap.replication.followers import FollowerWatch
 from fedlap.replication.messages import Accept, Heartbeat, Prefetch, Prepare, Record, ReplicaState, Request
 from fedlap.replication.quorum import Broadcaster, DeferralRule, Replies, open_broadcaster, try_request
 from fedlap.replication.replica import Replica
@@ -23,6 +24,8 @@ MIN_DISK_STALL_SECONDS = 2.0
 DISK_STALL_TIMEOUTS = 4
 MAX_UNREACHABLE_HEARTBEATS = 5
 """Intervals for which too few followers may be able to download from the leader."""
+MAX_SKEWED_HEARTBEATS = 15
+"""Intervals for which the leader's clock may be far from a majority's. All clocks may be stepping."""
 
 MIN_STAGGERED_BYTES = 32 * 2**20
 """Followers share the leader's link, so new blobs of this size go first to only as many as a commit needs."""
@@ -59,6 +62,7 @@ class Leadership:
         self.timeout_seconds = 0.0
         """Silence that followers should tolerate. A needless failover repeats a seal, which can be long."""
         self.resignation: Resignation | None = None
+        self.followers = FollowerWatch()
         self._replica = replica
         self._broadcaster = broadcaster
         self._observe_commit = observe_commit
@@ -261,6 +265,7 @@ class Leadership:
             if reply is not None and reply.is_recovered:
                 self._silent_counts[peer_id] = 0
                 self._heartbeat_replies[peer_id] = reply
+                self.followers.record_reply(peer_id, reply, (self.epoch, heartbeat.committed_index))
                 self._observe_promise(reply.promised_epoch)
                 self._confirmed_counts[peer_id] = sent_count
                 self._changes.notify()
@@ -268,21 +273,24 @@ class Leadership:
 
     async def _watch_progress(self) -> None:
         """Resign if this node cannot commit although the followers could form a majority without it."""
-        unreachable_count = 0
+        unreachable_count = skewed_count = 0
         while True:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             stall_limit_seconds = max(MIN_DISK_STALL_SECONDS, DISK_STALL_TIMEOUTS * self.timeout_seconds)
-            working_replies = [
-                reply
+            working_replies = {
+                peer_id: reply
                 for peer_id, reply in self._heartbeat_replies.items()
                 if peer_id not in self.list_unresponsive_peers()
                 and reply.disk_stall_seconds < stall_limit_seconds / 2
-            ]
+            }
             if len(working_replies) <= self._required_peer_count:
                 continue
             is_unreachable = (
-                sum(not reply.cannot_download for reply in working_replies) < self._required_peer_count
+                sum(not reply.cannot_download for reply in working_replies.values())
+                < self._required_peer_count
             )
+            is_skewed = self.followers.is_clock_outvoted(working_replies, self._required_peer_count + 1)
+            skewed_count = skewed_count + 1 if is_skewed else 0
             unreachable_count = unreachable_count + 1 if is_unreachable else 0
             if (stall_seconds := self._replica.disk_stall_seconds) > stall_limit_seconds:
                 await self.resign(
@@ -292,6 +300,8 @@ class Leadership:
                 await self.resign(
                     Resignation("unreachable_from_followers", "the followers could not download from it")
                 )
+            elif skewed_count > MAX_SKEWED_HEARTBEATS:
+                await self.resign(Resignation("clock_skewed", "its clock was far from those of a majority"))
 
     async def _watch_majority(self) -> None:
         while len(self._silent_counts) - len(self.list_unresponsive_peers()) >= self._required_peer_count:

@@ -132,6 +132,8 @@ class ReplicaState(Message, frozen=True):
     """With `record`, if that is lost: the latest record that the replica had known to be committed."""
     has_unreferenced_blob: bool = False
     """One of the Query's `blobs` is not live in the replica's record."""
+    unix_seconds: int | None = None
+    """The replica's clock. Only the choice of a leader depends on it."""
 
 
 class EtcdGeneration(Message, frozen=True):

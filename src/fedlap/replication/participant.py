@@ -87,6 +87,7 @@ class Participant:
     def get_status(self) -> ReplicaStatus:
         replica, leader_id = self.replica, self.get_leader_id()
         is_leader = leader_id == self._membership.own_id
+        leadership = self._leadership if is_leader else None
         return ReplicaStatus(
             node_id=self._membership.own_id,
             role="leader" if is_leader else "follower" if replica.is_recovered else "recovering",
@@ -96,14 +97,15 @@ class Participant:
             missing_blob_count=len(replica.missing_blobs),
             leader_id=leader_id,
             awaited_peer_ids=self._list_awaited_peers(),
-            silent_peer_ids=self._leadership.list_unresponsive_peers()
-            if is_leader and self._leadership
-            else (),
+            silent_peer_ids=leadership.list_unresponsive_peers() if leadership else (),
             disk_stall_seconds=round(replica.disk_stall_seconds, 1),
             resignation=self._get_recent_resignation(),
             restore_conflict_ids=replica.conflict.holder_ids if replica.conflict else (),
             conflict_reason=replica.conflict.reason if replica.conflict else None,
             lineage_id=replica.record.lineage.id,
+            disk_error=replica.write_error or replica.probe_error,
+            peer_lag_seconds=leadership.followers.measure_lags() if leadership else {},
+            unix_seconds=time.time(),
         )
 
     def _get_recent_resignation(self) -> Resignation | None:

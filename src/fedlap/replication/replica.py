@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Awaitable, Callable, Collection, Coroutine
-from contextlib import suppress
+import time
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
+from contextlib import contextmanager
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Disk, Membership, Network
@@ -47,6 +48,9 @@ class Replica:
         self.salvaged_record = EMPTY_RECORD
         """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
         self.disk_stall_seconds = 0.0
+        self.write_error: str | None = None
+        """Of a promise or a record, until a later record is stored."""
+        self.probe_error: str | None = None
         self.conflict: Conflict | None = None
         """Why recovery is halted."""
         self.start_id = secrets.token_hex(8)
@@ -131,6 +135,7 @@ class Replica:
             (committed if committed.lineage.id == lineage_id else EMPTY_RECORD).position,
             self.salvaged_record if includes_record else EMPTY_RECORD,
             any(digest not in self.live_blobs for digest in queried_blobs),
+            int(time.time()),
         )
 
     def _require_lineage(self, lineage_id: str) -> None:
@@ -152,8 +157,20 @@ class Replica:
 
     async def probe_disk(self) -> None:
         """Wait until all earlier disk operations, and one more write, have ended."""
-        with suppress(OSError):
+        try:
             await self.run_exclusively(self._disk.write_probe)
+        except OSError as error:
+            self.probe_error = error.strerror or str(error)
+        else:
+            self.probe_error = None
+
+    @contextmanager
+    def _note_write_error(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self.write_error = error.strerror or str(error)
+            raise
 
     def _observe_leader(self, epoch: int) -> None:
         if epoch >= max(self.promised_epoch, self.leader_epoch or 0):
@@ -182,7 +199,8 @@ class Replica:
                 await self._disk.write_promise(epoch)
                 self.promised_epoch = epoch
 
-        await self.run_exclusively(write_promise)
+        with self._note_write_error():
+            await self.run_exclusively(write_promise)
 
     async def store_record(self, record: Record, source_id: str, *, is_recovery: bool = False) -> None:
         """Make `record` durable after its blobs, unless it is superseded or fenced by then.
@@ -190,7 +208,12 @@ class Replica:
         Recovery is not fenced: it copies a record that is older than the promise which it copied. Only
         recovery changes the lineage.
         """
+        with self._note_write_error():
+            await self._store_record(record, source_id, is_recovery)
+        if is_recovery or self.record is record:
+            self.write_error = None
 
+    async def _store_record(self, record: Record, source_id: str, is_recovery: bool) -> None:
         def is_newer() -> bool:
             if record.lineage.id != self.record.lineage.id:
                 return is_recovery

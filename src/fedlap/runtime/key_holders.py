@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableError
+from fedlap.protocol.errors import FedlapError, InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, ReplicaReport
 from fedlap.protocol.privacy import EnvelopeKey
@@ -49,6 +49,10 @@ class KeyHolderClient:
         self._start_times: list[float] = []
         urls = profile.coordinator_urls if profile else ()
         self.urls = {f"key-holder-{number}": url for number, url in enumerate(urls, start=1)}
+        self.grant_refusal: str | None = None
+        """The error with which most key holders refused this node's token in the latest `get_reports`."""
+        self.refusal_count = 0
+        """Of calls and of `get_reports`. A refusal ends a call at once, so `get_wait_seconds` misses it."""
         self.sample_key = b""
         """The range check's secret, which all aggregators share."""
         if profile is not None:
@@ -85,10 +89,14 @@ class KeyHolderClient:
                     "GET", url + NODE_STATUS_PATH, None, CoordinatorStatus, timeout_seconds=timeout_seconds
                 )
             except FedlapError as error:
-                return ReplicaReport(node_id, url, None, str(error))
+                return ReplicaReport(node_id, url, None, str(error), isinstance(error, UnauthenticatedError))
             return ReplicaReport(node_id, url, status.replica, None)
 
-        return tuple(await asyncio.gather(*itertools.starmap(get_report, self.urls.items())))
+        reports = tuple(await asyncio.gather(*itertools.starmap(get_report, self.urls.items())))
+        refusals = [report.error for report in reports if report.is_token_refused]
+        self.grant_refusal = refusals[0] if 2 * len(refusals) > len(reports) else None
+        self.refusal_count += self.grant_refusal is not None
+        return reports
 
     async def find_leader_id(self, timeout_seconds: float) -> str | None:
         """Return the leader of the highest epoch that some key holder follows or leads."""
@@ -187,5 +195,8 @@ class KeyHolderClient:
                 lambda url: run_until_first_exit(send_request(url), raise_when_replaced(url)),
                 _RETRY_TIMEOUTS * timeout_seconds,
             )
+        except UnauthenticatedError:
+            self.refusal_count += 1
+            raise
         finally:
             self._start_times.remove(start_time)

@@ -233,5 +233,5 @@ class AggregatorPool:
             spool_bytes=aggregator.status.spool_bytes if aggregator else 0,
             eviction_reason=eviction.reason if eviction else None,
             is_check_overdue=node_id in self.list_unchecked_ids(),
-            storage_problem=self._list_storage_problems().get(node_id),
+            storage_problem=aggregator.status.storage_problem if aggregator else None,
         )

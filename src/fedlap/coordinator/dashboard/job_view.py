@@ -15,17 +15,21 @@ from fedlap.coordinator.dashboard.quality import (
     assess_quality,
     describe_loss_noise,
 )
-from fedlap.coordinator.diagnosis import Problem
+from fedlap.coordinator.diagnosis import ClusterReport
+from fedlap.coordinator.problems.problem import halts_job
+from fedlap.coordinator.progress import (
+    TimedRound,
+    compute_trimmed_mean,
+    format_duration,
+    list_periods,
+    list_usual_rounds,
+)
 from fedlap.protocol.operator_messages import JobPhase, JobStatus, RoundSummary
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY, UNRECORDED_KEYS_WARNING
 
 MAX_CHART_POINTS = 250
-_WINDOW_ROUNDS = 20
 _MIN_WINDOW_ROUNDS = 3
 _HIDDEN_TRANSFER_RATIO = 1.2
-# No end is estimated after this many periods without a commit, plus the time of a failover.
-_OVERDUE_PERIODS = 3
-_OVERDUE_MARGIN_SECONDS = 5.0
 
 Series = dict[str, list[tuple[int, float | None]]]
 """By label, (round, value) pairs. None is a gap."""
@@ -60,12 +64,7 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
-    periods = _list_periods(job.history)
-    timed_rounds = [
-        (period, summary.train_seconds)
-        for period, summary in zip(periods, job.history, strict=True)
-        if period is not None
-    ][-_WINDOW_ROUNDS:]
+    periods, timed_rounds = list_periods(job.history), list_usual_rounds(job.history)
     end = _estimate_end(job, [period for period, _ in timed_rounds], now_unix_seconds)
     quality, transfers = Answer(*assess_quality(job)), _assess_transfers(timed_rounds, job.spec.overlap)
     if job.phase in ("finished", "cancelled"):
@@ -102,55 +101,13 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
     )
 
 
-def apply_cluster_problems(view: JobView, problems: Sequence[Problem]) -> JobView:
+def apply_cluster_problems(view: JobView, report: ClusterReport) -> JobView:
     """Return `view`, marked as halted if a problem of the whole cluster stops its job."""
-    causes = [
-        problem.message
-        for problem in problems
-        if problem.node_id is None and (view.is_masked or not problem.code.startswith("key_holder"))
-    ]
-    if view.phase != "running" or not causes:
+    if view.phase != "running" or view.job_id != report.halted_job_id:
         return view
-    end = Answer("Unknown", causes[0], "warning")
+    cause = next(item for item in report.problems if halts_job(item, is_masked=view.is_masked))
+    end = Answer("Unknown", cause.message, "warning")
     return replace(view, is_halted=True, needs_attention=True, answers=view.answers | {"end": end})
-
-
-def find_job_problem(job: JobStatus, queued_count: int, now_unix_seconds: float) -> Problem | None:
-    """Return what the operator must do about the current job. A deliberate pause alone is no problem."""
-    name = f"Job {job.job_id}"
-    if job.phase == "paused" and (queued_count or job.reason_code != "paused"):
-        queue = f", and blocks {queued_count} queued job{'s' * (queued_count > 1)}" if queued_count else ""
-        cause = "" if job.reason_code == "paused" else f" ({job.reason_code.replace('_', ' ')})"
-        fix = f"Run `fedlap job cancel {job.job_id}` or `fedlap job resume {job.job_id}`."
-        return Problem("job_paused", None, f"{name} is paused{cause}{queue}.", fix)
-    periods = [period for period in _list_periods(job.history) if period is not None][-_WINDOW_ROUNDS:]
-    if job.phase == "running" and _estimate_end(job, periods, now_unix_seconds).level == "warning":
-        return Problem("job_overdue", None, f"{name} is overdue: {job.reason}.", "See docs/runbook.md.")
-    return None
-
-
-def format_duration(seconds: float) -> str:
-    minutes, remaining_seconds = divmod(round(max(seconds, 0)), 60)
-    hours, minutes = divmod(minutes, 60)
-    if hours:
-        return f"{hours // 24} d {hours % 24} h" if hours >= 48 else f"{hours} h {minutes} min"
-    return f"{minutes} min {remaining_seconds} s" if minutes else f"{remaining_seconds} s"
-
-
-def _list_periods(history: Sequence[RoundSummary]) -> list[float | None]:
-    """Return each round's time since the previous commit. The first round and a paused one have none."""
-    return [
-        summary.committed_unix_seconds - history[index - 1].committed_unix_seconds
-        if index and not summary.was_paused
-        else None
-        for index, summary in enumerate(history)
-    ]
-
-
-def _compute_trimmed_mean(values: Sequence[float]) -> float:
-    """Omit the highest and lowest tenth: an outage makes one long period, and often a short one after it."""
-    trimmed_count = (len(values) + 5) // 10
-    return fmean(sorted(values)[trimmed_count : len(values) - trimmed_count])
 
 
 def _describe_progress(job: JobStatus, now_unix_seconds: float) -> Answer:
@@ -171,12 +128,12 @@ def _estimate_end(job: JobStatus, periods: Sequence[float], now_unix_seconds: fl
     if job.phase != "running":
         level: Literal["neutral", "warning"] = "warning" if job.phase == "paused" else "neutral"
         return Answer(job.phase.capitalize(), last_commit_text, level, last_commit)
-    if last_commit is None or not periods:
-        return Answer(UNKNOWN_HEADLINE, "An estimate needs two consecutive rounds.")
-    period_seconds, waited_seconds = _compute_trimmed_mean(periods), now_unix_seconds - last_commit
-    if waited_seconds > _OVERDUE_PERIODS * period_seconds + _OVERDUE_MARGIN_SECONDS:
-        detail = f"No commit for {format_duration(waited_seconds)}. A round took {period_seconds:.1f} s."
-        return Answer("Unknown", detail, "warning")
+    if job.progress is not None and job.progress.is_overdue:
+        return Answer("Unknown", f"No commit for {format_duration(job.progress.wait_seconds)}.", "warning")
+    if not periods:
+        return Answer(UNKNOWN_HEADLINE, "An estimate needs two consecutive rounds without an outage.")
+    period_seconds = compute_trimmed_mean(periods)
+    waited_seconds = job.progress.wait_seconds if job.progress else 0.0
     remaining_rounds = job.spec.rounds - job.latest_version
     remaining_seconds = remaining_rounds * period_seconds - min(waited_seconds, period_seconds)
     return Answer(
@@ -186,11 +143,11 @@ def _estimate_end(job: JobStatus, periods: Sequence[float], now_unix_seconds: fl
     )
 
 
-def _assess_transfers(timed_rounds: Sequence[tuple[float, float | None]], is_overlapped: bool) -> Answer:
+def _assess_transfers(timed_rounds: Sequence[TimedRound], is_overlapped: bool) -> Answer:
     pairs = [(period, train_seconds) for period, train_seconds in timed_rounds if train_seconds]
     if len(pairs) < _MIN_WINDOW_ROUNDS:
         return Answer(UNKNOWN_HEADLINE, f"This needs the periods of {_MIN_WINDOW_ROUNDS} rounds.")
-    period_seconds, train_seconds = map(_compute_trimmed_mean, zip(*pairs, strict=True))
+    period_seconds, train_seconds = map(compute_trimmed_mean, zip(*pairs, strict=True))
     ratio = period_seconds / train_seconds
     ratio_text = f"{ratio:.2f}\N{MULTIPLICATION SIGN}"
     detail = f"A round takes {period_seconds:.1f} s, and its training {train_seconds:.1f} s."

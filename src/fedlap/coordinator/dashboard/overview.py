@@ -13,12 +13,11 @@ from fedlap.coordinator.dashboard.job_view import (
     JobView,
     apply_cluster_problems,
     create_job_view,
-    find_job_problem,
 )
 from fedlap.coordinator.diagnosis import NodeRow, Problem, diagnose_cluster, list_node_rows
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.encoding import MessageT, decode_message
-from fedlap.protocol.errors import FedlapError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import FedlapError, TokenRefusedError, UnauthenticatedError, UnavailableError
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, JobPhase
 from fedlap.runtime.node import NodeContext
 from fedlap.security.roles import USER_ROLES
@@ -51,8 +50,6 @@ class JobsOverview(msgspec.Struct, frozen=True):
     entries: list[JobEntry]
     selected: JobView | None
     """The requested job if it exists, or else the one that runs or ran last."""
-    problem: Problem | None
-    """Concerns the current job, whichever is selected."""
 
 
 class Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -61,6 +58,8 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     coordinator_urls: dict[str, str]
     leader_id: str | None
     problems: tuple[Problem, ...]
+    notices: tuple[Problem, ...]
+    halted_job_id: str | None
     nodes: list[NodeRow]
     jobs: JobsOverview | None
     """None unless a majority has just confirmed the leader's state."""
@@ -103,13 +102,15 @@ class OverviewApi:
                 request, self._urls[report.leader_id] + _JOBS_PATH, JobsOverview
             )
         if isinstance(jobs, JobsOverview) and jobs.selected is not None:
-            jobs = replace(jobs, selected=apply_cluster_problems(jobs.selected, report.problems))
+            jobs = replace(jobs, selected=apply_cluster_problems(jobs.selected, report))
         return create_response(
             Overview(
                 node_id=self._node.config.node_id,
                 coordinator_urls=self._urls,
                 leader_id=report.leader_id,
                 problems=report.problems,
+                notices=report.notices,
+                halted_job_id=report.halted_job_id,
                 nodes=list_node_rows(report),
                 jobs=jobs if isinstance(jobs, JobsOverview) else None,
             )
@@ -131,8 +132,7 @@ class OverviewApi:
         except UnavailableError as error:
             return error
         except UnauthenticatedError as error:
-            # During a key rotation, one coordinator may not trust the token yet.
-            return UnavailableError(f"it refuses the token: {error}")
+            return TokenRefusedError(str(error))
 
     async def _get_jobs(self, request: web.Request) -> web.Response:
         leader = self._require_leader()
@@ -140,13 +140,9 @@ class OverviewApi:
         state, job_id = leader.store.state, request.query.get("job")
         current_job, now = state.get_current_job(), get_time()
         job = next((job for job in state.jobs if job.job_id == job_id), current_job)
-        queued_count = sum(job.phase == "queued" for job in state.jobs)
         return create_response(
             JobsOverview(
                 [JobEntry(job.job_id, job.spec.name, job.phase) for job in state.jobs],
                 None if job is None else create_job_view(leader.describe_job(job), now),
-                None
-                if current_job is None
-                else find_job_problem(leader.describe_job(current_job), queued_count, now),
             )
         )

@@ -48,7 +48,7 @@ function describeCluster({ overview, isLive, hasLiveJobs, hasSourceFailed }) {
     return ["failed", "No coordinator answers this browser", paragraphs];
   }
   const leaderId = overview.leader_id;
-  const problems = [...overview.problems, overview.jobs?.problem].filter(Boolean);
+  const problems = [...overview.problems, ...overview.notices];
   const count = problems.length === 1 ? "1 problem" : `${problems.length || "No"} problems`;
   const title = leaderId && !hasLiveJobs ? `Waiting for the leader ${leaderId} to confirm its state` : count;
   const paragraphs = problems.map(({ message, fix }) =>
@@ -84,26 +84,26 @@ function renderCluster(connection) {
 }
 
 // Options are changed in place, so that the list is current while it has the focus or is open.
-function renderJobPicker(entries, selectedJobId, isLive) {
+function renderJobPicker(entries, selectedJobId, isLive, haltedJobId) {
   const picker = getElement("job-picker");
   picker.hidden = !entries.length;
-  renderOnChange("job-picker", [entries, selectedJobId, isLive], () => {
+  renderOnChange("job-picker", [entries, selectedJobId, isLive, haltedJobId], () => {
     picker.length = entries.length;
     entries.forEach(({ job_id: value, name, phase }, index) => {
-      const text = `${name ? `${name} · ` : ""}${value}${isLive ? ` (${phase})` : ""}`;
+      const text = `${name ? `${name} · ` : ""}${value}${isLive ? ` (${value === haltedJobId ? "halted" : phase})` : ""}`;
       Object.assign(picker.options[index], { value, text });
     });
     picker.value = selectedJobId;
   });
 }
 
-function listJobNotices({ jobs, jobId, answeredJobId, hasLiveJobs, jobsTime }, isShown) {
+function listJobNotices({ overview, jobs, jobId, answeredJobId, hasLiveJobs, jobsTime }, isShown) {
   if (!hasLiveJobs && !isShown) return ["No job data is available until a leader answers."];
   if (!hasLiveJobs) return [`Not live. The job is shown as it was at ${formatTime(jobsTime)}.`];
   if (!jobs.entries.length) return ["No job has been submitted. Submit one with ", ...formatCode("`fedlap job submit`.")];
   if (!isShown) return [answeredJobId === jobId ? `No job has the id ${jobId}. It may have expired.` : "Loading…"];
   const current = jobs.entries.find((entry) => ["running", "paused"].includes(entry.phase) && entry.job_id !== jobId);
-  return current ? [`Another job is ${current.phase}: `, createJobLink(current.job_id, current.name || current.job_id)] : [];
+  return current ? [`Another job is ${current.job_id === overview.halted_job_id ? "halted" : current.phase}: `, createJobLink(current.job_id, current.name || current.job_id)] : [];
 }
 
 function renderJob(job, isLive) {
@@ -147,7 +147,7 @@ export function renderPage(connection) {
   const { jobs, jobId, hasLiveJobs } = connection;
   const isShown = Boolean(jobs?.selected) && jobs.selected.job_id === jobId;
   renderCluster(connection);
-  renderJobPicker(jobs?.entries ?? [], jobId, hasLiveJobs);
+  renderJobPicker(jobs?.entries ?? [], jobId, hasLiveJobs, connection.overview?.halted_job_id);
   const notices = connection.overview ? listJobNotices(connection, isShown) : [];
   getElement("job-notice").hidden = !notices.length;
   renderChildren("job-notice", [createElement("p", {}, ...notices)]);

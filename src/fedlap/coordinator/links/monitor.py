@@ -108,13 +108,16 @@ class LinkMonitor:
                 self._evict_aggregators(failed_links, members, min_timeouts, is_optional)
 
     async def _watch_key_holders(self) -> None:
-        pool = self._pool
+        pool, key_holders = self._pool, self._key_holders
+        refusal_count = key_holders.refusal_count
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             members, timeout_seconds = pool.live, pool.timeout_seconds
             wait_seconds = [item.check_delay_seconds for item in members.values()]
-            if max([self._key_holders.get_wait_seconds(), *wait_seconds]) > timeout_seconds / 2:
+            is_slow = max([key_holders.get_wait_seconds(), *wait_seconds]) > timeout_seconds / 2
+            if is_slow or key_holders.refusal_count != refusal_count:
                 await self._probe_key_holders(members, timeout_seconds)
+                refusal_count = key_holders.refusal_count
                 await asyncio.sleep(timeout_seconds)
 
     async def _watch_silence(self) -> None:
@@ -203,15 +206,18 @@ class LinkMonitor:
         if not probe.has_leader_failed():
             return probe
         if follower_id := await self._prober.find_better_follower(own_request):
-            is_key_holders = own_request.aggregator_urls is None
-            group = "key holders" if is_key_holders else "aggregators"
-            await self._leadership.resign(
-                Resignation(
-                    "no_key_holder_reachable" if is_key_holders else "no_aggregator_reachable",
-                    f"its links to all {group} were down or slow, unlike those of {follower_id}",
-                )
-            )
+            await self._leadership.resign(self._explain_resignation(own_request, follower_id))
         return Probe({}, own_request.timeout_seconds)
+
+    def _explain_resignation(self, own_request: ProbeRequest, follower_id: str) -> Resignation:
+        is_key_holders = own_request.aggregator_urls is None
+        if is_key_holders and self._key_holders.grant_refusal:
+            return Resignation("grant_refused", f"the key holders refused its grant, unlike {follower_id}'s")
+        group = "key holders" if is_key_holders else "aggregators"
+        return Resignation(
+            "no_key_holder_reachable" if is_key_holders else "no_aggregator_reachable",
+            f"its links to all {group} were down or slow, unlike those of {follower_id}",
+        )
 
     def _evict_aggregators(
         self,

@@ -1,9 +1,11 @@
 """The Disk of a real replica: its data directory."""
 
 import asyncio
+import errno
 import functools
 import logging
 import os
+import shutil
 import threading
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +25,7 @@ ResultT = TypeVar("ResultT")
 
 _MAX_SEPARATE_LOOKUPS = 4096
 _PROBE_FILE_NAME = "probe"
+_MIN_FREE_BYTES = 64 * 2**10
 _LOST_RECORD_FIXES = {
     "coordinator": "move its data directory away, and restore a backup",
     "key_holder": "never start a key holder from a copy of its data. Move its data directory away, start it "
@@ -80,6 +83,9 @@ class FileDisk:
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
+            # An idle replica writes no record that would reveal a full disk.
+            if shutil.disk_usage(self._directory).free < _MIN_FREE_BYTES:
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
         await self._run_blocking(write_and_sync)
 

@@ -1,0 +1,1 @@
+"""What is wrong with the replicas, the aggregators or the job, and its fix. No I/O."""

@@ -1,0 +1,50 @@
+"""The problems of the aggregators, as the leader sees them."""
+
+from collections.abc import Iterator, Sequence
+
+from fedlap.coordinator.problems.problem import Problem
+from fedlap.protocol.operator_messages import AggregatorHealth
+
+
+def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterator[Problem]:
+    has_accepting = any(health.is_live and not health.is_draining for health in aggregators)
+    if not has_accepting:
+        yield Problem(
+            "no_aggregator",
+            None,
+            "No aggregator takes uploads, so no round can close.",
+            "Start one, or run `fedlap cluster undrain NODE_ID`. If the leader's address has changed, "
+            "restart the aggregators with their new directories.",
+        )
+    for health in aggregators:
+        if health.eviction_reason and not health.is_draining:
+            yield Problem(
+                "aggregator_evicted",
+                health.node_id,
+                f"{health.node_id} blocked a round and is evicted: {health.eviction_reason}.",
+                "Repair its network or its disk, or deploy its current directory if its token is refused. "
+                "It is readmitted once its links pass a probe.",
+            )
+        elif health.storage_problem and not health.is_draining:
+            yield Problem(
+                "aggregators_full",
+                health.node_id,
+                f"{health.node_id} can store no update: {health.storage_problem}.",
+                "Free disk space or add an aggregator. Or raise spool_limit_bytes and restart it.",
+            )
+        elif health.is_check_overdue:
+            yield Problem(
+                "range_checks_overdue",
+                health.node_id,
+                f"The uploads at {health.node_id} await the key holders' range check, so none is counted.",
+                f"Check the key holders, and the routes and firewalls from {health.node_id} to them.",
+            )
+        elif not health.is_live and not health.is_draining:
+            yield Problem(
+                "aggregator_unreachable",
+                health.node_id,
+                f"{health.node_id} does not answer the leader."
+                + " Clients send its updates to the others." * has_accepting,
+                "Start it. If it runs, check its log and the link from the leader to it."
+                + f" Or retire it with `fedlap cluster drain {health.node_id}`." * has_accepting,
+            )

@@ -1,0 +1,52 @@
+"""The problem of a job that does not commit. It needs no known cause, so it covers every one."""
+
+from collections.abc import Sequence
+
+from fedlap.coordinator.problems.problem import Problem, halts_job
+from fedlap.coordinator.progress import format_duration
+from fedlap.protocol.operator_messages import JobStatus
+from fedlap.protocol.privacy import PLAIN_PRIVACY
+
+_OUTAGE_CODES = ("no_aggregator", "no_key_holder", "aggregators_full")
+_DEFAULT_FIX = "Check the logs of the leader and the aggregators; see docs/runbook.md#a-round-stays-open."
+_REFUSAL_FIX = (
+    "Clients are in contact, but do not deliver. Check their logs, and the aggregators' for refused uploads; "
+    "see docs/runbook.md#uploads-are-refused."
+)
+_FIXES = {
+    "waiting_for_clients": "Clients are in contact, but do not get ready. Check their logs and downloads.",
+    "below_min_updates": _REFUSAL_FIX,
+    "no_key_holder": "Check the key holders and the links to them. Cancel a job that their policy forbids.",
+}
+
+
+def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[Problem]) -> Problem | None:
+    """Return what the operator must do about the current job. A deliberate pause alone is no problem."""
+    name = f"Job {job.job_id}"
+    if job.phase == "paused" and (queued_count or job.reason_code != "paused"):
+        queue = f", and blocks {queued_count} queued job{'s' * (queued_count > 1)}" if queued_count else ""
+        cause = "" if job.reason_code == "paused" else f" ({job.reason_code.replace('_', ' ')})"
+        resumption = "" if job.reason_code == "key_lost" else f" or `fedlap job resume {job.job_id}`"
+        fix = f"See `fedlap job status {job.job_id}`. Run `fedlap job cancel {job.job_id}`{resumption}."
+        return Problem("job_paused", None, f"{name} is paused{cause}{queue}.", fix)
+    is_masked = job.privacy != PLAIN_PRIVACY
+    if job.progress is None or any(halts_job(item, is_masked=is_masked) for item in node_problems):
+        return None
+    if not job.progress.is_overdue and job.reason_code not in _OUTAGE_CODES:
+        return None
+    fix = _FIXES.get(job.reason_code, _DEFAULT_FIX)
+    if job.progress.lacks_clients:
+        fix = "Start more clients, and check that they reach the aggregators. See `fedlap job status`."
+    if node_problems:
+        fix = f"Resolve the other problems first. If the job still waits: {fix}"
+    if job.reason_code in _OUTAGE_CODES:
+        return Problem("job_blocked", None, f"{name} cannot commit: {job.reason}.", fix)
+    duration = format_duration(job.progress.wait_seconds)
+    return Problem(
+        "job_overdue", None, f"{name} is overdue, with no commit for {duration}: {job.reason}.", fix
+    )
+
+
+def is_caused_by_nodes(job: JobStatus) -> bool:
+    """Return False if the job awaits its owner or absent clients, which need not stop a restart."""
+    return job.reason_code == "failed" if job.progress is None else not job.progress.lacks_clients

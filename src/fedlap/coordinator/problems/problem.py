@@ -1,0 +1,17 @@
+"""One finding of `cluster status` and of the dashboard."""
+
+import msgspec
+
+
+class Problem(msgspec.Struct, frozen=True):
+    code: str
+    node_id: str | None
+    """None if it concerns the whole cluster or its job."""
+    message: str
+    fix: str
+
+
+def halts_job(problem: Problem, *, is_masked: bool) -> bool:
+    """Return whether `problem` rules out any commit. An overdue job may still commit by itself."""
+    is_relevant = is_masked or not problem.code.startswith("key_holder")
+    return problem.node_id is None and problem.code != "job_overdue" and is_relevant

@@ -1,0 +1,191 @@
+"""The problems of a group of replicas: the coordinators, or the key holders."""
+
+from collections.abc import Iterator, Sequence
+
+from fedlap.coordinator.problems.problem import Problem
+from fedlap.coordinator.problems.wording import Wording
+from fedlap.coordinator.progress import format_duration
+from fedlap.protocol.operator_messages import (
+    MAX_CLOCK_SKEW_SECONDS,
+    ConflictReason,
+    ReplicaReport,
+    ReplicaStatus,
+)
+
+_MIN_REPORTED_STALL_SECONDS = 2.0
+# A follower may be deferred for most of this while a majority copies a large commit.
+_MIN_REPORTED_LAG_SECONDS = 10.0
+GRANT_FIX = (
+    "Deploy that node's current directory and restart it. If the grant in it has expired or was revoked, "
+    "first run `fedlap cluster renew`, or `fedlap cluster add-key-holders --grant FILE` with a new grant."
+)
+_SPACE_FIX = "Free space on that node's disk, or enlarge it; see docs/runbook.md#a-disk-fills-up."
+_RESIGNATION_FIXES = {
+    "grant_refused": GRANT_FIX,
+    "clock_skewed": "Correct that node's clock, and restart it.",
+    "disk_stalled": "Check that node's disk and kernel log. Replace the node if the disk does not recover.",
+    "disk_failed": f"{_SPACE_FIX} For any other error, check its kernel log.",
+    "unreachable_from_followers": "Check that the other replicas can connect to its replication port.",
+    "no_aggregator_reachable": "Check the routes and firewalls between that node and the aggregators.",
+    "no_key_holder_reachable": "Check the routes and firewalls between that node and the key holders.",
+    "handover_requested": "Check the links from the coordinators and the aggregators to that node.",
+}
+
+
+def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) -> Iterator[Problem]:
+    replicas = [report.replica for report in reports if report.replica is not None]
+    missing_ids = [report.node_id for report in reports if report.replica is None]
+    # A replica that refuses the caller's token may be the leader.
+    if not any(item.is_token_refused for item in reports) and all(item.role != "leader" for item in replicas):
+        yield _explain_missing_leader(replicas, missing_ids, wording)
+    for report in reports:
+        node_id, replica = report.node_id, report.replica
+        if report.is_token_refused:
+            yield Problem(
+                "token_refused",
+                node_id,
+                f"{node_id} runs, but refuses a token that others accept: {report.error}.",
+                "Check its clock. Then deploy its current directory, and restart it.",
+            )
+            continue
+        if replica is None:
+            yield Problem(
+                wording.unreachable_code,
+                node_id,
+                f"{node_id} does not answer.",
+                f"Start it. If its machine or disk is lost, run `{wording.replace_command} {node_id}`. "
+                f"Stop no other {wording.noun} until it is back.",
+            )
+            continue
+        yield from _find_progress_problems(replica, replicas, wording)
+        if replica.restore_conflict_ids or replica.disk_error:
+            continue
+        if replica.role == "recovering" and replica.awaited_peer_ids:
+            awaited_ids = [peer_id for peer_id in replica.awaited_peer_ids if peer_id in missing_ids]
+            awaited = " and ".join(awaited_ids or replica.awaited_peer_ids)
+            yield Problem(
+                "recovery_waiting",
+                node_id,
+                f"{node_id} cannot tell whether its disk is current until it hears from {awaited}.",
+                f"Start or replace {awaited}."
+                if awaited_ids
+                else f"If this persists, check that {node_id} can reach {awaited}.",
+            )
+        elif replica.role == "recovering" or replica.missing_blob_count:
+            yield Problem(
+                "catching_up",
+                node_id,
+                f"{node_id} is catching up and lacks {replica.missing_blob_count} blobs.",
+                "Wait. If the count does not fall, check its log and its free disk space.",
+            )
+
+
+def _find_progress_problems(
+    replica: ReplicaStatus, replicas: Sequence[ReplicaStatus], wording: Wording
+) -> Iterator[Problem]:
+    """The problems of a replica that answers the operator, but cannot do its work."""
+    node_id = replica.node_id
+    if replica.disk_stall_seconds > _MIN_REPORTED_STALL_SECONDS:
+        message = f"A write to the disk of {node_id} has hung for {replica.disk_stall_seconds:.0f} s."
+        yield Problem("disk_stalled", node_id, message, _RESIGNATION_FIXES["disk_stalled"])
+    elif replica.disk_error:
+        message = f"{node_id} stores nothing, because it cannot write to its disk: {replica.disk_error}."
+        yield Problem("disk_failed", node_id, message, _RESIGNATION_FIXES["disk_failed"])
+    elif (cause := replica.resignation) is not None:
+        message = f"{node_id} gave up the leadership {cause.age_seconds:.0f} s ago, because {cause.message}."
+        yield Problem(cause.code, node_id, message, _RESIGNATION_FIXES[cause.code])
+    leader = max(replicas, key=lambda each: (each.role == "leader", each.promised_epoch))
+    if replica.role == "follower" and node_id in leader.silent_peer_ids:
+        yield Problem(
+            "replica_cut_off",
+            node_id,
+            f"{node_id} runs, but does not answer the leader {leader.node_id}, so it stores no commit.",
+            _RESIGNATION_FIXES["unreachable_from_followers"],
+        )
+    elif (seconds := leader.peer_lag_seconds.get(node_id, 0.0)) > _MIN_REPORTED_LAG_SECONDS and not (
+        replica.disk_error or replica.role == "recovering"
+    ):
+        yield Problem(
+            "replica_behind",
+            node_id,
+            f"{node_id} has not stored what {leader.node_id} committed {format_duration(seconds)} ago.",
+            "Wait if it is copying a new model. Otherwise check its log, its disk, and that it can download "
+            f"from the other {wording.noun}s' replication ports. Stop no other {wording.noun} meanwhile.",
+        )
+    if reasons := [each.conflict_reason for each in replicas if node_id in each.restore_conflict_ids]:
+        yield Problem("restore_conflict", node_id, *_explain_conflict(node_id, reasons[0], wording))
+
+
+def find_clock_problems(reports: Sequence[ReplicaReport]) -> Iterator[Problem]:
+    """Compare each replica's clock with the median one."""
+    clocks = sorted(
+        (item.replica.unix_seconds, item.node_id)
+        for item in reports
+        if item.replica and item.replica.unix_seconds
+    )
+    for unix_seconds, node_id in clocks:
+        median_seconds, median_id = clocks[(len(clocks) - 1) // 2]
+        if abs(offset := unix_seconds - median_seconds) > MAX_CLOCK_SKEW_SECONDS:
+            yield Problem(
+                "clock_skewed",
+                node_id,
+                f"The clock of {node_id} is {format_duration(abs(offset))} "
+                f"{'ahead of' if offset > 0 else 'behind'} that of {median_id}, so they disagree on which "
+                "tokens have expired.",
+                "Correct the clock that is wrong, and restart that node.",
+            )
+
+
+def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Wording) -> tuple[str, str]:
+    """Return the message and the fix."""
+    if reason == "other_lineage":
+        return (
+            f"{node_id} is halted and keeps its data: most {wording.noun}s hold another history, which lacks "
+            "that data. They may have started without their disks, or from a backup.",
+            f"To continue the history of {node_id}, restart the other {wording.noun}s on the data "
+            f"directories that belong to it; if those are lost, {wording.lost_majority_fix}. To continue "
+            f"that of the others, move the data directory of {node_id} away and restart it.",
+        )
+    if reason == "lost_record":
+        return (
+            f"{wording.halt_message}: the record of {node_id} is corrupt or missing, and no other "
+            f"{wording.noun} has one.",
+            f"Bring an intact disk back if you can. Otherwise {wording.lost_record_fix}.",
+        )
+    return (
+        f"{wording.halt_message}: {node_id} has data that most {wording.noun}s lack, and the lost disks may "
+        "have held later changes.",
+        f"Bring a lost disk back if you can. Otherwise {wording.lost_majority_fix}.",
+    )
+
+
+def _explain_missing_leader(
+    replicas: Sequence[ReplicaStatus], missing_ids: Sequence[str], wording: Wording
+) -> Problem:
+    recovered_count = sum(replica.role != "recovering" for replica in replicas)
+    majority = (len(replicas) + len(missing_ids)) // 2 + 1
+    failed_ids = [replica.node_id for replica in replicas if replica.disk_error]
+    if failed_ids and len(replicas) - len(failed_ids) < majority:
+        return Problem(
+            f"{wording.code_prefix}no_majority",
+            None,
+            f"{wording.halt_message}: too few {wording.noun}s can write to their disks.",
+            f"Repair the disk of {' and '.join(failed_ids)}, as described below.",
+        )
+    if recovered_count >= majority:
+        sources = f"the {wording.ports} and the logs" if majority > 1 else "the log"
+        return Problem(
+            f"{wording.code_prefix}no_leader",
+            None,
+            f"A majority of {wording.noun}s has recovered, but none leads.",
+            f"An election takes a few seconds. If this persists, check {sources}.",
+        )
+    has_conflict = any(replica.restore_conflict_ids for replica in replicas)
+    recovery_fix = "Resolve the conflict below." if has_conflict else "Wait for recovery to finish."
+    return Problem(
+        f"{wording.code_prefix}no_majority",
+        None,
+        f"{wording.halt_message}: a commit needs {majority} recovered {wording.noun}s, "
+        f"and {recovered_count} answered.",
+        f"Start or replace {' and '.join(missing_ids)}." if missing_ids else recovery_fix,
+    )

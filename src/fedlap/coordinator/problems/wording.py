@@ -1,0 +1,46 @@
+"""The words in which the problems of coordinators and of key holders differ."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Wording:
+    """How the problems of one group of replicas are named."""
+
+    noun: str
+    code_prefix: str
+    unreachable_code: str
+    replace_command: str
+    halt_message: str
+    ports: str
+    lost_majority_fix: str
+    lost_record_fix: str
+
+
+_KEY_HOLDER_RESET = (
+    "stop all key holders, move their data directories away, start them, repeat their revocations, cancel "
+    "the job, and submit another --from it"
+)
+WORDINGS = {
+    "coordinator": Wording(
+        "coordinator",
+        "",
+        "coordinator_unreachable",
+        "fedlap cluster replace",
+        "Jobs are halted",
+        "etcd ports",
+        "stop all coordinators, back this one up unless a backup is later, move every data directory away, "
+        "and restore that backup",
+        "stop all coordinators, move every data directory away, and restore the latest backup",
+    ),
+    "key-holder": Wording(
+        "key holder",
+        "key_holder_",
+        "key_holder_unreachable",
+        "fedlap key-holder replace",
+        "Masked jobs are halted",
+        "ports",
+        _KEY_HOLDER_RESET,
+        _KEY_HOLDER_RESET,
+    ),
+}

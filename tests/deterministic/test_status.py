@@ -1,0 +1,306 @@
+"""`cluster status` names whatever keeps a job or a replica from its work. One node speaks only for itself."""
+
+import asyncio
+import contextlib
+import dataclasses
+import time
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.operations.diagnosis import format_report
+from fedlap.operations.drain import drain_aggregator
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import get_node_directory
+from fedlap.protocol.errors import UnauthenticatedError
+from fedlap.runtime.config import load_node_config
+from fedlap.security.tokens import TokenVerifier
+from fedlap.transport.config import load_access_profile, write_access_profile
+from tests.deterministic import faults
+from tests.deterministic.cluster import Settings, run_simulation
+from tests.deterministic.hosts import get_current_process
+
+PLAIN = Settings(rounds=20, train_seconds=2.0)
+MASKED = Settings(is_masked=True, rounds=20, train_seconds=2.0)
+DAY_SECONDS = 86_400
+
+
+def check_schedule(run_schedule, settings=PLAIN):
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
+
+
+async def list_problems(cluster):
+    return [(problem.code, problem.node_id) for problem in (await cluster.diagnose()).problems]
+
+
+async def wait_for_commits(cluster, count=3):
+    await cluster.wait_for_version(cluster.checker.get_announced_version() + count, 60)
+
+
+async def restart_host(cluster, host):
+    await cluster.kill_host(host)
+    host.start_process()
+    await asyncio.sleep(5)
+
+
+def find_follower(cluster, role):
+    return next(host for host in cluster.list_hosts(role) if host is not cluster.find_leader(role))
+
+
+@contextlib.contextmanager
+def shift_clocks():
+    """Yield a dictionary of offsets in seconds by host name. Enter this before the nodes start."""
+    offsets, get_true_time = {}, time.time
+
+    def get_host_time():
+        process = get_current_process()
+        return get_true_time() + (offsets.get(process.host.name, 0) if process else 0)
+
+    with (
+        mock.patch("time.time", get_host_time),
+        mock.patch.object(TokenVerifier.__init__, "__defaults__", (get_host_time,)),
+    ):
+        yield offsets
+
+
+@pytest.mark.parametrize("role", ["coordinator", "key-holder"])
+def test_follower_whose_writes_fail_is_named_until_it_stores_again(role):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        follower = find_follower(cluster, role)
+        async with faults.fail_fsync(cluster, follower):
+            await wait_for_commits(cluster, 8)
+            assert await list_problems(cluster) == [("disk_failed", follower.name)]
+        await wait_for_commits(cluster)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule, MASKED)
+
+
+def test_idle_replicas_without_free_space_are_named():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        with mock.patch("shutil.disk_usage", lambda path: SimpleNamespace(total=2**40, used=2**40, free=0)):
+            await asyncio.sleep(2)
+            assert ("disk_failed", find_follower(cluster, "coordinator").name) in await list_problems(cluster)
+
+    check_schedule(run_schedule)
+
+
+def test_follower_that_cannot_download_is_named():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        follower = find_follower(cluster, "coordinator")
+        async with faults.cut(cluster, [follower], cluster.list_hosts("coordinator")):
+            await wait_for_commits(cluster, 8)
+            assert await list_problems(cluster) == [("replica_behind", follower.name)]
+        await wait_for_commits(cluster, 5)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule)
+
+
+def test_only_key_holder_that_cannot_store_its_promise_is_named():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        (host,) = cluster.list_hosts("key-holder")
+        with mock.patch("fedlap.replication.state_files.write_promise", side_effect=OSError(28, "No space")):
+            await restart_host(cluster, host)
+            assert await list_problems(cluster) == [
+                ("key_holder_no_majority", None),
+                ("disk_failed", host.name),
+            ]
+        await asyncio.sleep(5)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule)
+
+
+def test_job_that_stalls_for_an_unknown_cause_is_a_problem_also_after_a_failover():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        await cluster.wait_for_step("seal.started")
+        await asyncio.sleep(20)
+        assert await list_problems(cluster) == [("job_overdue", None)]
+        stop = asyncio.create_task(cluster.wait_for_step("seal.started"))
+        await restart_host(cluster, cluster.find_leader())
+        assert await list_problems(cluster) == [("job_overdue", None)]
+        (await stop)[1].set()
+        await wait_for_commits(cluster)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule)
+
+
+@pytest.mark.parametrize("version", [None, 1])
+def test_job_without_clients_is_overdue_but_does_not_stop_a_rolling_restart(version):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job()
+        if version:
+            await cluster.start_clients()
+            await cluster.wait_for_version(version)
+        for host in cluster.list_hosts("client"):
+            await cluster.kill_host(host)
+        await asyncio.sleep(40)
+        report = await cluster.diagnose()
+        assert "No problems" not in format_report(report)
+        assert ([notice.code for notice in report.notices], report.problems) == (["job_overdue"], ())
+
+    check_schedule(run_schedule)
+
+
+def test_a_pause_is_no_wait_for_this_leader_or_the_next():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(3)
+        async with faults.pause_job(cluster, None):
+            await asyncio.sleep(100)
+            assert "No problems" in format_report(await cluster.diagnose())
+            for host in cluster.list_hosts("client"):
+                await cluster.kill_host(host)
+            stop = asyncio.create_task(cluster.wait_for_step("seal.started"))
+        assert "No problems" in format_report(await cluster.diagnose())
+        await restart_host(cluster, cluster.find_leader())
+        assert 5 <= (await cluster.get_status()).progress.wait_seconds < 20
+        stop.cancel()
+
+    check_schedule(run_schedule)
+
+
+def test_coordinator_that_refuses_the_token_blocks_no_command():
+    async def run_schedule(cluster):
+        with shift_clocks() as offsets:
+            await cluster.start()
+            await cluster.wait_for_version(1)
+            offsets["coordinator-1"] = 400 * DAY_SECONDS
+            await restart_host(cluster, cluster.network.hosts["coordinator-1"])
+            await asyncio.sleep(10)
+            await cluster.run_as_operator(cluster.operator.http.close_connections())
+            cluster.operator = OperatorClient(cluster.operator_profile)
+            assert (await cluster.get_status()).phase == "running"
+            assert await list_problems(cluster) == [("token_refused", "coordinator-1")]
+
+            offsets["coordinator-2"] = offsets["coordinator-3"] = offsets["coordinator-1"]
+            for call in (cluster.get_status, cluster.diagnose):
+                with pytest.raises(UnauthenticatedError, match="has expired"):
+                    await call()
+
+    check_schedule(run_schedule)
+
+
+def test_key_holder_that_refuses_the_grant_halts_no_job():
+    async def run_schedule(cluster):
+        with shift_clocks() as offsets:
+            await cluster.start()
+            await cluster.wait_for_version(1)
+            offsets["key-holder-1"] = 900 * DAY_SECONDS
+            await restart_host(cluster, cluster.network.hosts["key-holder-1"])
+            await restart_host(cluster, cluster.find_leader())
+            await wait_for_commits(cluster)
+            assert await list_problems(cluster) == [("token_refused", "key-holder-1")]
+
+    check_schedule(run_schedule, MASKED)
+
+
+@pytest.mark.parametrize("role", ["coordinator", "key-holder"])
+def test_leader_whose_clock_is_far_from_the_majority_hands_over(role):
+    async def run_schedule(cluster):
+        with shift_clocks() as offsets:
+            await cluster.start()
+            await cluster.wait_for_version(1)
+            leader = cluster.find_leader(role)
+            offsets[leader.name] = (400 if role == "key-holder" else 2) * DAY_SECONDS
+            await asyncio.sleep(10)
+            await wait_for_commits(cluster)
+            assert cluster.find_leader(role) not in (None, leader)
+            assert await list_problems(cluster) == [("clock_skewed", leader.name)]
+
+    check_schedule(run_schedule, MASKED)
+
+
+def test_leader_whose_grant_is_refused_hands_over_and_is_named():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        host = find_follower(cluster, "coordinator")
+        path = load_node_config(get_node_directory(cluster.directory, host.name)).key_holder_profile_path
+        profile = load_access_profile(path)
+        write_access_profile(path, replace(profile, token=cluster.operator_profile.token[:-8] + "A" * 8))
+        await restart_host(cluster, host)
+        problems_as_follower = await list_problems(cluster)
+        while not any(f"{host.name:<14} leading epoch" in line for line in cluster.log_lines[-200:]):
+            await restart_host(cluster, cluster.find_leader())
+        await wait_for_commits(cluster)
+        assert problems_as_follower == await list_problems(cluster) == [("grant_refused", host.name)]
+
+        write_access_profile(path, profile)
+        await restart_host(cluster, host)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule, MASKED)
+
+
+async def start_drain(cluster):
+    """Hold a round before its seal, and drain an aggregator with its updates. Return the command's lines."""
+    await cluster.start()
+    await cluster.wait_for_version(1)
+    _, resumed = await cluster.wait_for_step("seal.started")
+    node_id = max((await cluster.diagnose()).aggregators, key=lambda item: item.held_update_count).node_id
+    lines = []
+    command = cluster.run_as_operator(drain_aggregator(cluster.operator, node_id, lines.append))
+    await asyncio.sleep(1)
+    assert lines
+    return SimpleNamespace(host=cluster.network.hosts[node_id], resumed=resumed, command=command, lines=lines)
+
+
+def test_drain_waits_through_a_failover_and_a_pause_of_its_aggregator():
+    async def run_schedule(cluster):
+        drain, list_jobs = await start_drain(cluster), cluster.operator.list_jobs
+        stop = asyncio.create_task(cluster.wait_for_step("seal.started"))
+
+        async def list_jobs_and_kill_leader():
+            cluster.operator.list_jobs, jobs = list_jobs, await list_jobs()
+            await cluster.kill_host(cluster.find_leader())
+            return jobs
+
+        cluster.operator.list_jobs = list_jobs_and_kill_leader
+        _, resumed = await stop
+        async with faults.pause(cluster, drain.host):
+            await asyncio.sleep(6)
+            assert not drain.command.done()
+        resumed.set()
+        await drain.command
+        assert drain.lines[-1] == f"{drain.host} holds no updates and can be stopped."
+
+    check_schedule(run_schedule)
+
+
+def test_drain_says_that_an_aggregator_is_unreachable_instead_of_empty():
+    async def run_schedule(cluster):
+        drain = await start_drain(cluster)
+        await cluster.kill_host(drain.host)
+        await drain.command
+        assert "does not answer the leader" in drain.lines[-1]
+
+    check_schedule(run_schedule)
+
+
+def test_cut_towards_a_draining_aggregator_blocks_no_round():
+    async def run_schedule(cluster):
+        drain = await start_drain(cluster)
+        async with faults.cut(cluster, cluster.list_hosts("aggregator"), [drain.host]):
+            drain.resumed.set()
+            await wait_for_commits(cluster)
+        await drain.command
+
+    check_schedule(
+        run_schedule, dataclasses.replace(MASKED, aggregator_count=2, client_count=10, clients_per_round=10)
+    )
