@@ -11,7 +11,7 @@ from fedlap.coordinator.dashboard.job_view import (
 )
 from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.operator_messages import JobStatus, RoundSummary
+from fedlap.protocol.operator_messages import JobProgress, JobStatus, RoundSummary
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY
 
 START_UNIX_SECONDS = 1000.0

@@ -236,8 +236,9 @@ def test_leader_whose_grant_is_refused_hands_over_and_is_named():
         write_access_profile(path, replace(profile, token=cluster.operator_profile.token[:-8] + "A" * 8))
         await restart_host(cluster, host)
         problems_as_follower = await list_problems(cluster)
-        while not any(f"{host.name:<14} leading epoch" in line for line in cluster.log_lines[-200:]):
-            await restart_host(cluster, cluster.find_leader())
+        # The follower with the lowest index campaigns first.
+        async with faults.kill(cluster, cluster.find_leader()):
+            assert await cluster.wait_until(lambda: cluster.find_leader() is host, 10)
         await wait_for_commits(cluster)
         assert problems_as_follower == await list_problems(cluster) == [("grant_refused", host.name)]
 
