@@ -19,11 +19,11 @@ starting, recovering or full coordinator; after a restore. A revoked aggregator 
 **Limits.** Status and metrics use the best list that a node can get, and answer 503 only without any: they are needed most when there is no majority. A restore loses
 revocations if no aggregator's disk survives, and applies them late if no aggregator runs. A follower that the leader cannot reach lags by about a second.
 
-**Tests.** `tests/coordinator/test_revocations.py`; all ten fail on 4d3e2e4. The lease hid the planted bug of
+**Tests.** `tests/coordinator/test_revocations.py`; all eleven fail on 4d3e2e4. The lease hid the planted bug of
 `clients_ignore_the_job_of_a_deposed_leader...`, because the deposed leader's aggregator no longer answers. That test now runs with long leases.
 
 **Original scripts.** All three pass, and the testers' two. One of those needed the node's real token id in place of `aggregator-1.0`.
 
 **Cost.** Without a leader, aggregators refuse uploads and downloads after two stall timeouts, at least 10 s; before, they served them without limit. Without a majority,
 coordinators serve no blob to aggregators. `token revoke` takes up to 41 s while an aggregator is silent. The first leader after a restore serves 2 to 10 s later.
-Each follower sends one small request per peer and second. Formats: the exchange's new fields, and `revocations.json` on aggregators.
+Each replica sends one small request per peer and second. Formats: the exchange's new fields, and `revocations.json` on aggregators.

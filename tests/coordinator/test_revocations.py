@@ -7,6 +7,8 @@ import signal
 import pytest
 
 from fedlap.operations.backup import create_backup, restore_backup
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, create_access_profile
 from fedlap.protocol.device_messages import CHECK_IN_PATH
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import REGISTER_PATH
@@ -24,9 +26,9 @@ def get_url(cluster, node_id):
     return load_node_config(cluster.get_node_directory(node_id)).url
 
 
-async def request_status(cluster, node_id, path, role, subject, method="GET"):
+async def request_status(cluster, node_id, path, role, subject, method="GET", directory=None):
     """Return the HTTP status. That of a failed connection is 503."""
-    async with create_http_client(cluster.directory, role, subject) as http:
+    async with create_http_client(directory or cluster.directory, role, subject) as http:
         try:
             async with http.request(method, get_url(cluster, node_id) + path) as response:
                 return response.status
@@ -38,8 +40,8 @@ async def request_download(cluster, subject):
     return await request_status(cluster, "aggregator-1", DOWNLOAD_PATH, "device", subject)
 
 
-async def is_serving(cluster, node_id):
-    return await request_status(cluster, node_id, "/healthz", "viewer", "any") == 200
+async def is_serving(cluster, node_id, directory=None):
+    return await request_status(cluster, node_id, "/healthz", "viewer", "any", directory=directory) == 200
 
 
 async def wait_for_admission(cluster):
@@ -184,3 +186,18 @@ async def test_the_reply_names_a_silent_aggregator(tmp_path):
             "POST", url, Revocation("subject:a"), dict, timeout_seconds=60
         )
         assert reply == {"awaited_node_ids": ["aggregator-1"]}
+
+
+async def test_a_key_holder_that_missed_a_revocation_admits_no_revoked_token(tmp_path):
+    directory = tmp_path / KEY_HOLDER_DIRECTORY_NAME
+    async with run_cluster(tmp_path, key_holder_count=3) as cluster:
+        cluster.kill_node("key-holder-1")
+        async with OperatorClient(create_access_profile(directory, "operator", "owner"), 120) as owner:
+            await owner.add_revocation("subject:former")
+        # Without this peer, the restarted key holder cannot recover, and so keeps its old record.
+        cluster.kill_node("key-holder-3")
+        cluster.start_node("key-holder-1")
+        await wait_until(lambda: is_serving(cluster, "key-holder-1", directory))
+        assert await request_status(
+            cluster, "key-holder-1", "/metrics", "viewer", "former", directory=directory
+        ) in (401, 503)

@@ -112,14 +112,12 @@ class ReplicaRevocations:
         if is_node and self._has_record() and self._polled_at > float("-inf"):
             return
         await self._wait_for_record()
-        if self._replication.get_status().role == "leader" and self._is_loaded:
-            self._peer_lists.clear()
-            return
+        # A leader polls too, because it may have been paused and deposed. It resigns if no majority answers.
         if self._polled_at < start_time:
             self._requested_at = max(self._requested_at, start_time)
             self._changed.notify()
             await self._changed.wait_until(lambda: self._polled_at >= start_time)
-        if is_confirmed_role and self._confirmed_at < start_time:
+        if is_confirmed_role and self._confirmed_at < start_time and not self._is_leader():
             raise self._create_error("no majority of recovered replicas answers")
         if not (is_node or self._has_record() or self._peer_lists or self._is_recovered()):
             raise self._create_error("it is recovering without a readable record, and no peer answers")
@@ -134,6 +132,9 @@ class ReplicaRevocations:
 
     def _is_recovered(self) -> bool:
         return self._is_loaded and self._replication.get_status().role != "recovering"
+
+    def _is_leader(self) -> bool:
+        return self._is_loaded and self._replication.get_status().role == "leader"
 
     def _add_entry(self, entry: str) -> None:
         if entry not in self._recorded:
@@ -211,8 +212,10 @@ class ReplicaRevocations:
             )
         except FedlapError:
             return False
-        # A peer that cannot recover may hold the record of another cluster.
-        if reply.entries is not None and (reply.is_recovered or not self._is_recovered()):
+        if entry is None and self._is_recovered() and not reply.is_recovered:
+            # A peer that cannot recover may hold the record of another cluster.
+            self._peer_lists.pop(peer.node_id, None)
+        elif reply.entries is not None:
             self._peer_lists[peer.node_id] = reply
         return reply.is_recovered
 
