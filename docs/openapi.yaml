@@ -167,6 +167,7 @@ components:
           - {type: 'null'}
           default: null
         is_available: {type: boolean, default: true}
+        has_examples: {type: boolean, default: true}
         refusal:
           anyOf:
           - {$ref: '#/components/schemas/JobRefusal'}
@@ -299,6 +300,11 @@ components:
           default: null
         stall_timeout_seconds: {type: number, default: 10.0}
         has_leader: {type: boolean, default: true}
+        refused_digest:
+          anyOf:
+          - {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+          - {type: 'null'}
+          default: null
       required: [is_invited]
     RecordPosition:
       description: The committed record that a reply describes. (epoch, sequence) orders the replies of one lineage.
@@ -444,7 +450,6 @@ components:
             type: array
             items: {type: number}
           default: []
-        nonce: {type: string}
         dithers:
           type: array
           items:

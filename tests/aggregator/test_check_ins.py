@@ -9,8 +9,17 @@ import pytest
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.protocol.announcements import AnnouncedRound, Announcement
-from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn, CheckInReply, JobRefusal, RecordPosition
-from fedlap.protocol.errors import FencedError, UnavailableError
+from fedlap.protocol.device_messages import (
+    BLOB_PATH,
+    CHECK_IN_PATH,
+    REVISION_PATH,
+    CheckIn,
+    CheckInReply,
+    JobRefusal,
+    RecordPosition,
+)
+from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import FencedError, NotFoundError, UnavailableError
 from fedlap.protocol.node_messages import ClusterView
 from tests.support.cluster import wait_until
 
@@ -144,3 +153,32 @@ async def test_one_client_cannot_hold_many_check_ins(leader):
     assert "open requests" in str(refused.exception())
     await exchange_reports(leader, latest_version=0)
     assert all(reply.is_invited for reply in await asyncio.gather(*held))
+
+
+async def test_invited_client_gets_the_final_version_after_the_next_job_has_started(leader, monkeypatch):
+    await leader.send_upload("member", 1, leader.create_payload(1, 0))
+    seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    await leader.commit_version(seal, await leader.reduce_mean(seal))
+    chain, leader.ended_job_ids = leader.chain, ("job-1",)
+    await leader.push_view()
+    await leader.start_job(job_id="job-2")
+    await exchange_reports(leader, job_id="job-2")
+    reply, manifest = await send_check_in(leader, "member", is_invited=True), chain.manifests[1]
+    assert (reply.is_invited, reply.job.job_id, reply.job.is_finished) == (False, "job-1", True)
+    assert reply.job.manifests == (chain.get_manifest_bytes(1).decode(),)
+    for fields in ({}, {"is_invited": True, "manifest_version": 2}):
+        assert (await send_check_in(leader, "member", **fields)).job.job_id == "job-2"
+
+    async def download_file(path):
+        async with leader.get_device("member").request("GET", leader.urls[0] + path) as response:
+            return compute_digest(await response.read())
+
+    digest = manifest.blocks[manifest.change.block]
+    assert await download_file(REVISION_PATH.format(digest=digest, source="raw")) == digest
+    assert await download_file(BLOB_PATH.format(digest=manifest.change.patch)) == manifest.change.patch
+    monkeypatch.setattr("fedlap.aggregator.state._ENDED_JOB_SECONDS", 0)
+    monkeypatch.setattr("fedlap.aggregator.download.service.VIEW_WAIT_SECONDS", 0.01)
+    assert (await send_check_in(leader, "member", is_invited=True)).job.job_id == "job-2"
+    with pytest.raises(NotFoundError):
+        await download_file(BLOB_PATH.format(digest=manifest.change.patch))

@@ -88,3 +88,26 @@ async def test_running_client_follows_its_enrolment_file(job: TinyJob, changes) 
 
 def test_every_exported_name_resolves() -> None:
     assert all(getattr(client, name) for name in client.__all__) and "run_client" in client.__all__
+
+
+async def test_earlier_lack_of_a_token_is_not_final(job: TinyJob, monkeypatch) -> None:
+    monkeypatch.setattr(access, "_RETRY_RANGE_SECONDS", (600.0, 600.0))
+    first, second = (job.create_devices(1)[0].profile for _ in range(2))
+    write_access_profile(path := job.directory / "profile.toml", first)
+    tokens = TokenSource(first.token, create_profile_reader(path, first))
+    with pytest.raises(UnauthenticatedError):
+        await tokens.replace_token(REFUSAL, time.monotonic())
+    write_access_profile(path, second)
+    await tokens.replace_token(REFUSAL, time.monotonic())
+    assert tokens.get_token("https://any") == second.token
+
+
+async def test_refused_credential_is_replaced_through_the_hook(job: TinyJob) -> None:
+    await job.submit_job(rounds=3, secure_aggregation=True)
+    device, peer = job.create_devices()
+    expired_profile = create_access_profile(job.cluster.directory, "device", device.client_id, -86_400)
+    profile = replace(device.profile, privacy=expired_profile.privacy)
+    options = {"stop_after_job": True, "refresh_token": lambda: device.profile}
+    async with run_devices(peer), asyncio.timeout(120):
+        await serve_client(profile, device.directory, TinyTrainer(), **options)
+    assert device.client_id in await job.get_contributions(1)

@@ -64,3 +64,11 @@ def test_missing_options_are_named() -> None:
     result = CliRunner().invoke(app, ["client"])
     assert result.exit_code == 2
     assert "--profile and --data are required" in result.output
+
+
+def test_seed_uses_a_directory_that_is_given_before_it(tmp_path, monkeypatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    create_checkpoint(tmp_path / "checkpoint", "llama")
+    result = CliRunner().invoke(app, ["client", "--directory", "store", "seed", "checkpoint"])
+    assert result.exit_code == 0, result.output
+    assert {path.name for path in tmp_path.iterdir()} == {"checkpoint", "store"}

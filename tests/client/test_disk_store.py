@@ -1,16 +1,27 @@
 """The store on disk: bad downloads, damaged files and the lock."""
 
+import errno
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from fedlap.client.compute.payload import MemoryPayload
-from fedlap.client.interfaces import Download, PendingUpdate
+from fedlap.client.interfaces import (
+    UNKNOWN_COST,
+    ClientRecord,
+    Download,
+    JobCharges,
+    PendingUpdate,
+    PrivacyLedger,
+    StoredJob,
+)
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.codec.patch import encode_patch
+from fedlap.protocol.device_messages import RecordPosition
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import ConflictError, IntegrityError
+from tests.client.machine import create_chain
 
 BITS = np.arange(3000, dtype=np.uint16)
 DOWNLOAD = Download(
@@ -59,3 +70,50 @@ async def test_damaged_job_record_keeps_the_blobs(tmp_path: Path) -> None:
 def test_second_client_cannot_use_the_directory(tmp_path: Path) -> None:
     with DiskStore(tmp_path), pytest.raises(ConflictError, match="another client"):
         DiskStore(tmp_path).__enter__()
+
+
+def iterate_bit_flips(path: Path):
+    data = path.read_bytes()
+    for index in range(8 * len(data)):
+        damaged = bytearray(data)
+        damaged[index // 8] ^= 1 << index % 8
+        path.write_bytes(damaged)
+        yield
+
+
+async def test_every_flipped_bit_of_the_record_spends_the_budget_and_drops_the_position(tmp_path, caplog):
+    caplog.set_level("CRITICAL")
+    ledger = PrivacyLedger(0.75, {"b" * 64: JobCharges("job", 0.25, ((1, 2),))})
+    with DiskStore(tmp_path) as store:
+        await store.save_record(ClientRecord(RecordPosition(1799, 4, "id"), ledger))
+        for _ in iterate_bit_flips(tmp_path / "record.json"):
+            assert await store.load_record() == ClientRecord(ledger=PrivacyLedger(UNKNOWN_COST))
+
+
+async def test_no_flipped_bit_changes_the_unfinished_download(tmp_path: Path) -> None:
+    with DiskStore(tmp_path) as store:
+        await (await store.open_download(DOWNLOAD)).write(b"start")
+    for _ in iterate_bit_flips(tmp_path / "download/download.json"):
+        with DiskStore(tmp_path) as store:
+            await store.load_job()
+            assert store.get_unfinished_download() in (DOWNLOAD, None)
+
+
+async def test_unreadable_files_count_as_damaged(tmp_path: Path, monkeypatch) -> None:
+    chain, payload = create_chain(0), MemoryPayload(b"update", compute_digest(b"update"))
+    with DiskStore(tmp_path) as store:
+        digest, _ = store.add_blob([BITS]), store.add_blob([chain.descriptor_bytes])
+        await store.save_job(StoredJob(chain, 0))
+        await store.save_record(ClientRecord())
+        await store.save_update(PendingUpdate("job", 1, 0, "t", payload))
+        await store.open_download(DOWNLOAD)
+
+    def fail_to_read(*arguments, **options):
+        raise OSError(errno.EIO, "Input/output error")
+
+    with DiskStore(tmp_path) as store, monkeypatch.context() as patch:
+        patch.setattr(Path, "open", fail_to_read)
+        assert await store.load_job() is None and await store.load_updates() == []
+        assert (await store.load_record()).ledger.spent_cost == UNKNOWN_COST
+        with pytest.raises(IntegrityError, match="unreadable"):
+            store.map_block(digest, BITS.size)

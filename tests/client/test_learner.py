@@ -15,6 +15,7 @@ from fedlap.client.interfaces import RoundPlan
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.floats import convert_to_float32, round_to_bits
+from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockDtype
 from tests.support.masking import MaskedJob
@@ -114,3 +115,38 @@ async def test_held_out_loss_is_that_of_the_version_and_the_provisional_block_st
         assert trainer.evaluate_held_out() == provisional_loss != expected_loss
         result = await learner.train_round(dataclasses.replace(plan, block=0))
         assert not await result.find_corrupt_blocks()
+
+
+async def test_numpy_scalars_of_a_trainer_become_python_numbers(tmp_path: Path) -> None:
+    class NumpyTrainer(TinyTrainer):
+        def load_model(self, *arguments):
+            return np.int64(super().load_model(*arguments))
+
+        def count_examples(self):
+            return np.int64(5)
+
+        def finish_round(self) -> RoundResult:
+            return RoundResult(super().finish_round().delta, np.int64(1), np.mean([1.0, 2.0]))
+
+    with DiskStore(tmp_path) as store, TrainerLearner(NumpyTrainer(), store) as learner:
+        model = create_tiny_model(store.blobs, 2, 1000)
+        job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), model.layout)
+        counts = await learner.load_model(job, model.block_digests), await learner.count_examples()
+        metadata = UpdateMetadata(terms=UpdateTerms(round=1, base_digest=""), width=4, step_count=0, weight=0)
+        plan = RoundPlan(1, 1, 0, "", 0, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
+        result = await learner.train_round(plan)
+    assert list(map(type, (*counts, result.weight, result.train_loss))) == [int, int, int, float]
+
+
+async def test_asset_that_changes_after_its_verification_fails_the_load(tmp_path: Path) -> None:
+    class LateTrainer(TinyTrainer):
+        def load_model(self, job, asset_directory, read_block):
+            example_count = super().load_model(job, asset_directory, read_block)
+            (asset_directory / job.layout.assets[0].file_name).write_bytes(b"damaged")
+            return example_count
+
+    with DiskStore(tmp_path) as store, TrainerLearner(LateTrainer(), store) as learner:
+        model = create_tiny_model(store.blobs, 2, 1000)
+        job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), model.layout)
+        with pytest.raises(IntegrityError, match="does not match its digest"):
+            await learner.load_model(job, model.block_digests)

@@ -317,3 +317,15 @@ def test_client_that_spent_its_budget_reports_no_refusal_of_a_completed_job() ->
     driver.wake()
     driver.announce(40, position=(1000, 0), is_finished=True)
     assert driver.list_actions(events.JobCompleted) and not driver.list_actions(events.JobRefused)
+
+
+def test_jobs_of_two_clusters_with_one_id_have_separate_budgets() -> None:
+    driver, round_counts = Driver(create_private_chain(), enrolment=ENROLMENT), []
+    for cluster_id, local_steps in (("first", 20), ("second", 19), ("first", 18)):
+        driver.chain, driver.history = create_private_chain(local_steps=local_steps), []
+        for version in range(40):
+            driver.start().announce(version, {version + 1: None}, position=(1, version, cluster_id))
+            if driver.list_running(ops.TrainRound):
+                driver.train_round()
+        round_counts.append(len(driver.list_started(ops.SaveUpdate)))
+    assert round_counts[0] == round_counts[1] > round_counts[2] == 0

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import secrets
+import time
 from collections.abc import Mapping
 from concurrent.futures import Executor
 
@@ -25,6 +26,8 @@ from fedlap.transport.tls.transfers import FileTransmission
 VIEW_WAIT_SECONDS = 2.0
 """The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
 
+# The limit releases clients whose downloads fail because the job has expired.
+_ENDED_JOB_SECONDS = 3600.0
 # Each concurrent request of a node that has just started costs the leader a TLS handshake.
 _MANIFEST_BATCH_SIZE = 4
 
@@ -38,6 +41,7 @@ class AggregatorState:
         self.catalog: JobCatalog | None = None
         self.previous_catalog: JobCatalog | None = None
         """Answers late uploads of the job before the current one."""
+        self._job_changed_at = 0.0
         self.rounds: dict[int, OpenRound] = {}
         self.fence = SealFence()
         self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes, self._renew_incarnation)
@@ -60,6 +64,14 @@ class AggregatorState:
     def get_round(self, job_id: str, round_number: int) -> OpenRound | None:
         open_round = self.rounds.get(round_number)
         return open_round if open_round is not None and open_round.job.job_id == job_id else None
+
+    def get_ended_catalog(self) -> JobCatalog | None:
+        """Return the previous job while its clients may install its final version, if that is known."""
+        catalog, is_recent = (
+            self.previous_catalog,
+            time.monotonic() < self._job_changed_at + _ENDED_JOB_SECONDS,
+        )
+        return catalog if catalog is not None and catalog.is_complete and is_recent else None
 
     def has_job_ended(self, job_id: str) -> bool:
         return job_id in self._ended_job_ids
@@ -92,7 +104,8 @@ class AggregatorState:
         if catalog is not None:
             catalog.is_complete = self.has_job_ended(catalog.job.job_id)
         if catalog is not self.catalog:
-            self.previous_catalog, self.catalog = self.catalog, catalog
+            self.previous_catalog, self.catalog = self.catalog or self.previous_catalog, catalog
+            self._job_changed_at = time.monotonic()
         self.view = view
         self.fence.observe_view(view.epoch, view.job.job_id if view.job else None, self.rounds)
         self.changed.notify()

@@ -27,6 +27,7 @@ def run_client(
 ) -> None:
     """Train on local chats whenever the service invites it."""
     if context.invoked_subcommand is not None:
+        context.default_map = {context.invoked_subcommand: {"directory": directory}}
         return
     if profile is None or data is None:
         raise typer.BadParameter("--profile and --data are required")

@@ -19,6 +19,8 @@ __all__ = ["AccessProfile", "TokenHook", "TokenSource", "create_profile_reader",
 TokenHook = Callable[[], str | AccessProfile]
 """Returns a new token, or a profile with a new token and enrolment. It runs on a thread and may block.
 
+It is called after a 401, and while the key holders refuse the credential, which only a profile replaces.
+
 It raises UnauthenticatedError if it has none, which ends a client that the service refuses. After any
 other error it is called again later.
 """
@@ -70,10 +72,14 @@ class TokenSource:
         self.client_id = read_unverified_claims(token).sub
         self.enrolment: Enrolment | None = None
         """That of the hook's last profile."""
+        self.is_credential_refused = False
+        """The last final answer to an upload was "envelope", and the hook has returned no other since."""
         self._token = token
         self._hook = hook
         self._backoff = Backoff(*_RETRY_RANGE_SECONDS)
-        self._refreshed_at = self._next_refresh_at = -float("inf")
+        self._credential_backoff = Backoff(*_RETRY_RANGE_SECONDS)
+        self._refreshed_at = self._called_at = -float("inf")
+        self._next_refresh_at = self._next_credential_call_at = -float("inf")
         self._refresh: asyncio.Future[str | AccessProfile] | None = None
         self._final_reason: str | None = None
         self._lock = asyncio.Lock()
@@ -82,9 +88,16 @@ class TokenSource:
         return self._token
 
     async def reload_enrolment(self) -> None:
+        """Read the profile's file again. Any other hook is called only while the credential is refused."""
         if isinstance(self._hook, _ProfileReader):
             enrolment = await asyncio.to_thread(self._hook.read_enrolment, self.client_id)
             self.enrolment = enrolment or self.enrolment
+        elif not self.is_credential_refused:
+            self._credential_backoff.reset()
+        elif self._hook is not None and self._next_credential_call_at <= time.monotonic():
+            self._next_credential_call_at = time.monotonic() + self._credential_backoff.compute_delay()
+            async with self._lock:
+                await self._call_hook(self._hook, "the key holders refused the credential")
 
     async def replace_token(self, error: UnauthenticatedError, sent_at: float) -> None:
         """Return once the token is newer than the one that a request sent at `sent_at`.
@@ -96,23 +109,28 @@ class TokenSource:
         async with self._lock:
             if sent_at - self._next_refresh_at > _RETRY_RANGE_SECONDS[1]:
                 self._backoff.reset()
-            if (
-                self._refresh is None
-                and self._refreshed_at < sent_at
-                and self._next_refresh_at <= time.monotonic()
-            ):
-                logger.info("asking for a new token: %s", error)
-                self._next_refresh_at = time.monotonic() + self._backoff.compute_delay()
-                self._refresh = asyncio.ensure_future(asyncio.to_thread(self._hook))
-            if self._refresh is not None:
-                # If this request is cancelled, the next one takes over the running call.
-                await asyncio.wait([self._refresh])
-                refresh, self._refresh = self._refresh, None
-                self._final_reason = self._adopt_result(refresh)
-        if self._refreshed_at < sent_at and self._final_reason:
+            # An earlier "no token" is neither final nor a reason to wait: the hook may have one by now.
+            is_due = (
+                self._called_at < sent_at if self._final_reason else self._next_refresh_at <= time.monotonic()
+            )
+            if self._refresh is not None or (self._refreshed_at < sent_at and is_due):
+                if self._refresh is None and not self._final_reason:
+                    self._next_refresh_at = time.monotonic() + self._backoff.compute_delay()
+                await self._call_hook(self._hook, str(error))
+        if self._refreshed_at < sent_at <= self._called_at and self._final_reason:
             raise UnauthenticatedError(f"{error}; {self._final_reason}")
         if self._refreshed_at < sent_at:
             raise UnavailableError(str(error))
+
+    async def _call_hook(self, hook: TokenHook, reason: str) -> None:
+        """If the caller is cancelled, the next one takes over the running call."""
+        if self._refresh is None:
+            logger.info("asking for a new token: %s", reason)
+            self._called_at = time.monotonic()
+            self._refresh = asyncio.ensure_future(asyncio.to_thread(hook))
+        await asyncio.wait([self._refresh])
+        refresh, self._refresh = self._refresh, None
+        self._final_reason = self._adopt_result(refresh)
 
     def _adopt_result(self, refresh: asyncio.Future[str | AccessProfile]) -> str | None:
         """Return the reason if the hook has no token for this client."""
@@ -129,5 +147,6 @@ class TokenSource:
             return f"the new token is for {client_id}, not for {self.client_id}"
         self._token, self._refreshed_at = token, time.monotonic()
         if isinstance(result, AccessProfile) and result.privacy is not None:
+            self.is_credential_refused &= self.enrolment in (None, result.privacy)
             self.enrolment = result.privacy
         return None

@@ -80,7 +80,9 @@ class Client:
         if self._machine is None or (self._exit.done() and not isinstance(event, ops.ShutdownRequested)):
             return
         store = self._store
-        snapshot = ops.Snapshot(time.monotonic(), store.get_blob_digests(), store.get_unfinished_download())
+        snapshot = ops.Snapshot(
+            time.monotonic(), store.get_blob_digests(), store.get_unfinished_download(), time.time()
+        )
         try:
             for action in self._machine.handle(event, snapshot):
                 self._run_action(action)

@@ -70,6 +70,10 @@ class Executor:
         if self._tokens is not None and self._tokens.enrolment is not None:
             self._feed_input(ops.EnrolmentLoaded(self._tokens.enrolment))
 
+    async def _reload_enrolment(self, tokens: TokenSource) -> None:
+        await tokens.reload_enrolment()
+        self._report_enrolment()
+
     async def _dispatch(self, operation: ops.Operation) -> object:
         reporters = (self._report_event, self._feed_input)
         match operation:
@@ -83,7 +87,12 @@ class Executor:
                 await attempt.run(self._download_tuner, self._upload_tuner.proven_count, *reporters)
                 await reach_step("install.block_verified", operation.download.version)
             case ops.SendUpdate():
-                return await UploadAttempt(operation, self._http, self._upload_tuner).run(*reporters)
+                reply = await UploadAttempt(operation, self._http, self._upload_tuner).run(*reporters)
+                if self._tokens is not None and reply.status != "partial":
+                    self._tokens.is_credential_refused = reply.reason == "envelope"
+                    if reply.reason == "envelope":
+                        await self._reload_enrolment(self._tokens)
+                return reply
             case ops.CloseConnections():
                 # The next invitation may find the client on another network.
                 self._download_tuner, self._upload_tuner = ConnectionTuner(), ConnectionTuner()
@@ -110,6 +119,8 @@ class Executor:
             case ops.SaveRecord():
                 await store.save_record(operation.record)
             case ops.OpenChain(descriptor_digest=digest):
+                if hasattr(self._learner, "unload_model"):
+                    await self._learner.unload_model()
                 if digest not in store.get_blob_digests() or not await store.verify_blob(digest):
                     return None
                 # The stored job becomes readable once its damaged descriptor has been downloaded again.
@@ -206,6 +217,5 @@ class Executor:
         self._report_event(CheckInAnswered(operation.url, reply))
         if self._tokens is not None:
             # The reply's job and assignments are judged by the current policy.
-            await self._tokens.reload_enrolment()
-            self._report_enrolment()
+            await self._reload_enrolment(self._tokens)
         return reply

@@ -94,6 +94,8 @@ class PendingUpdate:
     block: int
     ticket: str
     payload: UpdatePayload
+    credential_digest: str | None = None
+    """Of the credential in its envelope. None for a plain update, and one from before release 0.4.0."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -110,6 +112,8 @@ class JobCharges(Message, frozen=True):
     cost: float = 0.0
     rounds: RoundRanges = ()
     """The rounds for which it has created an update."""
+    cluster_id: str = ""
+    """The scope of `account`, which is a job id. If it is unknown, the cost counts in every cluster."""
 
 
 class PrivacyLedger(Message, frozen=True):
@@ -131,6 +135,8 @@ class ClientRecord(Message, frozen=True):
     """Blocks that must be downloaded in full before the next round."""
     has_foreign_job: bool = False
     """The stored job is from another cluster than `position`. Only its blobs are used."""
+    ending_digest: Digest | None = None
+    """The job whose end was announced, until its final version is installed."""
 
 
 class ModelStore(Protocol):
@@ -214,7 +220,8 @@ class TrainedRound(Protocol):
 class Learner(Protocol):
     """Asynchronous counterpart of Trainer. It reads blocks from the store. Calls do not overlap.
 
-    It may also have `async def count_examples(self) -> int | None`, see Trainer.
+    It may also have `async def count_examples(self) -> int | None` and `async def unload_model(self)`,
+    see Trainer.
     """
 
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:

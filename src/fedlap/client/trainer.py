@@ -41,6 +41,9 @@ class Trainer(Protocol):
 
     A trainer whose data can change may also have `count_examples(self) -> int`. While a client has no
     examples it calls that before each check-in, instead of loading the model again at growing intervals.
+
+    A trainer that keeps the arrays of `read_block` should have `unload_model(self)`, which drops them before
+    another job is downloaded. They map files, whose disk space is not freed until then.
     """
 
     def load_model(

@@ -77,6 +77,8 @@ class CheckIn(Message, frozen=True):
     """The same while pending_bytes is None. An invitation is kept only while one of them decreases."""
     is_available: bool = True
     """False gives up the invitation: the device is unplugged or has no examples."""
+    has_examples: bool = True
+    """False if is_available is False only for lack of examples in job_id. Another job may find some."""
     refusal: JobRefusal | None = None
     """Sent with is_available = False, in every check-in for as long as the cause lasts."""
     is_invited: bool = False
@@ -179,6 +181,8 @@ class CheckInReply(Message, frozen=True):
     """A transfer or an overdue check-in without progress for this long moves to another server."""
     has_leader: bool = True
     """False if the aggregator has lost contact with the leader. Its lineage may then be a former one."""
+    refused_digest: Digest | None = None
+    """The descriptor of the job that the request refuses, unless that job has ended."""
 
 
 class Ticket(Message, frozen=True):

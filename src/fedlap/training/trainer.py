@@ -1,6 +1,7 @@
 """The Trainer for Transformers language models and chat files."""
 
 import contextlib
+import gc
 import logging
 import math
 from collections.abc import Callable, Iterator
@@ -58,10 +59,7 @@ class TransformersTrainer:
     ) -> int:
         self._job = job
         self._block_dtype: torch.dtype = getattr(torch, job.layout.dtype)
-        # Free the previous job's model before the next one is allocated.
-        vars(self).pop("model", None)
-        self._round = None
-
+        self.unload_model()
         try:
             encoder = load_encoder(asset_directory, job.spec.max_length)
             self._build_model(asset_directory, read_block)
@@ -75,6 +73,12 @@ class TransformersTrainer:
         self.dataset = ClientDataset(self._chat_file, encoder)
         self.evaluate_held_out()  # The guard's first reference.
         return self.count_examples()
+
+    def unload_model(self) -> None:
+        """Free the model's memory, and the disk space of the files that it maps."""
+        self._round = None
+        if vars(self).pop("model", None) is not None:
+            gc.collect()  # Its modules have reference cycles.
 
     def _build_model(self, asset_directory: Path, read_block: Callable[[int], BlockBits]) -> None:
         job = self._job

@@ -31,10 +31,11 @@ class ReplyBuilder:
         return set(self.announcement.unassigned_ids).union(*self._cohort_indices.values())
 
     def normalise_check_in(self, check_in: CheckIn) -> CheckIn:
-        """Return a first contact in place of a check-in about another job, which a refusal is about too."""
+        """Return a first contact in place of a check-in about another job, whose obstacles are that job's."""
         if check_in.job_id == self.announcement.job_id:
             return check_in
-        return CheckIn(is_available=check_in.is_available or check_in.refusal is not None)
+        has_obstacle = check_in.refusal is not None or not check_in.has_examples
+        return CheckIn(is_available=check_in.is_available or has_obstacle)
 
     def has_round(self, job_id: str, round_number: int) -> bool:
         return job_id == self.announcement.job_id and round_number in self._cohort_indices
@@ -70,7 +71,9 @@ class ReplyBuilder:
             is_invited=True,
             position=announcement.position,
             state_tag=self.state_tag,
-            job=self._describe_job(chain, check_in),
+            job=_describe_job(
+                chain, check_in, announcement.latest_version, announcement.job_state == "ended"
+            ),
             assignments=assignments,
             aggregators=announcement.aggregators,
             download_urls=announcement.download_urls,
@@ -79,10 +82,17 @@ class ReplyBuilder:
             stall_timeout_seconds=announcement.stall_timeout_seconds,
         )
 
-    def create_uninvited_reply(self, check_in: CheckIn, retry_seconds: float) -> CheckInReply:
-        announcement, job = self.announcement, None
-        if check_in.is_invited and announcement.job_state == "ended" and self._chain is not None:
-            job = self._describe_job(self._chain, check_in)
+    def create_uninvited_reply(
+        self, check_in: CheckIn, retry_seconds: float, previous_chain: ManifestChain | None = None
+    ) -> CheckInReply:
+        """With `previous_chain`, the reply describes that ended job in place of the announced one."""
+        announcement, job, refused_digest = self.announcement, None, None
+        if previous_chain is not None:
+            job = _describe_job(previous_chain, check_in, previous_chain.latest_version, True)
+        elif self._chain is not None and announcement.job_state != "ended":
+            refused_digest = self._chain.descriptor_digest if check_in.refusal else None
+        elif self._chain is not None and check_in.is_invited:
+            job = _describe_job(self._chain, check_in, announcement.latest_version, True)
         return CheckInReply(
             is_invited=False,
             position=announcement.position,
@@ -90,19 +100,23 @@ class ReplyBuilder:
             job=job,
             aggregators=announcement.aggregators,
             download_urls=announcement.download_urls if job else (),
+            refused_digest=refused_digest,
             stall_timeout_seconds=announcement.stall_timeout_seconds,
         )
 
-    def _describe_job(self, chain: ManifestChain, check_in: CheckIn) -> JobAnnouncement:
-        version, first_version = self.announcement.latest_version, check_in.manifest_version + 1
-        stop_version = min(version + 1, first_version + MAX_MANIFESTS_PER_REPLY)
-        return JobAnnouncement(
-            job_id=chain.descriptor.job_id,
-            descriptor_digest=chain.descriptor_digest,
-            latest_version=version,
-            latest_digest=chain.digests[version],
-            is_finished=self.announcement.job_state == "ended",
-            manifests=tuple(
-                chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
-            ),
-        )
+
+def _describe_job(
+    chain: ManifestChain, check_in: CheckIn, version: int, is_finished: bool
+) -> JobAnnouncement:
+    first_version = check_in.manifest_version + 1
+    stop_version = min(version + 1, first_version + MAX_MANIFESTS_PER_REPLY)
+    return JobAnnouncement(
+        job_id=chain.descriptor.job_id,
+        descriptor_digest=chain.descriptor_digest,
+        latest_version=version,
+        latest_digest=chain.digests[version],
+        is_finished=is_finished,
+        manifests=tuple(
+            chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
+        ),
+    )

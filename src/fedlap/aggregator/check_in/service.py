@@ -1,6 +1,7 @@
 """The check-in endpoint, and the exchange of reports and announcements with the leader."""
 
 import asyncio
+import random
 import time
 
 from aiohttp import web
@@ -26,6 +27,7 @@ _DECISION_TIMEOUT_SECONDS = 0.75
 _LEADER_TIMEOUT_STALL_TIMEOUTS = 2
 _MIN_LEADER_TIMEOUT_SECONDS = 3.0
 _RETRY_AFTER_SECONDS = 0.25
+_PREVIOUS_JOB_RETRY_RANGE_SECONDS = (0.5, 2.0)
 # Bounds the time for which an announcement blocks the event loop, and with it the downloads.
 _RESUMPTIONS_PER_ITERATION = 256
 
@@ -80,6 +82,8 @@ class CheckInService:
         if self._replies is None:
             await self._announced.wait_for_change(_DECISION_TIMEOUT_SECONDS)
         replies = self._require_replies()
+        if reply := self._create_previous_job_reply(replies, request):
+            return reply
         check_in = replies.normalise_check_in(request)
         is_invited = client_id in self._invited_ids
         has_leader = self._has_leader(replies.announcement)
@@ -107,6 +111,8 @@ class CheckInService:
             )
 
         replies, now = self._require_replies(), time.monotonic()
+        if reply := self._create_previous_job_reply(replies, request):
+            return reply
         check_in = replies.normalise_check_in(request)
         if client_id in self._invited_ids:
             if not self._has_leader(replies.announcement):
@@ -139,6 +145,21 @@ class CheckInService:
             tuple(replace(report, age_seconds=round(now - time_, 3)) for report, time_ in reports.values()),
             sum(schedule.count_waiting_clients(rate, now) for schedule in self._schedules.values()),
         )
+
+    def _create_previous_job_reply(self, replies: ReplyBuilder, request: CheckIn) -> CheckInReply | None:
+        """A client that was invited to the previous job installs its final version before it is invited."""
+        catalog, announcement = self._state.get_ended_catalog(), replies.announcement
+        if (
+            catalog is None
+            or not request.is_invited
+            or request.job_id != catalog.job.job_id
+            or request.job_id == announcement.job_id
+            or request.manifest_version > catalog.chain.latest_version
+        ):
+            return None
+        retry_seconds = random.uniform(*_PREVIOUS_JOB_RETRY_RANGE_SECONDS)
+        reply = replies.create_uninvited_reply(request, retry_seconds, catalog.chain)
+        return replace(reply, has_leader=self._has_leader(announcement))
 
     def _has_round_closed(self, ticket: Ticket) -> bool:
         catalog = self._state.catalog

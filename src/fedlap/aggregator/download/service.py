@@ -1,6 +1,7 @@
-"""The download endpoints. Devices get only what the current job's catalog lists."""
+"""The download endpoints. Devices get only what the current or the just ended job's catalog lists."""
 
 import contextlib
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -52,10 +53,7 @@ class DownloadService:
     async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]
         with self._admission.admit_request(get_identity(request).subject):
-            await self._state.changed.wait_until(
-                lambda: self._state.catalog and digest in self._state.catalog.blob_sizes, VIEW_WAIT_SECONDS
-            )
-            catalog = self._get_catalog()
+            catalog = await self._find_catalog(lambda item: digest in item.blob_sizes)
             if digest not in catalog.blob_sizes:
                 raise NotFoundError(f"job {catalog.job.job_id} has no downloadable blob {digest[:64]}")
             version = catalog.patch_versions.get(digest)
@@ -70,11 +68,7 @@ class DownloadService:
         digests = {digest} if source_name in ("raw", "full") else {digest, source_name}
         client_id = get_identity(request).subject
         with self._admission.admit_request(client_id):
-            await self._state.changed.wait_until(
-                lambda: self._state.catalog and digests <= self._state.catalog.revisions.keys(),
-                VIEW_WAIT_SECONDS,
-            )
-            catalog = self._get_catalog()
+            catalog = await self._find_catalog(lambda item: digests <= item.revisions.keys())
             if not digests <= catalog.revisions.keys():
                 raise NotFoundError(f"job {catalog.job.job_id} has no revision {request.path[:200]}")
             target, source = catalog.revisions[digest], catalog.revisions.get(source_name)
@@ -90,7 +84,16 @@ class DownloadService:
             entry = self._builder.open_patch(catalog, source, target, client_id)
             return await self._send_entry(request, entry, "jump" if source else "full")
 
-    def _get_catalog(self) -> JobCatalog:
+    async def _find_catalog(self, has_file: Callable[[JobCatalog], bool]) -> JobCatalog:
+        """Return the catalog that has the file, or else the current one."""
+
+        def find_match() -> JobCatalog | None:
+            catalogs = (self._state.catalog, self._state.get_ended_catalog())
+            return next((item for item in catalogs if item and has_file(item)), None)
+
+        await self._state.changed.wait_until(find_match, VIEW_WAIT_SECONDS)
+        if catalog := find_match():
+            return catalog
         if self._state.view is None:
             raise UnavailableError("this aggregator has no view yet", 1.0)
         if self._state.catalog is None:

@@ -77,7 +77,10 @@ class TrainerLearner:
 
     async def count_examples(self) -> int | None:
         count_examples = getattr(self._trainer, "count_examples", None)
-        return await self._call_trainer(count_examples) if count_examples else None
+        return int(await self._call_trainer(count_examples)) if count_examples else None
+
+    async def unload_model(self) -> None:
+        await self._call_trainer(self._unload_model)
 
     async def write_block(self, block: int, digest: str) -> str:
         return await self._call_trainer(self._write_block, block, digest)
@@ -98,6 +101,11 @@ class TrainerLearner:
     def _map_block(self, block: int, digest: str) -> BlockBits:
         return self._store.map_block(digest, self._job.layout.blocks[block].parameter_count)
 
+    def _unload_model(self) -> None:
+        self._finish_check()
+        if hasattr(self._trainer, "unload_model"):
+            self._trainer.unload_model()
+
     def _load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         self._finish_check()
         self._job = job
@@ -106,6 +114,8 @@ class TrainerLearner:
             self._store.link_assets(job.layout.assets),
             lambda block: self._map_block(block, block_digests[block]),
         )
+        # An asset that changed between its verification and the trainer's read would stay in the model.
+        self._store.verify_assets(job.layout.assets)
         self._fingerprints = []
         for block, digest in enumerate(block_digests):
             checksum, fingerprint = compute_checksums(self._trainer.read_block(block))
@@ -114,7 +124,7 @@ class TrainerLearner:
                     f"block {block} has checksum {checksum} after loading, expected {digest}"
                 )
             self._fingerprints.append(fingerprint)
-        return example_count
+        return int(example_count)
 
     def _write_block(self, block: int, digest: str) -> str:
         self._check_block(block)
@@ -157,18 +167,17 @@ class TrainerLearner:
             raise InvalidInputError(f"finish_round returned {delta.size} values, expected {expected_size}")
         # The trainer may reuse its array in the next round, while this round's update is still encoded.
         delta = delta.copy() if result.is_trained_only or trained.is_whole_block else trained.gather(delta)
+        train_loss = None if result.train_loss is None else float(result.train_loss)
         # The minimum and the maximum propagate NaN, and need no temporary array.
-        is_finite = all(
-            map(math.isfinite, (result.train_loss or 0.0, delta.min(initial=0), delta.max(initial=0)))
-        )
+        is_finite = all(map(math.isfinite, (train_loss or 0.0, delta.min(initial=0), delta.max(initial=0))))
 
         self._finish_check()
         self._check = ModelCheck(self._trainer.read_block, self._fingerprints)
         if self._job.spec.overlap and is_finite and step_count > 0:
             self._write_provisional_block(plan.block, delta)
-        weight = max(min(result.example_count, self._job.max_update_weight), 0)
+        weight = max(min(int(result.example_count), self._job.max_update_weight), 0)
         corrupt_blocks = self._check_thread.submit(self._check.check_all_blocks)
-        return _TrainedRound(step_count, weight, result.train_loss, is_finite, delta, plan, corrupt_blocks)
+        return _TrainedRound(step_count, weight, train_loss, is_finite, delta, plan, corrupt_blocks)
 
     def _write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         self._check_block(block)

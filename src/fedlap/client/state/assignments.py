@@ -67,6 +67,11 @@ class Assignments:
         if self._attempt_counts.get(round_number, 0) < _MAX_ATTEMPTS_PER_ROUND:
             self._taken_rounds.discard(round_number)
 
+    def reset_round(self, round_number: int) -> None:
+        """Like release_round, after the cause of the earlier attempts' failure has gone."""
+        self._attempt_counts.pop(round_number, None)
+        self.release_round(round_number)
+
     def restore_rounds(self, trained_rounds: Iterable[int]) -> None:
         """After a restart or an interruption, only a round with a stored update counts as trained."""
         self._taken_rounds = set(trained_rounds)

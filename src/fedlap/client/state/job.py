@@ -24,11 +24,13 @@ from fedlap.client.state.uploads import Delivery, Upload, advance_uploads
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.device_messages import Assignment, CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import IntegrityError
+from fedlap.runtime.retry import Backoff
 
 logger = logging.getLogger(__name__)
 
 _KEY_HOLDER_REASONS = ("envelope", "repeated", "budget")
 """Reasons for "invalid" that do not depend on the client's model."""
+_CREDENTIAL_RETRY_RANGE_SECONDS = (30.0, 3600.0)
 
 
 def _find_defect(result: TrainedRound) -> events.DiscardReason | None:
@@ -62,6 +64,9 @@ class JobState:
         self._restoration: ops.LoadUpdates | None = None
         self.contributed_rounds = stored_job.contributed_rounds
         self._is_next_version_expected = False
+        self.credential_retry_at = -math.inf
+        """After the key holders refused the credential, no round starts before this: each costs budget."""
+        self._credential_backoff = Backoff(*_CREDENTIAL_RETRY_RANGE_SECONDS)
         job_id = chain.descriptor.job_id
         report_event(events.JobOpened(job_id, chain.latest_version, stored_job.installed_version))
 
@@ -71,6 +76,18 @@ class JobState:
     def stop(self) -> None:
         self.compute.stop()
         self.sync.operation, self._restoration, self._uploads = None, None, []
+
+    def replace_privacy(self, privacy: PrivacyAccount) -> None:
+        previous, self.privacy = self.privacy, privacy
+        if privacy.credential_digest != previous.credential_digest:
+            self._permit_credential()
+            # "received" may have preceded the key holders' refusal of the previous credential.
+            for upload in self._uploads:
+                upload.query_status()
+
+    def _permit_credential(self) -> None:
+        self.credential_retry_at = -math.inf
+        self._credential_backoff.reset()
 
     def list_operations(self) -> Iterator[ops.Operation | None]:
         yield from (self._restoration, self.compute.operation, self.sync.operation)
@@ -224,6 +241,8 @@ class JobState:
         )
 
     def find_assignment(self, now: float) -> Assignment | None:
+        if now < self.credential_retry_at:
+            return None
         return self.assignments.find_next(self.pacer, self.chain.latest_version, self.privacy.can_afford, now)
 
     def _find_ready_assignment(self, snapshot: ops.Snapshot) -> Assignment | None:
@@ -291,6 +310,7 @@ class JobState:
             self.privacy.charge_round(assignment.round)
             encoding.metadata = dataclasses.replace(
                 training.metadata,
+                credential=self.privacy.credential,
                 width=self.pacer.choose_width(
                     assignment.block,
                     self.assignments.get_deadline(assignment.round) - now,
@@ -317,9 +337,18 @@ class JobState:
             case ops.DeleteUpdate():
                 ended.get_result()
                 self._uploads.remove(upload)
+            case ops.SendUpdate() as send if self._needs_new_envelope(send, ended.result):
+                logger.info("round %d is trained again, with the new credential", upload.round)
+                upload.local_operation = ops.DeleteUpdate(send.update)
+                self.assignments.reset_round(upload.round)
             case operation:
                 if reply := upload.handle_delivery(ended, servers, now):
                     assert isinstance(operation, ops.SendUpdate)
+                    if reply.reason == "envelope" and not upload.was_refused:
+                        upload.was_refused = True
+                        self.credential_retry_at = now + self._credential_backoff.compute_delay()
+                    elif reply.status in ("received", "counted"):
+                        self._permit_credential()
                     if reply.status in ("received", "counted") and not upload.was_delivered:
                         upload.was_delivered = True
                         self.contributed_rounds += 1
@@ -327,6 +356,13 @@ class JobState:
                 elif isinstance(upload.local_operation, ops.DeleteUpdate):
                     # The round may be unable to close without this client.
                     self.assignments.release_round(upload.round)
+
+    def _needs_new_envelope(self, send: ops.SendUpdate, reply: UploadReply | None) -> bool:
+        """Return whether the update has a replaced credential, and is refused or not held."""
+        digest = send.update.credential_digest
+        if reply is None or digest == self.privacy.credential_digest:
+            return False
+        return reply.reason == "envelope" or (reply.status == "partial" and not send.ranges and bool(digest))
 
     def _save_update(self, upload: Upload, encoding: ops.EncodeUpdate, ended: ops.Ended, now: float) -> None:
         (payload, corrupt_blocks), metadata = ended.get_result(), encoding.metadata
@@ -343,8 +379,11 @@ class JobState:
             return
         assignment = upload.assignment
         assert assignment is not None
+        credential_digest = self.privacy.compute_credential_digest(metadata.credential)
         job_id, bits = self.chain.descriptor.job_id, self.scheme.get_bits(metadata.width)
-        update = PendingUpdate(job_id, upload.round, assignment.block, assignment.ticket, payload)
+        update = PendingUpdate(
+            job_id, upload.round, assignment.block, assignment.ticket, payload, credential_digest
+        )
         self._report_event(
             events.UpdateEncoded(
                 update, assignment.base_version, bits, metadata.weight, metadata.step_count, metadata

@@ -14,15 +14,16 @@ from typing import Literal
 from msgspec.structs import replace
 
 from fedlap.client import events
-from fedlap.client.interfaces import ClientRecord, Download, StoredJob
+from fedlap.client.interfaces import ClientRecord, Download, PrivacyLedger, StoredJob
 from fedlap.client.state import operations as ops
 from fedlap.client.state.check_ins import CheckIns, is_other_cluster
 from fedlap.client.state.job import JobState
-from fedlap.client.state.privacy import PrivacyAccount
+from fedlap.client.state.privacy import PrivacyAccount, has_expired
 from fedlap.client.state.reports import create_check_in, has_urgent_report
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
 from fedlap.protocol.errors import ConflictError, FedlapError
+from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.retry import Backoff
 
@@ -53,6 +54,8 @@ class ClientMachine:
         self.job: JobState | None = None
         self._client_id = client_id
         self._enrolment = enrolment
+        self._is_credential_expired = False
+        """The key holders have refused the credential, and the local clock is past its expiry."""
         self._stop_after_job = stop_after_job
         self._suspension_seconds = suspension_seconds
         self._check_ins = CheckIns(coordinator_urls)
@@ -64,6 +67,7 @@ class ClientMachine:
         self._sleep_seconds = 0.0
         self._exit: ops.Exit | None = None
         self._completed_digest: str | None = None
+        self._ending_digest: str | None = None
         self._descriptor_backoff, self._disk_backoff = Backoff(), Backoff(*_DISK_FULL_RETRY_RANGE_SECONDS)
         self._record = ClientRecord()
         self._has_foreign_job = False
@@ -124,13 +128,18 @@ class ClientMachine:
 
     def _adopt_enrolment(self, enrolment: Enrolment, snapshot: ops.Snapshot) -> None:
         previous, self._enrolment = self._enrolment, enrolment
+        self._is_credential_expired &= previous is not None and previous.credential == enrolment.credential
         if (job := self.job) is None:
             return
-        job.privacy = PrivacyAccount(job.chain, enrolment, job.privacy.ledger)
+        job.replace_privacy(self._create_account(job.chain, job.privacy.ledger))
         is_limit_lower = previous is not None and enrolment.total_epsilon < previous.total_epsilon
         if self.phase == "participating" and (job.privacy.violation or is_limit_lower):
             # The running round and uploads were admitted by the previous policy.
             self._leave(snapshot, 0.0, should_release=True)
+
+    def _create_account(self, chain: ManifestChain, ledger: PrivacyLedger) -> PrivacyAccount:
+        cluster_id = position.cluster_id if (position := self._check_ins.position) else ""
+        return PrivacyAccount(chain, self._enrolment, ledger, cluster_id, self._is_credential_expired)
 
     # Ends of operations
 
@@ -157,6 +166,10 @@ class ClientMachine:
             self._handle_check_in_end(ended, snapshot)
         elif job is not None:
             job.handle(ended, snapshot, self._servers)
+            is_refused = snapshot.now < job.credential_retry_at
+            if is_refused and self._enrolment and has_expired(job.privacy.credential, snapshot.unix_time):
+                self._is_credential_expired = True
+                self._adopt_enrolment(self._enrolment, snapshot)
 
     def _handle_check_in_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
         chain, position = self.job.chain if self.job else None, self._check_ins.position
@@ -177,6 +190,7 @@ class ClientMachine:
                 stored_job, self._record = ended.get_result()
                 self._check_ins.position, self.phase = self._record.position, "idle"
                 self._has_foreign_job = self._record.has_foreign_job
+                self._ending_digest = self._record.ending_digest
                 if stored_job is not None and not self._has_foreign_job:
                     self._open_job(stored_job, snapshot)
             case "opening", ops.OpenChain(descriptor_digest=digest):
@@ -207,8 +221,10 @@ class ClientMachine:
         self._servers.apply_reply(reply)
         job, digest = self.job, reply.job.descriptor_digest if reply.job else None
         is_current_job = job is not None and digest in (None, job.chain.descriptor_digest)
+        if job is not None and reply.refused_digest == job.chain.descriptor_digest:
+            job.is_announced = True
         if digest is not None and not is_current_job:
-            self._enter_phase("opening", ops.OpenChain(digest, self._has_foreign_job))
+            self._replace_job(digest)
         elif job and (self.phase == "participating" or digest not in (None, self._completed_digest)):
             if self.phase != "participating":
                 self._enter_phase("participating")
@@ -218,13 +234,27 @@ class ClientMachine:
         else:
             self._finish_participation(snapshot)
 
+    def _replace_job(self, descriptor_digest: str) -> None:
+        if (job := self.job) is not None:
+            if self._stop_after_job and self._is_awaiting_end(job):
+                job_id = job.chain.descriptor.job_id
+                message = f"another job replaced {job_id} before its final version was installed"
+                self._actions.append(ops.Exit(ConflictError(message)))
+            job.compute.example_count = None
+        self._ending_digest = None
+        self._enter_phase("opening", ops.OpenChain(descriptor_digest, self._has_foreign_job))
+
+    def _is_awaiting_end(self, job: JobState) -> bool:
+        is_ending = job.chain.descriptor_digest == self._ending_digest and not job.privacy.violation
+        return is_ending or self.phase == "participating"
+
     def _open_job(self, stored_job: StoredJob, snapshot: ops.Snapshot) -> None:
         record, chain, version = self._record, stored_job.chain, stored_job.installed_version
         digests = chain.manifests[version].blocks if version >= 0 else ()
         stale_blocks = {block for block, digest in enumerate(digests) if digest not in snapshot.blob_digests}
         if record.descriptor_digest == chain.descriptor_digest:
             stale_blocks |= record.stale_blocks
-        privacy = PrivacyAccount(chain, self._enrolment, record.ledger)
+        privacy = self._create_account(chain, record.ledger)
         self.job = JobState(self._client_id, stored_job, stale_blocks, privacy, self._report_event)
 
     # New operations
@@ -247,6 +277,8 @@ class ClientMachine:
         reply, poll = self._check_ins.reply, self._check_ins.operation
         is_finished = reply.job is not None and reply.job.is_finished
         is_behind = reply.job is not None and job.chain.latest_version < reply.job.latest_version
+        if is_finished:
+            self._ending_digest = job.chain.descriptor_digest
         if is_behind or (reply.is_invited and not is_finished):
             request = poll.request if isinstance(poll, ops.SendCheckIn) else None
             if request and request.wait_seconds and has_urgent_report(job, request, snapshot):
@@ -255,6 +287,8 @@ class ClientMachine:
         elif job.privacy.violation or (
             not job.has_undelivered_updates and (not is_finished or job.has_final_version(snapshot))
         ):
+            if is_finished:
+                self._ending_digest = None
             if is_finished and not job.privacy.violation:
                 self._completed_digest, self._exit = job.chain.descriptor_digest, ops.Exit()
                 self._report_event(events.JobCompleted(job.chain.descriptor.job_id, job.announced_version))
@@ -289,13 +323,13 @@ class ClientMachine:
         self._enter_phase("leaving", ops.CloseConnections())
         self._sleep_seconds = sleep_seconds
         if should_release:
-            request = replace(self._create_request(snapshot), is_available=False)
+            request = replace(self._create_request(snapshot), is_available=False, has_examples=True)
             self._operation = self._check_ins.create_release(request) or self._operation
 
     def _create_request(self, snapshot: ops.Snapshot) -> CheckIn:
         request = CheckIn(is_invited=self.phase == "opening")
         if self.job is not None and self.phase != "opening":
-            request = create_check_in(self.job, self.phase == "participating", snapshot)
+            request = create_check_in(self.job, self._is_awaiting_end(self.job), snapshot)
         if self._suspension_seconds and request.pending_bytes != 0:
             return replace(request, suspension_seconds=self._suspension_seconds)
         return request
@@ -329,7 +363,10 @@ class ClientMachine:
         job = self.job
         self._has_foreign_job &= job is None or job.sync.installed_version < 0
         record = replace(
-            self._record, position=self._check_ins.position, has_foreign_job=self._has_foreign_job
+            self._record,
+            position=self._check_ins.position,
+            has_foreign_job=self._has_foreign_job,
+            ending_digest=self._ending_digest,
         )
         if job is not None:
             digest = job.chain.descriptor_digest if job.sync.stale_blocks else None

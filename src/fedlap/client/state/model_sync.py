@@ -51,7 +51,8 @@ class ModelSync:
         self._report_event = report_event
         self._resync = _Resync() if stale_blocks else None
         self._fetched_version = -1
-        self._has_garbage = False
+        self._has_garbage = True
+        """Initially the previous job's blobs, beside which the first download may not fit."""
         self._backoff = Backoff()
         self._failure_count = 0
         self._retry_delay_seconds = 0.0

@@ -18,11 +18,12 @@ from fedlap.protocol.privacy import Enrolment
 
 
 class Snapshot(NamedTuple):
-    """The clock and the store's index at the time of an input."""
+    """The clocks and the store's index at the time of an input."""
 
     now: float
     blob_digests: Set[str]
     unfinished_download: Download | None = None
+    unix_time: float = 0.0
 
 
 class Operation(msgspec.Struct, eq=False):
@@ -83,7 +84,10 @@ class LoadUpdates(Operation):
 
 
 class OpenChain(Operation):
-    """The stored job of this descriptor, or a new one. None unless the store holds the intact descriptor."""
+    """The stored job of this descriptor, or a new one. None unless the store holds the intact descriptor.
+
+    The learner's model is unloaded first.
+    """
 
     descriptor_digest: str
     is_new: bool = False

@@ -2,38 +2,68 @@
 
 import math
 
+from msgspec.structs import replace
+
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
+from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import MAX_REPORTED_RANGES, BudgetReport, Enrolment
+from fedlap.security.tokens import read_unverified_claims
+
+
+def has_expired(credential: str, unix_time: float) -> bool:
+    try:
+        return read_unverified_claims(credential).exp <= unix_time
+    except InvalidInputError:
+        return False
 
 
 class PrivacyAccount:
-    def __init__(self, chain: ManifestChain, enrolment: Enrolment | None, ledger: PrivacyLedger) -> None:
+    def __init__(
+        self,
+        chain: ManifestChain,
+        enrolment: Enrolment | None,
+        ledger: PrivacyLedger,
+        cluster_id: str = "",
+        is_credential_expired: bool = False,
+    ) -> None:
         self._job = job = chain.descriptor
         self._descriptor_digest = digest = chain.descriptor_digest
         self.ledger = ledger
         self.credential = enrolment.credential if enrolment else ""
+        self.credential_digest = self.compute_credential_digest(self.credential)
         self.violation: str | None = (
             "the client's profile has no [privacy] table: the key holders must run `fedlap key-holder enrol`"
         )
         if enrolment is not None:
             self.violation = find_policy_violation(job, enrolment, enrolment.identity_keys)
+        if self.violation is None and job.masking and is_credential_expired:
+            self.violation = "the client's credential has expired: the key holders must enrol it again"
         self._charges: JobCharges | None = None
         """None unless the job has a budget."""
         self._remaining_cost = math.inf
         self._limit_name = ""
         if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
             return
-        self._charges = ledger.jobs.get(digest, JobCharges(guarantee.account))
-        account_cost = sum(item.cost for item in ledger.jobs.values() if item.account == guarantee.account)
+        self._charges = replace(ledger.jobs.get(digest, JobCharges(guarantee.account)), cluster_id=cluster_id)
+        account_cost = sum(
+            item.cost
+            for key, item in ledger.jobs.items()
+            if item.account == guarantee.account
+            and (key == digest or len({item.cluster_id, cluster_id} - {""}) <= 1)
+        )
         self._remaining_cost, self._limit_name = min(
             (compute_max_cost(guarantee.epsilon) - account_cost, "the job's privacy_epsilon"),
             (compute_max_cost(enrolment.total_epsilon) - ledger.spent_cost, "the policy's max_total_epsilon"),
         )
         if ledger.spent_cost >= UNKNOWN_COST:
             self._remaining_cost, self._limit_name = 0.0, "a budget whose record.json was unreadable"
+
+    def compute_credential_digest(self, credential: str) -> str | None:
+        return compute_digest(credential.encode()) if self._job.masking else None
 
     def can_afford(self, round_number: int) -> bool:
         if self._charges is None:
@@ -52,8 +82,8 @@ class PrivacyAccount:
             return
         cost = compute_round_cost(self._job, charges.rounds, round_number)
         self._remaining_cost -= cost
-        self._charges = JobCharges(
-            charges.account, charges.cost + cost, add_round(charges.rounds, round_number)
+        self._charges = replace(
+            charges, cost=charges.cost + cost, rounds=add_round(charges.rounds, round_number)
         )
         jobs = self.ledger.jobs | {self._descriptor_digest: self._charges}
         self.ledger = PrivacyLedger(self.ledger.spent_cost + cost, jobs)

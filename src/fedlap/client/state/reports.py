@@ -27,6 +27,7 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
         pending_bytes=pending_bytes,
         loading_bytes=None if job.compute.example_count else missing_bytes,
         is_available=refusal is None and job.compute.example_count != 0,
+        has_examples=job.compute.example_count != 0,
         refusal=refusal,
         is_invited=is_invited,
         contributed_rounds=job.contributed_rounds,

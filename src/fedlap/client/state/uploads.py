@@ -136,6 +136,8 @@ class Upload:
     receipt: tuple[str, int] | None = None
     """The incarnation that holds the update, and the aggregator_list_version at its answer."""
     was_delivered: bool = False
+    was_refused: bool = False
+    """The key holders have answered "envelope"."""
 
     @property
     def operation(self) -> Operation | None:
@@ -161,6 +163,11 @@ class Upload:
             self.receipt, self.delivery = None, Delivery(self.delivery.update, is_new=False)
         if may_send or self.delivery.operation is not None:
             self.delivery.advance(servers, now, usual_rate)
+
+    def query_status(self) -> None:
+        """Ask for the update's status now, unless a request is running."""
+        if self.delivery is not None and not isinstance(self.delivery.operation, SendUpdate):
+            self.receipt, self.delivery = None, Delivery(self.delivery.update, is_new=False)
 
     def handle_delivery(self, ended: Ended, servers: ServerDirectory, now: float) -> UploadReply | None:
         """Return the aggregator's answer, if it is final."""

@@ -31,10 +31,11 @@ from fedlap.client.interfaces import (
     PrivacyLedger,
     StoredJob,
 )
+from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.client.store.disk_updates import UpdateDirectory
 from fedlap.client.trainer import BlockBits
 from fedlap.codec.patch import iterate_patch
-from fedlap.protocol.encoding import Count, Digest, decode_message, encode_message
+from fedlap.protocol.encoding import Count, Digest, decode_message
 from fedlap.protocol.errors import (
     FedlapError,
     IntegrityError,
@@ -43,7 +44,7 @@ from fedlap.protocol.errors import (
 )
 from fedlap.protocol.layout import BYTES_PER_PARAMETER, Asset
 from fedlap.protocol.manifest import Manifest, ManifestChain
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import BlobStore, convert_read_errors
 from fedlap.storage.durable import write_file_durably
 from fedlap.storage.locks import lock_directory
 
@@ -65,8 +66,8 @@ class _JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 class _RecordFile(msgspec.Struct, frozen=True):
     record: ClientRecord
-    format_version: Literal[1, 2] = 2
-    """2 adds PrivacyLedger.jobs, which a client of format 1 would drop."""
+    format_version: Literal[1, 2, 3]
+    """2 adds PrivacyLedger.jobs, which a client of format 1 would drop. 3 requires the checksum."""
 
 
 class DiskStore:
@@ -108,15 +109,19 @@ class DiskStore:
     async def load_record(self) -> ClientRecord:
         path = self._directory / "record.json"
         try:
-            return decode_message(await self.run_in_order(path.read_bytes), _RecordFile).record
-        except FileNotFoundError:
+            file: _RecordFile
+            file, has_checksum = await self.run_in_order(read_checked_file, path, _RecordFile)
+            if has_checksum != (file.format_version == 3):
+                raise IntegrityError(f"format_version is {file.format_version}, but {has_checksum=}")
+            return file.record
+        except NotFoundError:
             return ClientRecord()
-        except InvalidInputError as error:
+        except IntegrityError as error:
             logger.error("%s is unreadable, so every privacy budget counts as spent: %s", path, error)
             return ClientRecord(ledger=PrivacyLedger(spent_cost=UNKNOWN_COST))
 
     async def save_record(self, record: ClientRecord) -> None:
-        data = encode_message(_RecordFile(record))
+        data = encode_with_checksum(_RecordFile(record, 3))
         await self.run_in_order(write_file_durably, self._directory / "record.json", data)
 
     async def create_chain(self, descriptor_digest: str) -> ManifestChain:
@@ -150,23 +155,27 @@ class DiskStore:
         await asyncio.to_thread(self._updates.delete_update, update.payload.digest)
 
     def map_block(self, digest: str, parameter_count: int) -> BlockBits:
-        """Map a revision, unverified, without copying it. Blocks."""
-        path = self.blobs.get_path(digest)
-        try:
-            if path.stat().st_size != parameter_count * BYTES_PER_PARAMETER:
+        """Map a revision, unverified, without keeping a copy. Blocks."""
+        path, buffer = self.blobs.get_path(digest), bytearray(_BUFFER_BYTES)
+        with convert_read_errors(digest), path.open("rb", buffering=0) as file:
+            # A bad sector fails a read with EIO, but an access to the mapping with SIGBUS.
+            if sum(iter(lambda: file.readinto(buffer), 0)) != parameter_count * BYTES_PER_PARAMETER:
                 raise IntegrityError(f"blob {digest} does not hold {parameter_count} parameters")
             return np.asarray(np.memmap(path, np.uint16, mode="c"))
-        except FileNotFoundError:
-            raise NotFoundError(f"blob {digest} does not exist") from None
 
-    def link_assets(self, assets: Iterable[Asset]) -> Path:
+    def verify_assets(self, assets: Iterable[Asset]) -> None:
+        """Raise IntegrityError unless the blob of each asset is intact. Blocks."""
+        for asset in assets:
+            if not self.blobs.verify_blob(asset.digest):
+                raise IntegrityError(f"asset {asset.file_name} does not match its digest")
+
+    def link_assets(self, assets: Collection[Asset]) -> Path:
         """Verify `assets` and return a directory that holds them under their file names. Blocks."""
+        self.verify_assets(assets)
         directory = self._directory / "assets"
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
         for asset in assets:
-            if not self.blobs.verify_blob(asset.digest):
-                raise IntegrityError(f"asset {asset.file_name} does not match its digest")
             (directory / asset.file_name).symlink_to(Path("..", "blobs", asset.digest))
         return directory
 
@@ -186,20 +195,20 @@ class DiskStore:
             self._sink, directory = None, self._directory / "download"
             shutil.rmtree(directory, ignore_errors=True)
             directory.mkdir()
-            (directory / "download.json").write_bytes(encode_message(download))
+            (directory / "download.json").write_bytes(encode_with_checksum(download))
             self._sink = _FileSink(self, download, directory / "body")
         return self._sink
 
     def _read_job(self) -> StoredJob | None:
         self._digests = frozenset(self.blobs.list_digests())
-        with contextlib.suppress(FileNotFoundError, InvalidInputError):
-            download = decode_message((self._directory / "download/download.json").read_bytes(), Download)
+        with contextlib.suppress(NotFoundError, IntegrityError):
+            download, _ = read_checked_file(self._directory / "download/download.json", Download)
             self._sink = _FileSink(self, download, self._directory / "download/body")
-        try:
-            record = decode_message((self._directory / "job.json").read_bytes(), _JobRecord)
-            chain = self._read_chain(record)
-        except FileNotFoundError:
+        if not (path := self._directory / "job.json").exists():
             return None
+        try:
+            record, _ = read_checked_file(path, _JobRecord)
+            chain = self._read_chain(record)
         except FedlapError as error:
             logger.warning("the stored job is unreadable, so its manifests are fetched again: %s", error)
             return None
@@ -229,7 +238,7 @@ class DiskStore:
             installed_version=job.installed_version,
             contributed_rounds=job.contributed_rounds,
         )
-        write_file_durably(self._directory / "job.json", encode_message(record))
+        write_file_durably(self._directory / "job.json", encode_with_checksum(record))
         self._saved_manifest_digests = set(manifest_digests)
         if is_new_job:
             for digest in self._manifests.list_digests() - self._saved_manifest_digests:
@@ -278,7 +287,7 @@ class _FileSink:
         download, store = self.download, self._store
         try:
             self.append_to_file(tail)
-            with self._path.open("rb") as body:
+            with convert_read_errors(download.digest), self._path.open("rb") as body:
                 chunks: Iterable[Any] = iter(lambda: body.read(_BUFFER_BYTES), b"")
                 if download.kind not in ("blob", "raw"):
                     count, digest = download.parameter_count, download.source_digest

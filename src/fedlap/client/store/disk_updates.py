@@ -9,8 +9,8 @@ from typing import Literal
 import msgspec
 
 from fedlap.client.interfaces import PendingUpdate
-from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
+from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.storage.blobs import BlobStore
 
 _COPY_BYTES = 4 * 2**20
@@ -22,6 +22,7 @@ class _UpdateRecord(msgspec.Struct, frozen=True, kw_only=True):
     round: int
     block: int
     ticket: str
+    credential_digest: str | None = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -55,9 +56,13 @@ class UpdateDirectory:
                 await asyncio.to_thread(writer.write, await payload.read(writer.size_bytes, _COPY_BYTES))
             path = self._payloads.get_path(await asyncio.to_thread(writer.finish, payload.digest))
         record = _UpdateRecord(
-            job_id=update.job_id, round=update.round, block=update.block, ticket=update.ticket
+            job_id=update.job_id,
+            round=update.round,
+            block=update.block,
+            ticket=update.ticket,
+            credential_digest=update.credential_digest,
         )
-        await asyncio.to_thread(path.with_suffix(".json").write_bytes, encode_message(record))
+        await asyncio.to_thread(path.with_suffix(".json").write_bytes, encode_with_checksum(record))
         return dataclasses.replace(update, payload=_FilePayload(path, payload.size_bytes, payload.digest))
 
     def load_updates(self) -> list[PendingUpdate]:
@@ -65,13 +70,12 @@ class UpdateDirectory:
         updates = []
         for digest in self._payloads.list_digests():
             path = self._payloads.get_path(digest)
-            with contextlib.suppress(FileNotFoundError, InvalidInputError):
-                record = decode_message(path.with_suffix(".json").read_bytes(), _UpdateRecord)
+            with contextlib.suppress(FileNotFoundError, NotFoundError, IntegrityError):
+                record, _ = read_checked_file(path.with_suffix(".json"), _UpdateRecord)
                 if self._payloads.verify_blob(digest):
                     payload = _FilePayload(path, path.stat().st_size, digest)
-                    updates.append(
-                        PendingUpdate(record.job_id, record.round, record.block, record.ticket, payload)
-                    )
+                    terms = (record.job_id, record.round, record.block, record.ticket)
+                    updates.append(PendingUpdate(*terms, payload, record.credential_digest))
                     continue
             self.delete_update(digest)
         return updates
