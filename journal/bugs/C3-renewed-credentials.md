@@ -1,0 +1,19 @@
+# A renewed credential stalled the job, or spent the budget
+
+**Found by** model testers of the clients and of privacy. The round that ran when the profiles expired never closed, and a restart with a new enrolment did not help. A `refresh_token`
+that returned a string had 23 of 23 updates charged and refused. A client exited with "has no other token" beside a renewed profile.
+
+**Cause.** An update got its credential at the round's start, and after `envelope` the same bytes were sent for ever while further rounds were charged. The hook was called only after a 401,
+and its last "no token" counted as final while the backoff suppressed another call.
+
+**Fix.** The credential is taken at encoding, and its digest is stored with the update. An update with a replaced credential that is refused, or that no aggregator holds, is dropped
+and trained again, which costs no budget. While the current credential is refused, the hook is called and rounds start only with a backoff. If it has also expired, the client refuses masked jobs
+with that reason. "No token" is final only for requests from before that call.
+
+**Rejected.** Trusting the local clock alone would lock out a device whose clock is ahead. Refunding a refused round would let an aggregator reset budgets.
+
+**Tests.** `tests/client/test_credentials.py`, and in `test_access.py` `earlier_lack_of_a_token_is_not_final` and `refused_credential_is_replaced_through_the_hook`. All fail without the fix,
+the last by a stall. The four original scripts pass.
+
+**Cost.** A renewal can cost one round's training. An expired credential is still charged for up to two rounds after each start. After a refusal by key holders with a wrong clock, a client
+whose round closed without it waits for up to its backoff, from 30 s to 1 h.
