@@ -198,6 +198,20 @@ async def test_seeded_and_continued_jobs_download_no_full_block(job: TinyJob) ->
     assert list_download_kinds(devices[0]) == ["blob", "patch", "patch"] * 2
 
 
+async def test_model_is_unloaded_before_the_next_job_is_downloaded(job: TinyJob) -> None:
+    await job.submit_job(rounds=1)
+    devices = job.create_devices()
+    async with run_devices(*devices):
+        await job.verify_completion(*devices)
+        history, event_count = devices[0].events, len(devices[0].events)
+        devices[0].trainer.unload_model = lambda: history.append("unloaded")
+        job.job_id += "-next"
+        await job.submit_job(rounds=1, parameter_count=6000)
+        await job.verify_completion(*devices)
+    steps = (item for item in history[event_count:] if isinstance(item, str | events.DownloadEnded))
+    assert next(steps) == "unloaded"
+
+
 async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJob) -> None:
     class MiscountingTrainer(TinyTrainer):
         def __init__(self, claimed_count: int) -> None:
