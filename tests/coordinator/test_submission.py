@@ -211,11 +211,10 @@ async def test_a_submission_moves_on_from_a_silent_leader(tmp_path):
         stage_blob, staged_urls = cluster.operator._stage_blob, []
 
         async def pause_leader_after_last_blob(url, path):
-            result = await stage_blob(url, path)
+            await stage_blob(url, path)
             staged_urls.append(url)
             if len(staged_urls) == len(model.block_digests) + 1:
                 leader.send_signal(signal.SIGSTOP)
-            return result
 
         cluster.operator._stage_blob = pause_leader_after_last_blob
         async with asyncio.timeout(120):

@@ -58,7 +58,7 @@ class OperatorClient:
     ) -> api.JobStatus:
         """Stage the model's blobs that the leader lacks, reading them from `blob_path`, and submit."""
 
-        staged_count = 0
+        staged_urls: set[str] = set()
 
         async def post_submission(url: str, reply_type: type[ResultT] | Any = None) -> ResultT:
             return await self.http.request_json(
@@ -66,16 +66,16 @@ class OperatorClient:
             )
 
         async def submit_to(url: str) -> api.JobStatus:
-            nonlocal staged_count
             if submission.model is not None and blob_path is not None:
                 # A job that cannot be accepted is refused before the upload.
                 await post_submission(url + api.SUBMISSION_CHECK_PATH)
                 for digest, _ in api.list_blob_sizes(submission.model):
                     blob_url = url + api.OPERATOR_BLOB_PATH.format(digest=digest)
-                    staged_count += await self._stage_blob(blob_url, blob_path(digest))
+                    await self._stage_blob(blob_url, blob_path(digest))
+                    staged_urls.add(blob_url)
             return await post_submission(url + api.JOBS_PATH, api.JobStatus)
 
-        return await self._run_transfer(submit_to, lambda: staged_count)
+        return await self._run_transfer(submit_to, lambda: len(staged_urls))
 
     async def get_job(self, job_id: str) -> api.JobStatus:
         path = api.JOB_PATH.format(job_id=quote(job_id, safe=""))
@@ -177,15 +177,13 @@ class OperatorClient:
             raise UnauthenticatedError(str(refusals[0]))
         return dict(zip(self._urls, statuses, strict=True))
 
-    async def _stage_blob(self, url: str, path: Path) -> bool:
-        """Return False if the leader had the blob."""
+    async def _stage_blob(self, url: str, path: Path) -> None:
         with contextlib.suppress(NotFoundError):
-            await self.http.request_json("HEAD", url, timeout_seconds=_CALL_TIMEOUT_SECONDS)
-            return False
+            return await self.http.request_json("HEAD", url, timeout_seconds=_CALL_TIMEOUT_SECONDS)
         with path.open("rb") as file:
             timeout = aiohttp.ClientTimeout(total=api.compute_staging_timeout(path.stat().st_size))
             async with self.http.request("PUT", url, data=file, timeout=timeout):
-                return True
+                pass
 
     async def _run_transfer(
         self, operation: Callable[[str], Coroutine[Any, Any, ResultT]], get_progress: Callable[[], int]
