@@ -77,11 +77,13 @@ class DisasterCluster(Cluster):
     def create_backup(self, machine):
         return machine.image.copy()
 
+    def allow_branch(self, record):
+        self._committed_entries.update(history := list_entries(record))
+        self._branch_counts[history[-1]] += 1
+
     def restore_backup(self, backup):
         """Return the disk that `cluster restore` writes."""
-        history = list_entries(backup.record)
-        self._committed_entries.update(history)
-        self._branch_counts[history[-1]] += 1
+        self.allow_branch(backup.record)
         self._backup_payloads.add(backup.record.payload)
         record = replace(backup.record, lineage=create_restored_lineage(backup.record))
         return DiskImage(0, record, dict(backup.blobs))
@@ -165,6 +167,27 @@ async def return_absent_volumes(cluster):
             await asyncio.sleep(cluster.random.uniform(0, 8))
     else:
         await cluster.restart_machines(volumes)
+    await cluster.require_progress(history)
+
+
+async def return_current_volumes_after_a_start_on_snapshots(cluster):
+    """Both histories have one lineage, and either may have the higher epoch."""
+    machines = list(cluster.machines.values())
+    cluster.stop_machines()
+    snapshots = {machine: machine.image.copy() for machine in machines}
+    for _ in range(cluster.random.choice([1, 3])):
+        await cluster.restart_machines({machine: machine.image for machine in machines})
+        await cluster.require_progress()
+    await cluster.wait_for_commits()
+    cluster.stop_machines()
+    history, volumes = cluster.latest_history, {machine: machine.image for machine in machines}
+    cluster.allow_branch(max((image.record for image in snapshots.values()), key=lambda each: each.position))
+    for _ in range(cluster.random.choice([1, 3])):
+        await cluster.restart_machines(snapshots)
+        await cluster.require_progress()
+    for machine in cluster.random.sample(machines, len(machines)):
+        await cluster.restart_machines({machine: volumes[machine]})
+        await asyncio.sleep(cluster.random.uniform(0, 8))
     await cluster.require_progress(history)
 
 
@@ -269,6 +292,7 @@ async def restore_under_faults(cluster):
 
 DISASTERS = (
     return_absent_volumes,
+    return_current_volumes_after_a_start_on_snapshots,
     lose_records_of_a_majority,
     corrupt_the_only_latest_record,
     corrupt_every_record,

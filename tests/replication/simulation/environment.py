@@ -61,6 +61,8 @@ class SimulatedDisk:
         def replace_record(image):
             self._cluster.check_overwrite(image.record, record)
             image.record = record
+            if (committed := self._machine.participant.replica.committed_record) != EMPTY_RECORD:
+                image.committed_record = committed
 
         await self._write(replace_record)
         self._cluster.check_disks()

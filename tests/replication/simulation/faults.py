@@ -99,7 +99,7 @@ class FaultInjector:
         elif kind == "restore_old_disk":
             machine.image = self._random.choice(machine.snapshots[-5:]).copy()
         elif kind == "corrupt_record":
-            image.record, image.committed_record = EMPTY_RECORD, machine.participant.replica.committed_record
+            image.record = EMPTY_RECORD
         elif kind == "corrupt_promise":
             image.promised_epoch = 0
         elif image.record.blobs:
