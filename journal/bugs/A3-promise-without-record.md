@@ -13,7 +13,8 @@ missing one always means damage. This also settles two leads: corrupt disks amon
 - A conflict names only the survivor with the latest data.
 - A single key holder with a corrupt record is told to start empty. It was told to restore a backup, which would have repeated its releases.
 
-**Tests.** `test_disk_with_a_promise_and_no_record_counts_as_lost` in `tests/deterministic/test_lineages.py` gets no conflict on 4d3e2e4. `tests/replication/test_disasters.py` has three
+**Tests.** `test_disk_with_a_promise_and_no_record_counts_as_lost` in `tests/deterministic/test_lineages.py` gets no conflict on 4d3e2e4, and `test_job_pauses_while_most_key_holders_have_lost_their_records` failed with
+`no_key_holder` before the pause was added. `tests/replication/test_disasters.py` has three
 and five replicas, and the planted bugs `promise_counts_as_a_record`, `salvaged_record_is_ignored` and `lost_records_start_an_empty_cluster`.
 
 **Original scripts.** `unfinished_replacement_defeats_restore_conflict`, `key_holder_replacement_releases_twice` (also `--corrupt`), `corrupt_record_defeats_restore_conflict` and

@@ -12,6 +12,7 @@ DISASTERS_BY_MUTATION = {
     "promise_counts_as_a_record": disasters.lose_records_of_a_majority,
     "clock_identifies_descendants": disasters.restore_beside_newer_disks,
     "restore_contains_later_records": disasters.restore_beside_newer_disks,
+    "terms_are_ignored": disasters.return_current_volumes_after_a_start_on_snapshots,
     "salvaged_record_is_ignored": disasters.corrupt_the_only_latest_record,
     "lost_records_start_an_empty_cluster": disasters.corrupt_every_record,
 }

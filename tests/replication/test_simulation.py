@@ -197,7 +197,8 @@ def test_directed_schedule_passes_and_catches_its_mutation(name):
 @pytest.mark.parametrize("name", [name for name in MUTATIONS if name not in SCHEDULES_BY_MUTATION])
 def test_random_faults_catch_mutation(name):
     for seed in range(1500):
-        if violations := run_seed(seed, name).violations:
-            assert not violations[0].startswith(("unexpected exception", "no progress"))
+        # A replica may notice the mutation and halt. That does not count: an invariant must break.
+        if (violations := run_seed(seed, name).violations) and not violations[0].startswith("no progress"):
+            assert not violations[0].startswith("unexpected exception")
             return
     pytest.fail(f"no seed caught {name}")

@@ -208,7 +208,7 @@ class Resignation(msgspec.Struct, frozen=True):
 
 
 ConflictReason = Literal["minority", "other_lineage", "lost_record"]
-"""Too few disks hold the data; a majority holds another history; or no disk has an intact record."""
+"""Too few disks hold the data; other replicas hold another history; or no disk has an intact record."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

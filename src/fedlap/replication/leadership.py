@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
@@ -10,7 +11,16 @@ from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.replication.followers import FollowerWatch
-from fedlap.replication.messages import Accept, Heartbeat, Prefetch, Prepare, Record, ReplicaState, Request
+from fedlap.replication.messages import (
+    Accept,
+    Heartbeat,
+    Prefetch,
+    Prepare,
+    Record,
+    ReplicaState,
+    Request,
+    Term,
+)
 from fedlap.replication.quorum import Broadcaster, DeferralRule, Replies, open_broadcaster, try_request
 from fedlap.replication.replica import Replica
 from fedlap.runtime.signals import ChangeSignal
@@ -33,6 +43,9 @@ STAGGERED_BYTES_PER_SECOND = 80e6
 """The other followers start when a transfer at this rate would have ended, or after MAX_STAGGER_SECONDS."""
 MAX_STAGGER_SECONDS = 8.0
 _MAX_STAGGERED_SILENT_HEARTBEATS = 5
+
+_KEPT_TERM_COUNT = 16
+"""A returning disk recognises another history for this many elections after it has branched off."""
 
 logger = logging.getLogger(__name__)
 
@@ -70,6 +83,7 @@ class Leadership:
         self._silent_counts = dict.fromkeys(replica.membership.peer_ids, 0)
         self._heartbeat_replies: Replies = {}
         self._committed_index = 0
+        self._terms: tuple[Term, ...] = ()
         self._confirmation_count = 0
         self._confirmed_counts = dict.fromkeys(replica.membership.peer_ids, 0)
         """Per peer, `_confirmation_count` when the latest heartbeat that it answered was sent."""
@@ -96,6 +110,7 @@ class Leadership:
                 payload,
                 tuple(sorted(set(indexes))),
                 self.lineage,
+                self._terms,
             )
             try:
                 added_bytes = await self._replica.measure_added_blobs(record)
@@ -183,7 +198,9 @@ class Leadership:
         await self._replica.handle_request(request)
         promises = await self._collect_majority(request, lambda reply: True)
         highest, holder_id = _find_highest_record(self._replica, promises)
-        record = replace(highest, epoch=self.epoch, index=highest.index + 1, lineage=self.lineage)
+        index = highest.index + 1
+        self._terms = (*highest.terms, Term(index, secrets.token_hex(4)))[-_KEPT_TERM_COUNT:]
+        record = replace(highest, epoch=self.epoch, index=index, lineage=self.lineage, terms=self._terms)
         await self._store_locally(record, holder_id)
         await self._store_on_majority(record)
         logger.info("leading epoch %d from record %s", self.epoch, highest.position)

@@ -52,6 +52,17 @@ def contains_record(record: Record, other: Record) -> bool:
     )
 
 
+def lacks_commit(record: Record, commit: Record) -> bool:
+    """Return whether `record` follows the committed `commit` in its lineage, but does not descend from it.
+
+    That happens only after a majority has run on outdated disks. It shows only within the kept terms.
+    """
+    if record.lineage.id != commit.lineage.id or record.position < commit.position or not commit.terms:
+        return False
+    terms = [term for term in record.terms if term.first_index <= commit.index]
+    return bool(terms) and (terms[-1] != commit.terms[-1] or record.index < commit.index)
+
+
 def is_member(record: Record, lineage: Lineage) -> bool:
     """An upgrade only names the lineage of an earlier release, so a replica that missed it is a member."""
     if record == EMPTY_RECORD or record.lineage.id == RESTORED_ID:

@@ -29,6 +29,14 @@ class Lineage(Message, frozen=True):
     """No leader has written a record of this lineage yet."""
 
 
+class Term(Message, frozen=True):
+    """The records of one leader, from its takeover at `first_index`."""
+
+    first_index: Count
+    id: str
+    """Random, because replicas that were all rolled back use their epochs again."""
+
+
 class Record(Message, frozen=True):
     """The whole service state. A record replaces every record of its lineage with a lower position."""
 
@@ -39,6 +47,8 @@ class Record(Message, frozen=True):
     indexes: tuple[Digest, ...] = ()
     """Index blobs. Whatever they reference, transitively, is live like `blobs`."""
     lineage: Lineage = Lineage()
+    terms: tuple[Term, ...] = ()
+    """The latest terms that led to this record, its own last."""
 
     @property
     def links(self) -> Links:

@@ -8,7 +8,14 @@ from collections.abc import Collection
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Membership
-from fedlap.replication.lineage import Choice, Conflict, choose_record, contains_record, is_member
+from fedlap.replication.lineage import (
+    Choice,
+    Conflict,
+    choose_record,
+    contains_record,
+    is_member,
+    lacks_commit,
+)
 from fedlap.replication.messages import EMPTY_RECORD, Query, Record, ReplicaState
 from fedlap.replication.quorum import Broadcaster, Replies, try_request
 from fedlap.replication.replica import Replica
@@ -37,6 +44,8 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     # Only a quorum of all replicas founds a lineage, so each of them derives the same random id.
     new_id = compute_digest(" ".join(sorted(state.start_id for state in states.values())).encode())[:16]
     choice = choose_record(records, salvaged, membership.own_id, membership.majority_count, new_id)
+    if isinstance(choice, Choice) and lacks_commit(choice.record, replica.known_commit):
+        return Conflict((membership.own_id,), "other_lineage")
     is_empty_start = isinstance(choice, Choice) and not (choice.member_ids or choice.record.payload)
     # An empty cluster would delete the blobs of disks that have lost only their record.
     used_ids = tuple(node_id for node_id, state in lost.items() if state.promised_epoch > _UNUSED_PROMISE)

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Disk, Membership, Network
-from fedlap.replication.lineage import Conflict
+from fedlap.replication.lineage import Conflict, lacks_commit
 from fedlap.replication.messages import (
     EMPTY_RECORD,
     Accept,
@@ -45,8 +45,7 @@ class Replica:
         self.record = EMPTY_RECORD
         self.committed_record = EMPTY_RECORD
         """The latest record that this process has stored and knows to be committed."""
-        self.salvaged_record = EMPTY_RECORD
-        """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
+        self._inherited_commit = EMPTY_RECORD
         self.disk_stall_seconds = 0.0
         self.write_error: str | None = None
         """Of a promise or a record, until a later record is stored."""
@@ -77,11 +76,20 @@ class Replica:
     def is_loaded(self) -> bool:
         return self._incarnation is not None
 
+    @property
+    def known_commit(self) -> Record:
+        """The latest record that this process or an earlier one on this disk knew to be committed."""
+        return self._inherited_commit if self.committed_record is EMPTY_RECORD else self.committed_record
+
+    @property
+    def salvaged_record(self) -> Record:
+        """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
+        return self.known_commit if self.record == EMPTY_RECORD else EMPTY_RECORD
+
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
         self.promised_epoch = max(promised_epoch, self.record.epoch)
-        if self.record == EMPTY_RECORD:
-            self.salvaged_record = await self._disk.read_committed_record()
+        self._inherited_commit = await self._disk.read_committed_record()
         await self.recheck_blobs(())
         self._incarnation = secrets.token_hex(8)
 
@@ -221,6 +229,9 @@ class Replica:
 
         if not is_newer():
             return
+        if lacks_commit(record, self.known_commit):
+            await self.restart_recovery(f"record {record.position} lacks a commit of this replica")
+            raise UnavailableError(f"{self.membership.own_id} holds another history")
         incarnation = self._incarnation
         change = await self._plan_change(record, source_id)
         self._incoming_blobs = change.added
@@ -242,7 +253,6 @@ class Replica:
             # A leader starts a write only after its previous one is committed.
             self.observe_commit(record.lineage.id, (record.epoch, record.index - 1))
             self.record = record
-            self.salvaged_record = EMPTY_RECORD
             self.promised_epoch = max(self.promised_epoch, record.epoch)
             self._apply_change(change, missing_blobs)
 

@@ -8,7 +8,7 @@ import msgspec
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.replication.lineage import create_restored_lineage
-from fedlap.replication.messages import EMPTY_RECORD, Lineage, Record
+from fedlap.replication.messages import EMPTY_RECORD, Lineage, Record, Term
 from fedlap.storage.blobs import CORRUPTION_ERRNOS
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
@@ -36,7 +36,8 @@ class _RecordFile(_PromiseFile, kw_only=True):
     restore_epoch: int | msgspec.UnsetType = msgspec.UNSET
     """Only in format 2, where it is positive between a restore and the first takeover."""
     lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
-    """From format 3."""
+    """From format 3, like `terms`."""
+    terms: tuple[Term, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 _FileT = TypeVar("_FileT", bound=_PromiseFile)
@@ -49,7 +50,7 @@ def read_record(data_directory: Path, file_name: str = RECORD_FILE_NAME) -> Reco
         return EMPTY_RECORD
     record = Record(content.epoch, content.index, content.blobs, content.payload, content.indexes or ())
     if isinstance(content.lineage, Lineage):
-        return msgspec.structs.replace(record, lineage=content.lineage)
+        return msgspec.structs.replace(record, lineage=content.lineage, terms=content.terms or ())
     if content.restore_epoch or record.position == _FORMAT_1_RESTORE_POSITION:
         return msgspec.structs.replace(record, lineage=create_restored_lineage(record))
     return record

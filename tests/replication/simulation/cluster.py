@@ -201,7 +201,8 @@ class Cluster:
         if not all(image.has_intact_blobs() for image in images):
             self.violations.append("a replica stored a record without its blobs")
 
-    def check_overwrite(self, old, new):
+    def check_overwrite(self, image, new):
+        old = image.record
         if old.payload and old.lineage.id != new.lineage.id:
             self.violations.append(f"a record of lineage {old.lineage.id} was replaced by another lineage")
 

@@ -55,7 +55,9 @@ class DisasterCluster(Cluster):
     def check_disks(self):
         pass
 
-    def check_overwrite(self, old, new):
+    def check_overwrite(self, image, new):
+        # Within a lineage, a disk cannot tell its latest records from uncommitted ones that were replaced.
+        old = image.committed_record if image.record.lineage.id == new.lineage.id else image.record
         lost_entries = self._committed_entries.intersection(list_entries(old)).difference(list_entries(new))
         if lost_entries and old.payload not in self._backup_payloads:
             self.violations.append(f"a disk lost the committed entries {sorted(lost_entries)}")
@@ -188,6 +190,10 @@ async def return_current_volumes_after_a_start_on_snapshots(cluster):
     for machine in cluster.random.sample(machines, len(machines)):
         await cluster.restart_machines({machine: volumes[machine]})
         await asyncio.sleep(cluster.random.uniform(0, 8))
+    await asyncio.sleep(HALT_SECONDS)
+    # A returning disk that was behind can take over beside the snapshots, and then outranks the others.
+    if halted := [each.image for each in machines if each.participant.get_status().restore_conflict_ids]:
+        await cluster.restore_cluster(max(halted, key=lambda image: image.record.position))
     await cluster.require_progress(history)
 
 

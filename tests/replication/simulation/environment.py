@@ -59,7 +59,7 @@ class SimulatedDisk:
             await asyncio.sleep(self._machine.record_write_delay_seconds)
 
         def replace_record(image):
-            self._cluster.check_overwrite(image.record, record)
+            self._cluster.check_overwrite(image, record)
             image.record = record
             if (committed := self._machine.participant.replica.committed_record) != EMPTY_RECORD:
                 image.committed_record = committed

@@ -55,14 +55,14 @@ MUTATIONS = {
         Leadership, "_take_over", "self._replica, promises", "self._replica, {}"
     ),
     "acknowledges_without_blobs": Mutation(
-        Replica, "store_record", "await self._find_missing_blobs(change)", "set()"
+        Replica, "_store_record", "await self._find_missing_blobs(change)", "set()"
     ),
     "trusts_inherited_blobs": Mutation(
-        Replica, "store_record", "await self._disk.verify_inherited_blobs(change.added)", "pass"
+        Replica, "_store_record", "await self._disk.verify_inherited_blobs(change.added)", "pass"
     ),
     "read_without_a_majority": Mutation(Leadership, "confirm", "self._lost.is_set()", "True"),
     "stored_counts_as_committed": Mutation(
-        Replica, "store_record", "self.record = record", "self.record = self.committed_record = record"
+        Replica, "_store_record", "self.record = record", "self.record = self.committed_record = record"
     ),
     "index_blobs_are_not_followed": Mutation(
         BlobGraph,
@@ -106,6 +106,7 @@ LINEAGE_MUTATIONS = {
     "restore_contains_later_records": Mutation(
         lineage, "contains_record", " and origin.position >= latest.position", ""
     ),
+    "terms_are_ignored": Mutation(lineage, "lacks_commit", "bool(terms)", "False"),
     "salvaged_record_is_ignored": Mutation(lineage, "choose_record", "{**records, **salvaged}", "records"),
     "lost_records_start_an_empty_cluster": Mutation(recovery, "_choose_record", "> _UNUSED_PROMISE", "< 0"),
 }

@@ -140,8 +140,8 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
     """Return the message and the fix."""
     if reason == "other_lineage":
         return (
-            f"{node_id} is halted and keeps its data: most {wording.noun}s hold another history, which lacks "
-            "that data. They may have started without their disks, or from a backup.",
+            f"{node_id} is halted and keeps its data, which the history of other {wording.noun}s lacks. "
+            "They may have started without their disks, on old copies, or from a backup.",
             f"To continue the history of {node_id}, restart the other {wording.noun}s on the data "
             f"directories that belong to it; if those are lost, {wording.lost_majority_fix}. To continue "
             f"that of the others, move the data directory of {node_id} away and restart it.",
