@@ -11,7 +11,8 @@ compares positions within a lineage, and changes lineage only on a reply with `h
 client does the same. `cluster_id` is unchanged, because a restore keeps the client's job and budget.
 
 **Tests.** `tests/deterministic/test_lineages.py`: on 4d3e2e4 the job never finishes after an undone restore. It has a planted bug for the aggregator and one for the client.
-`tests/client/test_check_in.py` covers `has_leader`. **Original scripts:** `returning_cluster_fenced_by_aggregators` (also `--key-holders`), `undoing_restore_strands_clients`
+`tests/client/test_check_in.py` and `tests/aggregator/test_check_ins.py` cover `has_leader` and seal labels. The JavaScript rule has no test of its own.
+**Original scripts:** `returning_cluster_fenced_by_aggregators` (also `--key-holders`), `undoing_restore_strands_clients`
 and `upload_answers_after_restore` pass.
 
 **Cost.** Two optional fields in a reply. After a restore, aggregators refill their caches.

@@ -21,6 +21,7 @@ from fedlap.protocol.device_messages import (
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import FencedError, NotFoundError, UnavailableError
 from fedlap.protocol.node_messages import ClusterView
+from fedlap.protocol.seal_messages import FREEZE_PATH, UNFREEZE_PATH, SealLabel
 from tests.support.cluster import wait_until
 
 _NUMBERS = itertools.count(1)
@@ -103,6 +104,15 @@ async def test_an_aggregator_without_a_leader_sends_its_clients_elsewhere(leader
     await exchange_reports(leader, stall_timeout_seconds=0.0)
     with pytest.raises(UnavailableError, match="no contact with a leader"):
         await send_check_in(leader, "member")
+    assert not (await send_check_in(leader, "stranger")).has_leader
+
+
+async def test_a_seal_message_of_another_lineage_does_not_fence_the_leader(leader):
+    label = SealLabel("job-1", 1, leader.epoch + 100, 1, lineage_id="former")
+    for path in (FREEZE_PATH, UNFREEZE_PATH):
+        with pytest.raises(FencedError, match="lineage former"):
+            await leader.post_message(leader.urls[0], path, label)
+    assert (await leader.freeze_round(1)).label.epoch == leader.epoch
 
 
 async def test_no_version_is_announced_before_the_aggregator_can_serve_it(leader):
