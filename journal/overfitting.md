@@ -45,4 +45,4 @@ same window of it is evaluated.
 
 It removes the damage, and gains little at 16 chats. The likely cause is that the held-out loss is measured
 about every fifth round: examples first seen during the fast early fall are recorded against a stale, high
-value, which makes the guard lenient. The guard's state is in memory, so a restarted client starts over.
+value, which makes the guard lenient. The guard starts over with each job.

@@ -42,6 +42,7 @@ async def test_seeded_and_unseeded_commands_finish_a_job(job: TinyJob) -> None:
             processes.append(stack.enter_context(subprocess.Popen(command)))
             stack.callback(processes[-1].kill)
         assert [await asyncio.to_thread(process.wait, 240) for process in processes] == [0, 0]
+    assert all((device.directory / "training.json").exists() for device in devices)
 
     assert asset_path.stat().st_mtime_ns == seeded_at
     final_digests = (await job.get_manifests())[3].blocks

@@ -117,3 +117,18 @@ async def test_unreadable_files_count_as_damaged(tmp_path: Path, monkeypatch) ->
         assert (await store.load_record()).ledger.spent_cost == UNKNOWN_COST
         with pytest.raises(IntegrityError, match="unreadable"):
             store.map_block(digest, BITS.size)
+
+
+async def test_raw_download_is_verified_and_needs_no_space_for_a_copy(tmp_path: Path, monkeypatch) -> None:
+    def fail_to_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr("fedlap.storage.blobs.BlobWriter.write", fail_to_write)
+    with DiskStore(tmp_path) as store:
+        sink = await store.open_download(Download(kind="raw", digest=DOWNLOAD.digest, max_size_bytes=10**6))
+        await sink.write((BITS + 1).tobytes())
+        with pytest.raises(IntegrityError):
+            await sink.finish()
+        await sink.write(BITS.tobytes())
+        await sink.finish()
+        assert store.get_blob_digests() == {DOWNLOAD.digest} and await store.verify_blob(DOWNLOAD.digest)

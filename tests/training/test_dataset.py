@@ -108,3 +108,30 @@ def test_replies_that_exceed_the_cache_are_not_tokenised_for_every_draw(tmp_path
 
     assert sorted("".join(drawn)) == sorted("".join(replies))
     assert sum(len(text) > 10_000 for text in texts) < len(drawn) / 25
+
+
+@pytest.mark.parametrize("fields", [{}, {"metadata": {"id": 7}}])
+def test_copies_of_the_held_out_chat_are_not_drawn(tmp_path, fields):
+    path = write_replies(tmp_path / "chats", ["a", "b", "c", "held out"])
+    with path.open("a") as file:
+        file.write(json.dumps({"messages": create_messages("?", "held out"), **fields}) + "\n")
+    dataset = create_dataset(path)
+
+    assert sorted(draw_replies(dataset, 9)) == ["a", "b", "c"]
+    assert decode_reply(dataset.held_out_example) == "held out"
+
+
+def test_the_only_distinct_chat_is_trained_and_not_held_out(tmp_path):
+    dataset = create_dataset(write_replies(tmp_path / "chats", ["a"] * 5))
+
+    assert set(draw_replies(dataset, 9)) == {"a"} and dataset.held_out_example is None
+
+
+def test_a_deleted_held_out_chat_is_followed_by_one_that_was_never_drawn(tmp_path):
+    dataset = create_dataset(path := write_replies(tmp_path / "chats", ["a", "b", "c", "held out", "d"]))
+    assert sorted(draw_replies(dataset, 9)) == ["a", "b", "c", "d"]
+
+    write_replies(path, ["a", "b", "c", "d", "new"])
+
+    assert sorted(draw_replies(dataset, 9)) == ["a", "b", "c", "d"]
+    assert decode_reply(dataset.held_out_example) == "new"

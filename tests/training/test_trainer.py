@@ -271,3 +271,20 @@ def test_evaluation_equals_the_loss_of_transformers(tmp_path):
     assert [(sample.prompt, sample.reference) for sample in evaluation.samples] == [
         ("Where is order 00?", "It is on its way.")
     ]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_held_out_chat_and_memorisation_guard_survive_a_reload_and_a_restart(tmp_path, is_restarted):
+    job = ImportedJob(create_checkpoint(tmp_path / "source", "llama"), tmp_path)
+    chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=6)
+    options = {"history_path": tmp_path / "training.json"} if is_restarted else {}
+    job.load_trainer(trainer := TransformersTrainer(chat_path, **options))
+    train_round(trainer, 0, step_count=5)
+    held_out_loss = trainer.evaluate_held_out()
+    chat_path.write_text(chat_path.read_text().partition("\n")[2])
+
+    job.load_trainer(trainer := TransformersTrainer(chat_path, **options) if is_restarted else trainer)
+
+    trainer.dataset.start_round(0)
+    step_factor = trainer.dataset.guard.compute_step_factor(trainer.dataset.draw_batch(1), [0.1])
+    assert (trainer.evaluate_held_out(), step_factor < 0.01) == (held_out_loss, True)

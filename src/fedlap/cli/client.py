@@ -40,7 +40,7 @@ def run_client(
     require_extra("train", "transformers")
     from fedlap.training.trainer import TransformersTrainer
 
-    trainer = TransformersTrainer(data, data_client_id)
+    trainer = TransformersTrainer(data, data_client_id, directory / "training.json")
     run_until_signalled(
         serve_client(
             access_profile,

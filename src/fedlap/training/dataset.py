@@ -7,9 +7,10 @@ import numpy as np
 
 from fedlap.training.chats import ChatFile
 from fedlap.training.examples import SEGMENT_REPLY_COUNT, Example, ExampleEncoder
+from fedlap.training.history import TrainingHistory
 from fedlap.training.memorisation import MemorisationGuard
 
-# The first usable chat from this index on is held out, for as long as the file has it.
+# The first usable and untrained chat from this index on is held out, for as long as the file has it.
 _HELD_OUT_INDEX = 3
 # At most 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
 _MAX_CACHED_TOKENS = 2**20
@@ -22,13 +23,15 @@ _SEGMENT_DTYPE = np.dtype(
 class ClientDataset:
     """Draws the least used examples first, and no example twice in a round."""
 
-    def __init__(self, chat_file: ChatFile, encoder: ExampleEncoder) -> None:
-        self.guard = MemorisationGuard()
+    def __init__(
+        self, chat_file: ChatFile, encoder: ExampleEncoder, history: TrainingHistory | None = None
+    ) -> None:
+        self._history = history or TrainingHistory()
+        self.guard = MemorisationGuard(first_relative_losses=self._history.first_relative_losses)
         self.held_out_example: Example | None = None
         """One fixed example costs half a step, and makes a client's reports comparable between rounds."""
         self._chat_file, self._encoder = chat_file, encoder
         self._index = chat_file.index[:0]
-        self._held_out_key: int | None = None
         self._segments = np.empty(0, _SEGMENT_DTYPE)
         self._examples: Iterator[Example] = iter(())
         self._usable_key: int | None = None
@@ -41,10 +44,20 @@ class ClientDataset:
         if self._index is self._chat_file.index:
             return
         index = self._index = self._chat_file.index
-        if self._held_out_key not in index["key"]:
-            self._select_held_out_example()
+        if index.size:  # A file may be empty or missing for a moment while it is rewritten.
+            self._history.trained_keys.intersection_update(index["key"].tolist())
+        if self.held_out_example is None or self._history.held_out_key not in index["key"]:
+            self._set_held_out_example(*self._find_held_out_example())
+        self._build_segments()
+        if self.held_out_example is not None and not self._find_usable_segment():
+            # Every usable chat is a copy of the held-out one.
+            self._set_held_out_example(None, None)
+            self._build_segments()
+
+    def _build_segments(self) -> None:
+        index = self._index
         counts = -(-index["reply_count"] // SEGMENT_REPLY_COUNT)
-        counts[np.flatnonzero(index["key"] == self._held_out_key)[-1:]] = 0
+        counts[index["key"] == self._history.held_out_key] = 0
         segments = np.zeros(counts.sum(), _SEGMENT_DTYPE)
         segments["chat"] = np.repeat(np.arange(index.size), counts)
         segments["segment"] = np.arange(segments.size) - np.repeat(counts.cumsum() - counts, counts)
@@ -60,12 +73,17 @@ class ClientDataset:
     def count_examples(self) -> int:
         """Return the number of examples. It is 0 only if there is none, and an estimate otherwise."""
         self.refresh_chats()
+        self._find_usable_segment()
+        self._encoder.skipped_replies.log_causes()
+        return int(self._segments["example_count"].sum())
+
+    def _find_usable_segment(self) -> bool:
+        """Tokenise segments until one has an example, and return whether one has."""
         segments = self._segments
         if self._usable_key not in segments["key"]:
             rows = np.flatnonzero(segments["example_count"])
             self._usable_key = next((segments["key"][row] for row in rows if self._load_example(row)), None)
-        self._encoder.skipped_replies.log_causes()
-        return int(segments["example_count"].sum())
+        return self._usable_key is not None
 
     def start_round(self, seed: int) -> None:
         self.refresh_chats()
@@ -85,6 +103,7 @@ class ClientDataset:
             for row in generator.permutation(rows[pass_counts == pass_counts.min()]):
                 if example := self._load_example(row):
                     draw_counts[row] += 1
+                    self._history.trained_keys.add(int(self._index["key"][self._segments["chat"][row]]))
                     yield example
                 else:
                     initial_counts[row] = draw_counts[row] - example_counts[row]
@@ -100,6 +119,9 @@ class ClientDataset:
         if (chat := self._chat_file.read_chat(chat_row)) is None:
             return None
         examples = self._encoder.encode_segment(chat, int(segment["segment"]))
+        if self.held_out_example is not None:
+            # Copies of a chat may differ in their metadata, or continue it.
+            examples = [item for item in examples if item.key != self.held_out_example.key]
         segment["example_count"] = count = len(examples)
         if not examples:
             return None
@@ -114,14 +136,23 @@ class ClientDataset:
             del self._cache[cache_key]
         return examples[position % count]
 
-    def _select_held_out_example(self) -> None:
-        previous_key = self._held_out_key
-        self._held_out_key = self.held_out_example = None
-        for row in self._index[_HELD_OUT_INDEX:]:
-            chat = self._chat_file.read_chat(row) if row["reply_count"] else None
+    def _find_held_out_example(self) -> tuple[int | None, Example | None]:
+        """Return the key of the chat to hold out, and its example. The earlier choice comes first."""
+        history, index = self._history, self._index
+        for row in itertools.chain(index[index["key"] == history.held_out_key], index[_HELD_OUT_INDEX:]):
+            is_eligible = row["reply_count"] and int(row["key"]) not in history.trained_keys
+            chat = self._chat_file.read_chat(row) if is_eligible else None
             if chat and (examples := self._encoder.encode_segment(chat, 0)):
-                self._held_out_key = int(row["key"])
-                self.held_out_example = max(examples, key=lambda example: len(example.target_positions))
-                break
-        if self._held_out_key != previous_key:
+                example = max(examples, key=lambda item: len(item.target_positions))
+                if example.key not in history.first_relative_losses:
+                    return int(row["key"]), example
+        return None, None
+
+    def _set_held_out_example(self, key: int | None, example: Example | None) -> None:
+        if key != self._history.held_out_key:
             self.guard.clear_losses()
+        if example is not self.held_out_example:
+            # Which examples are copies has changed.
+            self._cache, self._usable_key = {}, None
+            self._segments["example_count"] = np.maximum(self._segments["example_count"], 1)
+        self._history.held_out_key, self.held_out_example = key, example

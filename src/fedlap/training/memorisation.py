@@ -14,11 +14,18 @@ class MemorisationGuard:
     that repeat without being memorised, as in a large cohort, keep the full step size.
     """
 
-    def __init__(self, loss_ratio: float = 0.9, exponent: float = 12.0) -> None:
+    def __init__(
+        self,
+        loss_ratio: float = 0.9,
+        exponent: float = 12.0,
+        *,
+        first_relative_losses: dict[bytes, float] | None = None,
+    ) -> None:
+        """The guard continues from `first_relative_losses`, which is by Example.key, and updates it."""
         self._loss_ratio = loss_ratio
         self._exponent = exponent
         self._held_out_loss, self.has_held_out_loss = 1.0, False
-        self._first_relative_losses: dict[bytes, float] = {}
+        self._first_relative_losses = {} if first_relative_losses is None else first_relative_losses
 
     def record_held_out_loss(self, loss: float) -> None:
         """Record the loss on a fixed held-out example. Without one, every fall counts as memorisation."""

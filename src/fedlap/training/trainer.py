@@ -14,12 +14,14 @@ import torch
 from fedlap.client.trainer import BlockBits, ModelLoadError, RoundResult
 from fedlap.model.checkpoint import FROZEN_FILE_NAME
 from fedlap.model.tensor_file import list_tensors
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.training.causal_model import choose_compute_dtype, load_encoder
 from fedlap.training.chats import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import Example
+from fedlap.training.history import TrainingHistory, load_history, save_history
 from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 from fedlap.training.working_copy import WorkingCopy
@@ -49,8 +51,15 @@ class TransformersTrainer:
     model: StoredModel
     dataset: ClientDataset
 
-    def __init__(self, chat_path: Path, client_id: str | None = None) -> None:
-        """Use the chats of `client_id` in `chat_path`, or all of them. An invalid file raises here."""
+    def __init__(
+        self, chat_path: Path, client_id: str | None = None, history_path: Path | None = None
+    ) -> None:
+        """Use the chats of `client_id` in `chat_path`, or all of them. An invalid file raises here.
+
+        The file `history_path` keeps the held-out chat and the memorisation guard across restarts.
+        """
+        self._history_path = history_path
+        self._history = load_history(history_path) if history_path else TrainingHistory()
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
 
@@ -70,7 +79,8 @@ class TransformersTrainer:
             logger.error("%s", error)
             step, error_name = str(error).partition(":")[0], type(error.__cause__).__name__
             raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
-        self.dataset = ClientDataset(self._chat_file, encoder)
+        self._history.select_job(compute_digest(encode_message(job)))
+        self.dataset = ClientDataset(self._chat_file, encoder, self._history)
         self.evaluate_held_out()  # The guard's first reference.
         return self.count_examples()
 
@@ -136,6 +146,8 @@ class TransformersTrainer:
     def finish_round(self) -> RoundResult:
         current, self._round = self._round, None
         assert current is not None
+        if self._history_path is not None:
+            save_history(self._history_path, self._history)
         delta = current.update_rule.compute_update().numpy()
         train_loss = None
         with self._hide_model_errors():

@@ -32,27 +32,26 @@ from fedlap.client.interfaces import (
     StoredJob,
 )
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
+from fedlap.client.store.disk_download import FileSink
 from fedlap.client.store.disk_updates import UpdateDirectory
 from fedlap.client.trainer import BlockBits
-from fedlap.codec.patch import iterate_patch
 from fedlap.protocol.encoding import Count, Digest, decode_message
 from fedlap.protocol.errors import (
     FedlapError,
     IntegrityError,
-    InvalidInputError,
     NotFoundError,
 )
 from fedlap.protocol.layout import BYTES_PER_PARAMETER, Asset
 from fedlap.protocol.manifest import Manifest, ManifestChain
-from fedlap.storage.blobs import BlobStore, convert_read_errors
-from fedlap.storage.durable import write_file_durably
+from fedlap.storage.blobs import BlobStore, convert_read_errors, verify_file
+from fedlap.storage.durable import SECRET_FILE_MODE, sync_directory, sync_files, write_file_durably
 from fedlap.storage.locks import lock_directory
 
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
-_BUFFER_BYTES = 256 * 1024
+_READ_BYTES = 256 * 1024
 
 
 class _JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -80,7 +79,7 @@ class DiskStore:
         self._updates = UpdateDirectory(directory / "updates")
         self._digests: Set[str] = frozenset()
         self._saved_manifest_digests: set[str] = set()
-        self._sink: _FileSink | None = None
+        self._sink: FileSink | None = None
         self._executor = ThreadPoolExecutor(1, "fedlap-store")
 
     def __enter__(self) -> Self:
@@ -137,7 +136,7 @@ class DiskStore:
         if digests:
             await self.run_in_order(self._delete_blobs, frozenset(digests))
 
-    async def open_download(self, download: Download) -> "_FileSink":
+    async def open_download(self, download: Download) -> FileSink:
         # Also waits for a `finish` whose caller was cancelled.
         return await self.run_in_order(self._open_sink, download)
 
@@ -156,7 +155,7 @@ class DiskStore:
 
     def map_block(self, digest: str, parameter_count: int) -> BlockBits:
         """Map a revision, unverified, without keeping a copy. Blocks."""
-        path, buffer = self.blobs.get_path(digest), bytearray(_BUFFER_BYTES)
+        path, buffer = self.blobs.get_path(digest), bytearray(_READ_BYTES)
         with convert_read_errors(digest), path.open("rb", buffering=0) as file:
             # A bad sector fails a read with EIO, but an access to the mapping with SIGBUS.
             if sum(iter(lambda: file.readinto(buffer), 0)) != parameter_count * BYTES_PER_PARAMETER:
@@ -185,25 +184,35 @@ class DiskStore:
         self._digests = self._digests | {digest}
         return digest
 
+    def move_blob(self, path: Path, digest: str) -> None:
+        """Make the file `path` a durable blob, without the disk space for a copy. Blocks."""
+        if not verify_file(path, digest):
+            raise IntegrityError(f"the download does not match the digest {digest}")
+        path.chmod(SECRET_FILE_MODE)
+        sync_files([path])
+        path.replace(self.blobs.get_path(digest))
+        sync_directory(self.blobs.directory)
+        self._digests = self._digests | {digest}
+
     def _delete_blobs(self, digests: Set[str]) -> None:
         self._digests = self._digests - digests
         for digest in digests:
             self.blobs.delete_blob(digest)
 
-    def _open_sink(self, download: Download) -> "_FileSink":
+    def _open_sink(self, download: Download) -> FileSink:
         if self._sink is None or self._sink.download != download:
             self._sink, directory = None, self._directory / "download"
             shutil.rmtree(directory, ignore_errors=True)
             directory.mkdir()
             (directory / "download.json").write_bytes(encode_with_checksum(download))
-            self._sink = _FileSink(self, download, directory / "body")
+            self._sink = FileSink(self, download, directory / "body")
         return self._sink
 
     def _read_job(self) -> StoredJob | None:
         self._digests = frozenset(self.blobs.list_digests())
         with contextlib.suppress(NotFoundError, IntegrityError):
             download, _ = read_checked_file(self._directory / "download/download.json", Download)
-            self._sink = _FileSink(self, download, self._directory / "download/body")
+            self._sink = FileSink(self, download, self._directory / "download/body")
         if not (path := self._directory / "job.json").exists():
             return None
         try:
@@ -243,58 +252,3 @@ class DiskStore:
         if is_new_job:
             for digest in self._manifests.list_digests() - self._saved_manifest_digests:
                 self._manifests.delete_blob(digest)
-
-
-class _FileSink:
-    """The body is not synced: the digest of the result detects bytes that a power loss damaged."""
-
-    def __init__(self, store: DiskStore, download: Download, path: Path) -> None:
-        self.download = download
-        self.size_bytes = path.stat().st_size if path.exists() else 0
-        self._store = store
-        self._path = path
-        self._buffer = bytearray()
-
-    async def write(self, data: bytes) -> None:
-        self._buffer += data
-        self.size_bytes += len(data)
-        if len(self._buffer) >= _BUFFER_BYTES:
-            await self._store.run_in_order(self.append_to_file, self.take_buffer())
-
-    async def finish(self) -> None:
-        self.size_bytes = 0
-        await self._store.run_in_order(self._build_blob, self.take_buffer())
-
-    async def discard(self) -> None:
-        self.size_bytes, self._buffer = 0, bytearray()
-        await self._store.run_in_order(self._path.unlink, True)
-
-    def take_buffer(self) -> bytearray:
-        data, self._buffer = self._buffer, bytearray()
-        return data
-
-    def append_to_file(self, data: bytearray) -> None:
-        try:
-            with self._path.open("ab") as file:
-                file.write(data)
-        except OSError:
-            # An unknown part of `data` is missing, so the download starts again.
-            self.size_bytes, self._buffer = 0, bytearray()
-            self._path.unlink(missing_ok=True)
-            raise
-
-    def _build_blob(self, tail: bytearray) -> None:
-        download, store = self.download, self._store
-        try:
-            self.append_to_file(tail)
-            with convert_read_errors(download.digest), self._path.open("rb") as body:
-                chunks: Iterable[Any] = iter(lambda: body.read(_BUFFER_BYTES), b"")
-                if download.kind not in ("blob", "raw"):
-                    count, digest = download.parameter_count, download.source_digest
-                    source = store.map_block(digest, count) if digest else None
-                    chunks = iterate_patch(source, body, count, download.dtype)
-                store.add_blob(chunks, download.digest)
-        except (InvalidInputError, NotFoundError) as error:
-            raise IntegrityError(f"{download.path} cannot be applied: {error}") from error
-        finally:
-            self._path.unlink(missing_ok=True)

@@ -1,0 +1,16 @@
+# The held-out chat was trained, and a restart reset the memorisation guard
+
+**Found by** model testers of the client. With a copy of the fourth chat, or after the oldest chat was deleted between two jobs, the held-out loss was that of a trained chat.
+The guard's reset was found by reading, and a test confirmed it: after a reload, a memorised example got the full step again.
+
+**Cause.** Only one row with the held-out key was excluded. The choice went by position, and like the guard it lived only as long as the loaded model.
+
+**Fix.** No example is drawn that equals the held-out one after tokenisation. `TrainingHistory` keeps the choice, the chats that were ever drawn, and the job's guard. `fedlap client` stores it in `training.json` after
+each round. Only a chat that was never drawn is held out, and none is if nothing else is usable. Choosing by the lowest key was rejected, because a new chat would displace the choice.
+
+**Left.** A continuation starts a new guard. The history of an upgraded client starts empty.
+
+**Tests.** The last three of `tests/training/test_dataset.py`, and `held_out_chat_and_memorisation_guard_survive_a_reload_and_a_restart` in `test_trainer.py`. They fail without the fix. The original script passes with `--rotate`.
+Without it, its only usable chat is the duplicated one, so there is now no held-out loss, on which the script raises. A copy that accepts a missing loss passes.
+
+**Cost.** One small synced file a round, with hashes and losses but no text.

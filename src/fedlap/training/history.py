@@ -1,0 +1,48 @@
+"""What a client has trained on, as hashes. It outlives loads of the model and, with a file, restarts."""
+
+import logging
+import math
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
+from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.storage.durable import SECRET_FILE_MODE, replace_file
+
+logger = logging.getLogger(__name__)
+
+
+class TrainingHistory(msgspec.Struct):
+    format_version: Literal[1] = 1
+    held_out_key: int | None = None
+    trained_keys: set[int] = msgspec.field(default_factory=set)
+    """Chats that were drawn in any job, and so cannot be held out."""
+    job_digest: str = ""
+    first_relative_losses: dict[bytes, float] = msgspec.field(default_factory=dict)
+    """The memorisation guard's, in the job `job_digest`."""
+
+    def select_job(self, job_digest: str) -> None:
+        if job_digest != self.job_digest:
+            self.job_digest, self.first_relative_losses = job_digest, {}
+
+
+def load_history(path: Path) -> TrainingHistory:
+    try:
+        return read_checked_file(path, TrainingHistory)[0]
+    except NotFoundError:
+        return TrainingHistory()
+    except IntegrityError as error:
+        logger.warning("%s is unreadable, so the held-out chat is chosen again: %s", path, error)
+        return TrainingHistory()
+
+
+def save_history(path: Path, history: TrainingHistory) -> None:
+    """A failure is only logged, because the round's update is valid without the file."""
+    losses = {key: loss for key, loss in history.first_relative_losses.items() if math.isfinite(loss)}
+    data = encode_with_checksum(msgspec.structs.replace(history, first_relative_losses=losses))
+    try:
+        replace_file(path, data, mode=SECRET_FILE_MODE, is_synced=True)
+    except OSError as error:
+        logger.warning("%s was not saved: %s", path, error)
