@@ -135,7 +135,12 @@ groups:
           summary: "The {{ $labels.credential }} of {{ $labels.instance }} expires within 30 days."
           runbook: docs/runbook.md#connections-fail
       - alert: FedlapCorruptFiles
-        expr: increase(fedlap_replication_corrupt_files_total[1h]) > 0 or increase(fedlap_aggregator_corrupt_files[1h]) > 0
+        # A count from a start precedes the first scrape, so increase() misses it.
+        expr: >-
+          increase(fedlap_replication_corrupt_files_total[1h]) > 0
+          or increase(fedlap_aggregator_corrupt_files[1h]) > 0
+          or (fedlap_replication_corrupt_files_total > 0 or fedlap_aggregator_corrupt_files > 0)
+          and on (instance) time() - process_start_time_seconds < 3600
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found corrupt files on its disk."

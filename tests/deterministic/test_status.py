@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import dataclasses
+import os
+import tempfile
 import time
 from types import SimpleNamespace
 from unittest import mock
@@ -224,6 +226,58 @@ def test_leader_whose_clock_is_far_from_the_majority_hands_over(role):
             assert await list_problems(cluster) == [("clock_skewed", leader.name)]
 
     check_schedule(run_schedule, MASKED)
+
+
+def test_key_holder_with_a_fast_clock_refuses_no_credential():
+    async def run_schedule(cluster):
+        with shift_clocks() as offsets:
+            await cluster.start()
+            await cluster.wait_for_version(1)
+            offsets[cluster.find_leader("key-holder").name] = 400 * DAY_SECONDS
+            # The others cannot outvote it while one of them is down.
+            async with faults.kill(cluster, find_follower(cluster, "key-holder")):
+                await asyncio.sleep(20)
+            await wait_for_commits(cluster)
+        assert not any("invalid (envelope)" in line for line in cluster.log_lines)
+
+    check_schedule(run_schedule, MASKED)
+
+
+def test_aggregator_that_reaches_no_coordinator_is_named():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        host = cluster.list_hosts("aggregator")[0]
+        async with faults.cut(cluster, [host], cluster.list_hosts("coordinator")):
+            await asyncio.sleep(4)
+            assert await list_problems(cluster) == [("aggregator_cut_off", host.name)]
+        await asyncio.sleep(10)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule)
+
+
+@pytest.mark.parametrize("fault", [faults.hang_fsync, faults.fail_fsync])
+def test_idle_aggregator_whose_disk_hangs_or_fails_is_named(fault):
+    create_file = tempfile.TemporaryFile
+
+    def create_synced_file(**options):
+        """The simulated disks fail only in fsync."""
+        os.fsync(0)
+        return create_file(**options)
+
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        host = cluster.list_hosts("aggregator")[0]
+        with mock.patch("tempfile.TemporaryFile", create_synced_file):
+            async with fault(cluster, host):
+                await asyncio.sleep(10)
+                assert await list_problems(cluster) == [("aggregator_disk_failed", host.name)]
+        await asyncio.sleep(5)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule)
 
 
 def test_leader_whose_grant_is_refused_hands_over_and_is_named():

@@ -68,7 +68,15 @@ class KeyHolders:
         revocations = Revocations(self.record)
         verifier.set_revocations(revocations.entries)
         self.leader = KeyHolderLeader(
-            self.record, self.record, self.cache, verifier, revocations, IDENTITY_KEY, policy, int
+            self.record,
+            self.record,
+            self.cache,
+            verifier,
+            revocations,
+            IDENTITY_KEY,
+            policy,
+            int,
+            lambda: True,
         )
         await self.leader.store.start_term()
         self.task = asyncio.create_task(self.leader.run())

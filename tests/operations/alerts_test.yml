@@ -63,3 +63,15 @@ tests:
       - { series: 'fedlap_key_holder_verdicts_total{verdict="values"}', values: 0+1x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 40m, exp_samples: [] }
+  - name: A node that finds a corrupt file at its start, before the first scrape
+    interval: 1m
+    input_series:
+      - { series: 'fedlap_replication_corrupt_files_total{instance="a"}', values: 1x90 }
+      - { series: 'process_start_time_seconds{instance="a"}', values: 0x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="FedlapCorruptFiles",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="FedlapCorruptFiles"}', value: 1 }]
+      - expr: ALERTS{alertname="FedlapCorruptFiles"}
+        eval_time: 80m
+        exp_samples: []

@@ -123,6 +123,29 @@ def test_report_gives_the_delay_of_each_fault_that_had_an_effect(tmp_path):
     assert "faults[2] (pause leader, round 9) did not fire" in report.errors
 
 
+@pytest.mark.parametrize(
+    ("start_time", "duration_seconds", "times", "expected_cost"),
+    [
+        (1, 15, [0, 17, 19, 21, 23, 25, 27], "15.0 s"),
+        (7, 0, [0, 2, 4, 6, 15, 24, 33, 42, 51], "35.0 s"),
+    ],
+    ids=["in_round_1", "in_most_rounds"],
+)
+def test_cost_of_a_fault_is_relative_to_the_rounds_without_it(
+    tmp_path, start_time, duration_seconds, times, expected_cost
+):
+    fault = format_fault(1, "upload", "kill", "aggregator", duration_seconds)
+    plan = create_plan(tmp_path, fault, [f"rounds={len(times) - 1}"])
+    records = [
+        AssignmentReceived(0, "phone-0", 1),
+        *(ManifestAccepted(time, "phone-0", version, "") for version, time in enumerate(times)),
+        FaultStarted(start_time, 0, "upload.body_started", ("aggregator-1",)),
+        FaultObserved(60, 0, 1),
+    ]
+    report = create_report_from(plan, tmp_path, records)
+    assert f"<td>{expected_cost}, or" in render_report(report, plan, History(tmp_path / "history"))
+
+
 def test_commit_steps_run_from_the_deadline_to_the_announcement(tmp_path):
     def summarise_round(time, number, step_seconds):
         fields = dict.fromkeys(RoundSummary.__struct_fields__, 0)

@@ -1,8 +1,8 @@
 """Requests from an aggregator to the coordinators: registration and blob fetches."""
 
 import asyncio
-import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -20,6 +20,8 @@ _REGISTRATION_INTERVAL_SECONDS = 1.0
 _REGISTRATION_TIMEOUT_SECONDS = 2.0
 # One pass over the coordinators per entry: the first skips a paused one quickly, the last allows a busy one.
 _STALL_TIMEOUTS_SECONDS = (0.5, 2.0, 8.0)
+# Nothing may fetch a blob again, so a failure is reported for only this long.
+_FETCH_FAILURE_SECONDS = 15.0
 
 ResultT = TypeVar("ResultT")
 
@@ -31,6 +33,15 @@ class CoordinatorClient:
         self._http = node.http
         self._peers = list(node.config.coordinators)
         self._offered_blobs: dict[str, bytes] = {}
+        self._registration_errors: dict[str, str] = {}
+        self._fetch_failure: tuple[str, float] | None = None
+
+    def find_problem(self) -> str | None:
+        """Return why this node's requests fail at every coordinator, if they do."""
+        if len(self._registration_errors) == len(self._peers):
+            return f"it cannot register with any coordinator ({min(self._registration_errors.values())})"
+        message, failed_at = self._fetch_failure or (None, 0.0)
+        return message if time.monotonic() < failed_at + _FETCH_FAILURE_SECONDS else None
 
     def offer_blobs(self, blobs: Iterable[bytes]) -> None:
         """Let `read_blob` return `blobs` without a request, until the next call."""
@@ -72,17 +83,23 @@ class CoordinatorClient:
                     logger.info("blob fetch failed", extra={"peer": peer.node_id, "error": str(error)})
                 else:
                     self.prefer_coordinator(peer.node_id)
+                    self._fetch_failure = None
                     return result
-        raise UnavailableError(f"no coordinator delivered blob {digest}")
+        message = f"no coordinator delivered blob {digest}"
+        self._fetch_failure = message, time.monotonic()
+        raise UnavailableError(message)
 
     async def _register_with(self, url: str, address: AggregatorAddress) -> None:
         # Short delays at first, because the nodes of a cluster often start together.
         backoff = Backoff(max_seconds=_REGISTRATION_INTERVAL_SECONDS)
         while True:
-            with contextlib.suppress(FedlapError):
+            try:
                 await self._http.request_json(
                     "POST", url + REGISTER_PATH, address, timeout_seconds=_REGISTRATION_TIMEOUT_SECONDS
                 )
+            except FedlapError as error:
+                self._registration_errors[url] = str(error)
+                await backoff.sleep()
+            else:
+                self._registration_errors.pop(url, None)
                 await asyncio.sleep(_REGISTRATION_INTERVAL_SECONDS)
-                continue
-            await backoff.sleep()

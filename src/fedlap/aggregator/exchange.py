@@ -4,9 +4,11 @@ import asyncio
 import time
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.aggregator.disk_probe import DiskProbe
 from fedlap.aggregator.state import AggregatorState
 from fedlap.protocol.errors import FencedError, UnavailableError
 from fedlap.protocol.node_messages import EXCHANGE_PATH, ExchangeReply, ExchangeRequest
@@ -19,8 +21,13 @@ class ExchangeService:
     """Applies the leaders' requests one at a time, in the order of their (epoch, number)."""
 
     def __init__(
-        self, state: AggregatorState, check_ins: CheckInService, coordinators: CoordinatorClient
+        self,
+        state: AggregatorState,
+        check_ins: CheckInService,
+        coordinators: CoordinatorClient,
+        disk: DiskProbe,
     ) -> None:
+        self._disk = disk
         self._state = state
         self._check_ins = check_ins
         self._coordinators = coordinators
@@ -56,9 +63,14 @@ class ExchangeService:
             if self._state.view is not None:
                 revocations.renew_lease(message.lease)
             reports, idle_count = self._check_ins.exchange_reports(message, received_at)
+            status = replace(
+                self._state.get_status(message.cursors),
+                disk_problem=self._disk.problem,
+                coordinator_problem=self._coordinators.find_problem(),
+            )
             return create_response(
                 ExchangeReply(
-                    self._state.get_status(message.cursors),
+                    status,
                     reports,
                     idle_count,
                     time.monotonic(),

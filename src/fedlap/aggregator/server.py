@@ -10,6 +10,7 @@ from pathlib import Path
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.disk import limit_disk_continuously
+from fedlap.aggregator.disk_probe import DiskProbe
 from fedlap.aggregator.download.cache import FileCache
 from fedlap.aggregator.download.revisions import RevisionBuilder
 from fedlap.aggregator.download.service import DownloadService
@@ -53,7 +54,8 @@ async def _follow_lineage(directory: Path) -> None:
         metrics = AggregatorMetrics(node.metrics, state, cache)
         downloads = DownloadService(state, cache, RevisionBuilder(cache, coordinators), metrics)
         check_ins = CheckInService(state)
-        exchanges = ExchangeService(state, check_ins, coordinators)
+        disk_probe = DiskProbe(node.config.data_directory)
+        exchanges = ExchangeService(state, check_ins, coordinators, disk_probe)
         routes = [
             *check_ins.routes,
             *exchanges.routes,
@@ -76,6 +78,7 @@ async def _follow_lineage(directory: Path) -> None:
                 exchanges.wait_for_other_lineage(),
                 coordinators.register_continuously(address),
                 state.watch_round_tasks(),
+                disk_probe.run(),
                 state.revocations.save_continuously(),
                 limit_disk_continuously(
                     state, cache, node.config.data_directory, node.config.spool_limit_bytes

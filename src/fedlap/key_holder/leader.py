@@ -67,9 +67,11 @@ class KeyHolderLeader:
         identity_key: Ed25519PrivateKey,
         policy: api.PolicyReply,
         load_enrolled_count: Callable[[], int],
+        is_clock_confirmed: Callable[[], bool],
     ) -> None:
         """Await `store.start_term` before any request."""
         self.store = KeyHolderStore(leadership, blobs, cache, revocations, policy.policy.total_epsilon)
+        self._is_clock_confirmed = is_clock_confirmed
         self._leadership = leadership
         self._cache = cache
         self._verifier = verifier
@@ -186,6 +188,9 @@ class KeyHolderLeader:
         if not request.queries:
             return api.CheckReply(())
         envelopes = await self._map_in_turn(checker.check_envelope, request.queries)
+        if None in envelopes and not self._is_clock_confirmed():
+            # The client may already have been told "received", so a wrong refusal would lose its update.
+            raise UnavailableError("a credential may only seem expired: no majority confirms this clock")
         check = _PendingCheck(request.round, envelopes)
         self._pending_checks.append(check)
         self._changed.notify()

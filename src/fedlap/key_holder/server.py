@@ -132,6 +132,7 @@ class KeyHolder:
             identity_key,
             self._policy,
             lambda: load_node_config(self._node.config.directory).enrolled_count or 0,
+            lambda: leadership.followers.is_clock_confirmed(len(self._node.config.coordinators) // 2),
         )
         await leader.store.start_term()
         self._terms.set_leader(leader)

@@ -80,6 +80,10 @@ class AggregatorStatus(Message, frozen=True):
     spool_limit_bytes: int | None = None
     storage_problem: str | None = None
     """Why this aggregator's disk can take no further update of the oldest round."""
+    disk_problem: str | None = None
+    """The failure of a probe of its disk."""
+    coordinator_problem: str | None = None
+    """Why its own requests get through to no coordinator."""
 
 
 class ExchangeRequest(Message, frozen=True, kw_only=True):

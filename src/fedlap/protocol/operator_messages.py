@@ -188,6 +188,9 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     """A complete upload has awaited the key holders for more than a stall timeout."""
     storage_problem: str | None = None
     """Why it can store no further update."""
+    disk_problem: str | None = None
+    coordinator_problem: str | None = None
+    """Why its own requests get through to no coordinator."""
 
 
 class Resignation(msgspec.Struct, frozen=True):

@@ -39,3 +39,8 @@ class FollowerWatch:
             sum(0 <= other - offset <= MAX_CLOCK_SKEW_SECONDS for other in offsets) >= majority_count
             for offset in offsets
         )
+
+    def is_clock_confirmed(self, required_peer_count: int) -> bool:
+        """Return whether a token that has expired by the local clock has done so for a majority."""
+        count = sum(offset >= -MAX_CLOCK_SKEW_SECONDS for offset in self._clock_offsets.values())
+        return count >= required_peer_count

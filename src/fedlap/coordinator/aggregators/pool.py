@@ -234,4 +234,6 @@ class AggregatorPool:
             eviction_reason=eviction.reason if eviction else None,
             is_check_overdue=node_id in self.list_unchecked_ids(),
             storage_problem=aggregator.status.storage_problem if aggregator else None,
+            disk_problem=aggregator.status.disk_problem if aggregator else None,
+            coordinator_problem=aggregator.status.coordinator_problem if aggregator else None,
         )

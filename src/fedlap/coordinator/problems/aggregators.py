@@ -32,6 +32,22 @@ def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterato
                 f"{health.node_id} can store no update: {health.storage_problem}.",
                 "Free disk space or add an aggregator. Or raise spool_limit_bytes and restart it.",
             )
+        elif health.disk_problem and not health.is_draining:
+            yield Problem(
+                "aggregator_disk_failed",
+                health.node_id,
+                f"{health.node_id} can store no update: {health.disk_problem}.",
+                "Free space on its disk, or check its kernel log. Or stop it, and retire it with "
+                f"`fedlap cluster drain {health.node_id}`.",
+            )
+        elif health.coordinator_problem and not health.is_draining:
+            yield Problem(
+                "aggregator_cut_off",
+                health.node_id,
+                f"{health.node_id} answers the leader, but {health.coordinator_problem}.",
+                "Check its log, and its routes to the coordinators. If their addresses or keys have changed, "
+                "deploy its current directory and restart it.",
+            )
         elif health.is_check_overdue:
             yield Problem(
                 "range_checks_overdue",

@@ -7,6 +7,8 @@ from collections.abc import Sequence
 
 import msgspec
 
+from fedlap.simulation.audit.ledger import find_announcements
+from fedlap.simulation.history import AssignmentReceived
 from fedlap.simulation.history_files import History
 from fedlap.simulation.results import FaultObserved, FaultStarted
 from fedlap.simulation.scenario import Fault
@@ -27,36 +29,55 @@ class FiredFault(msgspec.Struct, frozen=True):
     target_ids: tuple[str, ...]
     effect_count: int
     max_delay_periods: float | None
-    """How much longer than the median round the longest of the fault's rounds took, in median rounds."""
+    """How much longer than the baseline period the longest of the fault's rounds took, in such periods."""
     total_delay_periods: float | None
     """The same for all rounds of the fault and of the concurrent ones together."""
     concurrent_indexes: tuple[int, ...] = ()
     """The other faults that hit the same rounds. The run cannot show which of them caused the delay."""
+    baseline_seconds: float | None = None
+    """The median period of the rounds without a fault, or T if there is none."""
+
+
+def _find_baseline(
+    faults: Sequence[Fault], starts: Sequence[FaultStarted], periods: Sequence[RoundPeriod]
+) -> float | None:
+    """Return the median period of the rounds that overlap no fault."""
+
+    def is_hit(period: RoundPeriod, start: FaultStarted) -> bool:
+        repair_time = start.time + (faults[start.index].duration_seconds or math.inf)
+        return start.time < period.end_time and period.end_time - period.seconds < repair_time
+
+    seconds = [item.seconds for item in periods if not any(is_hit(item, start) for start in starts)]
+    return statistics.median(seconds) if seconds else None
 
 
 def list_fired_faults(
-    faults: Sequence[Fault], history: History, periods: Sequence[RoundPeriod]
+    faults: Sequence[Fault], history: History, periods: Sequence[RoundPeriod], train_seconds: float
 ) -> list[FiredFault]:
     """Return the faults that had an effect, in time order.
 
     A fault's rounds are those that end after its start, and start before the next fault and no later than
-    one period after its repair.
+    one period after its repair. Round 1 counts from the first assignment.
     """
     effect_counts: Counter[int] = Counter()
     for observation in history.get_records(FaultObserved):
         effect_counts[observation.index] += observation.effect_count
     starts = history.get_records(FaultStarted)
-    median_seconds = statistics.median(period.seconds for period in periods) if periods else 0.0
+    fired_starts = [start for start in starts if effect_counts[start.index]]
+    baseline_seconds = _find_baseline(faults, fired_starts, periods) or train_seconds
+    assignments, first = history.get_records(AssignmentReceived), find_announcements(history).get(1)
+    if assignments and first is not None:
+        periods = [RoundPeriod(1, first.time - assignments[0].time, first.time), *periods]
     delays_by_fault: dict[int, dict[int, float]] = {}
-    for index in dict.fromkeys(start.index for start in starts if effect_counts[start.index]):
+    for index in dict.fromkeys(start.index for start in fired_starts):
         own_starts, fault = [start for start in starts if start.index == index], faults[index]
         start_time = own_starts[0].time
         next_time = min(
             (start.time for start in starts if faults[start.index].round > fault.round), default=math.inf
         )
-        stop_time = start_time + (fault.duration_seconds or math.inf) + median_seconds
+        stop_time = start_time + (fault.duration_seconds or math.inf) + baseline_seconds
         delays_by_fault[index] = {
-            period.round: period.seconds / median_seconds - 1
+            period.round: period.seconds / baseline_seconds - 1
             for period in periods
             if start_time < period.end_time and period.end_time - period.seconds < min(stop_time, next_time)
             # A round that the next fault also hits belongs to that one, unless this one started in it.
@@ -82,6 +103,7 @@ def list_fired_faults(
                 max_delay_periods=max(0.0, *delays.values()) if delays else None,
                 total_delay_periods=max(0.0, sum(group_delays.values())) if delays else None,
                 concurrent_indexes=tuple(sorted(set(group) - {index})),
+                baseline_seconds=baseline_seconds,
             )
         )
     return fired_faults

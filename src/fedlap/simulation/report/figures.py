@@ -116,7 +116,7 @@ def create_report(
     server_usage = {role: figures for role, figures in usage.items() if role != "fleet"}
     uploads = history.get_records(UploadAnswered)
     updates = [update for update in history.get_records(UpdateCreated) if update.defect is None]
-    fired_faults = list_fired_faults(plan.scenario.faults, history, periods)
+    fired_faults = list_fired_faults(plan.scenario.faults, history, periods, statistics.fmean(train_seconds))
     delays = [fault.max_delay_periods for fault in fired_faults if fault.max_delay_periods is not None]
     violations = [finding for finding in audit.findings if finding.promise != MISSING_EVIDENCE]
     missing_evidence = [finding.detail for finding in audit.findings if finding.promise == MISSING_EVIDENCE]

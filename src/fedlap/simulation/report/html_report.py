@@ -110,18 +110,22 @@ def _render_faults(report: Report, plan: RunPlan) -> str:
             is_counted = len(target_ids) > _MAX_NAMED_TARGETS
             targets = f"{len(target_ids):,} targets" if is_counted else ", ".join(target_ids)
             detail = f"round {fault.round}, at {fired.step}: {targets}"
-            cost = _render_cost(fired, report.round_seconds.p50)
+            cost = _render_cost(fired)
         rows.append([str(index), _render_annotated(f"{fault.describe_action()} {duration}", detail), cost])
-    note = "The cost is the time by which the rounds that a fault affected exceeded the median period."
+    note = "The cost is the time by which a fault's rounds exceeded the median period without a fault, or T."
     return (
         _render_section("Faults", note, _render_table(rows, ("", "Fault", "Cost")), "faults") if rows else ""
     )
 
 
-def _render_cost(fault: FiredFault, period_seconds: float | None) -> str:
-    total, longest = fault.total_delay_periods, fault.max_delay_periods
+def _render_cost(fault: FiredFault) -> str:
+    total, longest, period_seconds = (
+        fault.total_delay_periods,
+        fault.max_delay_periods,
+        fault.baseline_seconds,
+    )
     if total is None or longest is None or period_seconds is None:
-        return _render_annotated("Not measured", "no period ended after it")
+        return _render_annotated("Not measured", "no round ended after it")
     if fault.concurrent_indexes and (first_index := fault.concurrent_indexes[0]) < fault.index:
         return _render_annotated(f"Included in fault {first_index}", "they hit the same rounds")
     cost = f"{total * period_seconds:.1f} s, or {total:.2f} periods" if round(total, 2) else "No net delay"
@@ -193,7 +197,7 @@ def _render_loss(report: Report, summaries: Sequence[RoundSummary]) -> str:
         return ""
     options = {"startsAtZero": False, "scatterLabel": "exported models"}
     chart = _render_chart("drawChart", series, max(report.rounds_committed, 1), options)
-    return _render_section("Loss", "The median over a round's clients. Lower is better.", chart)
+    return _render_section("Loss", "As a round's clients report it. Lower is better.", chart)
 
 
 def _render_usage(usage: dict[str, dict[str, object]]) -> str:
