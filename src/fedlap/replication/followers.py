@@ -12,7 +12,8 @@ class FollowerWatch:
     def __init__(self) -> None:
         self._lags: dict[str, tuple[tuple[int, int], float]] = {}
         """By follower: a committed position that it lacks, and since when."""
-        self._clock_offsets: dict[str, float] = {}
+        self._clock_origins: dict[str, float] = {}
+        """By follower: its clock minus the local monotonic one, so that a step of the local clock shows."""
 
     def record_reply(self, peer_id: str, reply: ReplicaState, committed_position: tuple[int, int]) -> None:
         if peer_id in self._lags and reply.position >= self._lags[peer_id][0]:
@@ -20,7 +21,7 @@ class FollowerWatch:
         if reply.position < committed_position:
             self._lags.setdefault(peer_id, (committed_position, asyncio.get_running_loop().time()))
         if reply.unix_seconds is not None:
-            self._clock_offsets[peer_id] = reply.unix_seconds - time.time()
+            self._clock_origins[peer_id] = reply.unix_seconds - asyncio.get_running_loop().time()
 
     def measure_lags(self) -> dict[str, float]:
         return {
@@ -32,7 +33,7 @@ class FollowerWatch:
         """Return whether `majority_count` of `peer_ids` have clocks that agree, far from the local one."""
         offsets = [
             offset
-            for peer_id, offset in self._clock_offsets.items()
+            for peer_id, offset in self._compute_offsets().items()
             if peer_id in peer_ids and abs(offset) > MAX_CLOCK_SKEW_SECONDS
         ]
         return any(
@@ -42,5 +43,9 @@ class FollowerWatch:
 
     def is_clock_confirmed(self, required_peer_count: int) -> bool:
         """Return whether a token that has expired by the local clock has done so for a majority."""
-        count = sum(offset >= -MAX_CLOCK_SKEW_SECONDS for offset in self._clock_offsets.values())
+        count = sum(offset >= -MAX_CLOCK_SKEW_SECONDS for offset in self._compute_offsets().values())
         return count >= required_peer_count
+
+    def _compute_offsets(self) -> dict[str, float]:
+        own_origin = time.time() - asyncio.get_running_loop().time()
+        return {peer_id: origin - own_origin for peer_id, origin in self._clock_origins.items()}

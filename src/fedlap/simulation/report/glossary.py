@@ -16,7 +16,7 @@ FIGURES = {
     "counted_work": "Steps in each round's clients_per_round largest counted updates / the steps asked for.",
     "training_duty": "Share of the time that a client trains while it is in consecutive cohorts.",
     "coverage": "Share of all clients with a counted update.",
-    "participation": "Counted updates, at most clients_per_round a round / the updates that the job asked for.",
+    "participation": "Counted updates, at most clients_per_round a round / the updates asked for.",
     "counted_updates": "Updates that are part of a version.",
     "discarded_work": "Share of all local steps that were never counted.",
     "max_selection_factor": "The largest cohort / clients_per_round.",
