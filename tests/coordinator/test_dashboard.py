@@ -10,7 +10,7 @@ from playwright.async_api import async_playwright, expect
 from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
-from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
 from tests.coordinator.test_reported_losses import ScriptedTrainer
 from tests.support.cluster import run_cluster
 from tests.support.pages import CHROMIUM_OPTIONS, LAYOUT_CHECK_SCRIPT
@@ -163,6 +163,21 @@ async def test_a_late_rise_is_no_improvement_and_the_noise_of_the_losses_is_name
             )
 
 
+async def test_a_job_whose_clients_leave_after_its_first_round_is_overdue(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(
+            operator, tmp_path / "model", JobSpec(rounds=1000, clients_per_round=3, local_steps=4)
+        )
+        async with run_clients(tmp_path, [TinyTrainer(step_seconds=0.25) for _ in range(3)]):
+            await wait_for_status(operator, "tiny", lambda status: status.latest_version)
+        profile = create_access_profile(tmp_path, "viewer", "alice")
+        async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
+            await sign_in(page, profile.token)
+            await expect(page.locator("#cluster")).to_contain_text("Job tiny is overdue")
+            await expect(page.locator("#job-title .warning")).to_have_text("running")
+            await expect(page.locator("#end-answer")).to_contain_text("No commit for")
+
+
 async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_path):
     trainers = [TinyTrainer(step_seconds=0.1) for _ in range(3)]
     async with run_cluster(tmp_path, 3, 2) as cluster, run_clients(tmp_path, trainers):
@@ -189,6 +204,7 @@ async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_
             cluster.kill_node("key-holder-1")
             await expect(banner).to_contain_text("Masked jobs are halted")
             assert await page.locator("#job-title .badge").inner_text() == "halted"
+            await expect(page.locator("#job-picker")).to_have_text("tiny (halted)")
             assert (await page.locator("#end-answer").inner_text()).startswith("Unknown")
 
             # The leader loses its majority.

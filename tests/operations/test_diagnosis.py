@@ -6,9 +6,12 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import (
     AggregatorHealth,
     CoordinatorStatus,
+    JobProgress,
     ReplicaReport,
     ReplicaStatus,
 )
+from fedlap.protocol.privacy import PLAIN_PRIVACY
+from tests.coordinator.test_job_view import create_job
 
 UNREACHABLE = UnavailableError("connection refused")
 
@@ -131,3 +134,37 @@ def test_conflict_is_reported_once_with_the_fix_of_its_reason(reason, fix):
     replica = replace(statuses[2].replica, restore_conflict_ids=("coordinator-3",), conflict_reason=reason)
     report = diagnose_statuses(*statuses[:2], CoordinatorStatus(replica=replica))
     assert list_codes(report) == [("restore_conflict", "coordinator-3")] and fix in report.problems[0].fix
+
+
+def test_no_client_is_said_to_use_other_aggregators_if_none_is_left():
+    report = diagnose_statuses(create_status(1, "leader", [create_health(1, False), create_health(2, False)]))
+    assert "to the others" not in format_report(report)
+    assert "cluster drain" not in format_report(report)
+
+
+def test_a_single_coordinator_is_not_sent_to_etcd():
+    assert "etcd" not in format_report(diagnose_statuses(create_status(1, "follower")))
+
+
+@pytest.mark.parametrize(("privacy", "halted_job_id"), [("", "job"), (PLAIN_PRIVACY, None)])
+def test_key_holders_halt_only_a_masked_job(privacy, halted_job_id):
+    status = replace(
+        create_status(1, "leader", [create_health(1)]),
+        key_holders=(ReplicaReport("key-holder-1", "", None, "refused"),),
+        job=replace(create_job([6]), privacy=privacy, progress=JobProgress(1, 23)),
+    )
+    assert diagnose_statuses(status).halted_job_id == halted_job_id
+
+
+@pytest.mark.parametrize(
+    ("reason_code", "queued_count", "expected_counts"),
+    [("paused", 0, (0, 0)), ("paused", 2, (0, 1)), ("diverged", 0, (0, 1)), ("failed", 0, (1, 0))],
+)
+def test_only_a_deliberate_pause_that_blocks_nothing_goes_unreported(
+    reason_code, queued_count, expected_counts
+):
+    job = replace(create_job([6]), phase="paused", reason_code=reason_code)
+    status = create_status(1, "leader", [create_health(1)])
+    report = diagnose_statuses(replace(status, job=job, queued_job_count=queued_count))
+    assert (len(report.problems), len(report.notices)) == expected_counts
+    assert ("blocks 2 queued jobs" in format_report(report)) == bool(queued_count)

@@ -1,5 +1,6 @@
 import json
 
+import msgspec
 import pytest
 
 from fedlap.protocol.encoding import encode_message
@@ -148,9 +149,9 @@ def test_cost_of_a_fault_is_relative_to_the_rounds_without_it(
 
 def test_commit_steps_run_from_the_deadline_to_the_announcement(tmp_path):
     def summarise_round(time, number, step_seconds):
-        fields = dict.fromkeys(RoundSummary.__struct_fields__, 0)
+        fields = {field.name: 0 for field in msgspec.structs.fields(RoundSummary) if field.required}
         fields |= {"round": number, "committed_unix_seconds": 10 * number, "step_seconds": step_seconds}
-        return RoundSummarised(time, RoundSummary(**fields | {"refusal_counts": {}, "was_paused": False}))
+        return RoundSummarised(time, RoundSummary(**fields | {"refusal_counts": {}}))
 
     records = [
         *(ManifestAccepted(10 * version + 2, "phone-0", version, "") for version in range(3)),
