@@ -35,4 +35,4 @@ the cluster is now skipped instead of failing the test, because replicas notice 
 `restore_conflict`, so they end in a harness error. Copies that continue the rolling restart after 12 s pass: the jobs, budgets and revocations return.
 
 **Cost.** `record.json` has format 3, and replicas a new path, so 0.3.0 cannot read the data again. A first start or restore takes one more round of queries. If current disks return one at a time
-beside replicas that run on snapshots, the last commits, which no disk knew to be committed, can still be lost: 3 of 150 seeds. The runbook says to stop all first. What key holders charged while their volumes were absent is not merged; only the clients remember it.
+beside replicas that run on snapshots, the last commits, which no disk knew to be committed, can still be lost: 3 of 150 seeds. The runbook says to stop all first, and a test that is expected to fail shows it. What key holders charged while their volumes were absent is not merged; only the clients remember it.

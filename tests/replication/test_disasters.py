@@ -1,9 +1,12 @@
 """Absent volumes, lost records, restores and upgrades, under random clocks. No history overwrites another."""
 
+import asyncio
+
 import pytest
 
 from tests.replication.simulation import disasters
 from tests.replication.simulation.mutations import LINEAGE_MUTATIONS, apply_mutation
+from tests.replication.simulation.run import run_in_virtual_time
 
 SEEDS = range(12)
 DISASTERS_BY_MUTATION = {
@@ -34,3 +37,26 @@ def test_disaster_catches_mutation(name):
             ):
                 return
     pytest.fail(f"no seed caught {name}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a disk cannot tell its last commit from a replaced write"
+)
+def test_last_commit_survives_a_return_beside_replicas_that_run_on_snapshots():
+    async def run_schedule():
+        cluster = disasters.DisasterCluster(0)
+        await cluster.require_progress()
+        await cluster.wait_for_commits(1)
+        snapshots = {machine: machine.image.copy() for machine in cluster.machines.values()}
+        (leader,), entry_count = cluster.list_leaders(), len(cluster.latest_history)
+        while len(cluster.latest_history) == entry_count:
+            await asyncio.sleep(0.001)
+        entry, volume = cluster.latest_history[-1], leader.image.copy()
+        await cluster.restart_machines(snapshots)
+        await cluster.wait_for_commits()
+        await cluster.restart_machines({leader: volume})
+        await asyncio.sleep(disasters.HALT_SECONDS)
+        cluster.stop_machines()
+        return entry in disasters.list_entries(leader.image.record)
+
+    assert run_in_virtual_time(run_schedule())
