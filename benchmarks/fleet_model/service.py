@@ -157,7 +157,7 @@ class Service:
             self.scheduler.invitations.idle_check_ins_per_second or 100.0 * self.scenario.cluster.aggregators
         )
         schedule = self._schedules[client.contributed_rounds > 0]
-        client.release_invitation(schedule.assign_retry_seconds(rate, self.clock.now))
+        client.release_invitation(schedule.assign_retry_seconds(rate, self.clock.now, client.client_id))
 
     def _announce_change(self) -> None:
         scheduler, rounds = self.scheduler, {}

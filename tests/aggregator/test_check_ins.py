@@ -6,6 +6,7 @@ import itertools
 
 import pytest
 
+from fedlap.aggregator.check_in import service
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.protocol.announcements import AnnouncedRound, Announcement
@@ -150,6 +151,22 @@ def test_clients_that_never_return_do_not_delay_the_remaining_one():
     for index in range(200_000):
         schedule.assign_retry_seconds(100.0, index / 2000)
     assert schedule.assign_retry_seconds(100.0, 110.0) < 2
+
+
+@pytest.mark.parametrize("is_available", [False, True])
+async def test_one_clients_early_check_ins_do_not_delay_other_uninvited_clients(leader, is_available):
+    await exchange_reports(leader, latest_version=0, job_state="idle")
+    for _ in range(150):
+        await send_check_in(leader, "early", is_available=is_available)
+    assert (await send_check_in(leader, "other")).retry_after_seconds < 3
+
+
+async def test_one_clients_check_ins_take_one_entry_of_the_candidates(leader, monkeypatch):
+    monkeypatch.setattr(service, "_MAX_CANDIDATE_COUNT", 3)
+    await exchange_reports(leader, latest_version=0, job_state="idle")
+    for client_id in (*["early"] * 3, "other"):
+        await send_check_in(leader, client_id)
+    assert {report.client_id for report in await wait_for_reports(leader)} == {"early", "other"}
 
 
 async def test_one_client_cannot_hold_many_check_ins(leader):

@@ -107,3 +107,30 @@ async def test_one_clients_refusals_do_not_take_an_aggregator_out_of_the_cache(t
             for index in range(8):
                 async with http.session.get(f"https://127.0.0.1:{port}/v1/blobs/{index:064x}") as response:
                     assert response.status == expected_status
+
+
+@pytest.mark.parametrize("subject", [None, "sender"])
+async def test_a_request_body_does_not_disturb_other_clients(tmp_path: Path, subject: str | None) -> None:
+    provision_cluster(tmp_path, aggregator_count=2)
+    port = reserve_port()
+    url = f"https://127.0.0.1:{port}/v1/blobs/"
+
+    async def send_blob(request: web.Request) -> web.Response:
+        assert not request.body_exists
+        return web.Response(body=b"blob")
+
+    async with contextlib.AsyncExitStack() as stack:
+        for node_id in ("aggregator-1", "aggregator-2"):
+            node = await stack.enter_async_context(open_node(get_node_directory(tmp_path, node_id)))
+            await stack.enter_async_context(serve_routes(node, [web.get(BLOB_PATH, send_blob)], lambda: True))
+        await stack.enter_async_context(run_nginx("nginx.conf", tmp_path / "nginx", tmp_path, port))
+        sender = await stack.enter_async_context(create_http_client(tmp_path, "device", "sender"))
+        other = await stack.enter_async_context(create_http_client(tmp_path, "device", "other"))
+        headers = {} if subject else {"Authorization": ""}
+        for index, size_bytes in enumerate([2, 1000] * 4):
+            async with sender.session.get(
+                f"{url}{index:064x}", data=bytes(size_bytes), headers=headers
+            ) as response:
+                assert response.status == (200 if subject else 401)
+            async with other.session.get(f"{url}{index:064x}") as response:
+                assert (response.status, await response.read()) == (200, b"blob")

@@ -35,5 +35,4 @@ async def test_a_change_of_leader_costs_no_client_its_invitation_or_its_deadline
         assert all(reply.is_invited for reply in replies)
         first_reply = next(reply for reply in replies if reply.position.epoch > replies[0].position.epoch)
         first_deadlines.append(first_reply.assignments[0].deadline_seconds)
-    # One client may be alone on the aggregator that reports first, and one report gives no estimate.
-    assert first_deadlines.count(None) <= 1
+    assert None not in first_deadlines

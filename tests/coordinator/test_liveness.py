@@ -88,7 +88,7 @@ class FaultyFleet(ScheduledFleet):
         )
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(300))
 def test_a_round_ends_while_min_updates_clients_can_deliver(seed):
     fleet = FaultyFleet(seed)
     start_time = fleet.now

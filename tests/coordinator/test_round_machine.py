@@ -130,3 +130,43 @@ def test_extensions_grow_until_a_slow_client_fits():
         now = machine.deadline
         assert machine.decide_action(now) == "announce"
     assert machine.deadline - now > 1000
+
+
+def test_added_clients_lengthen_the_deadline_by_no_more_than_the_wait():
+    machine = create_machine(2)
+    machine.decide_action(DEADLINE)
+    for now in range(11, 41, 3):
+        machine.handle_event(events.CohortRecorded((*machine.client_ids, f"added-{now}")), now)
+        assert now < machine.deadline < 2 * now
+
+
+def test_an_open_upload_holds_a_round_with_min_updates_for_one_constant_extension():
+    machine = create_machine(11)
+    while machine.deadline < 86_400:
+        machine.decide_action(now := machine.deadline)
+    report_progress(machine, 5, 1, now)
+    assert machine.decide_action(now) == "announce"
+    assert now + machine.plan.period_seconds < machine.deadline < now + 3 * machine.plan.period_seconds
+    assert machine.decide_action(now + 3.3 * machine.plan.period_seconds) == "seal"
+
+
+def test_a_wait_without_clients_does_not_lengthen_the_timeout_of_a_replacement():
+    machine = create_machine(11)
+    machine.decide_action(DEADLINE)
+    machine.handle_event(events.CohortRecorded(("late", *machine.client_ids[1:])), 86_400)
+    is_replaceable = [
+        "late" in machine.list_replaceable_ids(86_400 + count * machine.plan.period_seconds)
+        for count in (9, 11)
+    ]
+    assert is_replaceable == [False, True]
+
+
+def test_the_timeouts_of_successive_replacements_grow_until_a_slow_client_fits():
+    machine, now = create_machine(11), DEADLINE
+    machine.decide_action(now)
+    for index in range(20):
+        joined_at = now
+        machine.handle_event(events.CohortRecorded((f"slow-{index}", *machine.client_ids[1:])), now)
+        while f"slow-{index}" not in machine.list_replaceable_ids(now):
+            now += 10
+    assert now - joined_at > 100 * machine.plan.period_seconds

@@ -110,6 +110,20 @@ def test_a_new_leader_continues_the_deadlines_from_inherited_reports(clock_offse
     assert second.deadline == pytest.approx(first.deadline + 1.005 * TRAIN_SECONDS)
 
 
+@pytest.mark.parametrize("pace", [None, PaceReport(4, 1e7)])
+def test_a_new_leader_has_deadlines_after_one_inherited_report_which_does_not_set_them(pace):
+    fleet = ScheduledFleet(11)
+    for _ in range(3):
+        fleet.commit_round()
+    successor = Scheduler(fleet.descriptor, fleet.job, fleet.now)
+    check_in = replace(fleet.create_check_in("client-0"), pace=pace)
+    successor.invitations.record_reports(
+        [ClientReport("client-0", check_in, True, is_inherited=True)], fleet.now
+    )
+    assert successor.refresh_plans(fleet.now, is_forced=True)
+    assert all(fleet.now < item.deadline < fleet.now + 3 * TRAIN_SECONDS for item in successor.open_rounds)
+
+
 def test_clients_that_report_no_pace_get_a_deadline_from_their_deliveries():
     fleet = ScheduledFleet(11)
     scheduler = Scheduler(fleet.descriptor, fleet.job, 0.0)

@@ -17,6 +17,7 @@ from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.transport.access import PACER_KEY
 from fedlap.transport.server import create_response, get_identity, read_message
 
 _MAX_CHECK_IN_SIZE_BYTES = 8192
@@ -119,7 +120,7 @@ class CheckInService:
                 raise UnavailableError("this aggregator has no contact with a leader", _RETRY_AFTER_SECONDS)
             return replies.create_invitation(client_id, check_in, now)
         schedule = self._schedules[check_in.contributed_rounds > 0 or check_in.refusal is not None]
-        retry_seconds = schedule.assign_retry_seconds(self._idle_rate, now)
+        retry_seconds = schedule.assign_retry_seconds(self._idle_rate, now, client_id)
         reply = replies.create_uninvited_reply(check_in, retry_seconds)
         return replace(reply, has_leader=self._has_leader(replies.announcement))
 
@@ -168,7 +169,7 @@ class CheckInService:
         return self._state.has_job_ended(ticket.job_id)
 
     def _record_report(self, client_id: str, check_in: CheckIn, is_invited: bool) -> None:
-        if not is_invited:
+        if not is_invited and client_id not in self._new_reports:
             if self._candidate_count >= _MAX_CANDIDATE_COUNT:
                 return
             self._candidate_count += 1
@@ -226,6 +227,7 @@ class CheckInService:
             check_in = await read_message(request, CheckIn, _MAX_CHECK_IN_SIZE_BYTES)
             reply = await self.answer_check_in(client_id, check_in)
         response = create_response(reply)
+        request.app[PACER_KEY].charge_reply(client_id, response.content_length or 0)
         if reply.job is not None and len(reply.job.manifests) > 2:
             # Successive manifests share all but one block digest.
             response.enable_compression()

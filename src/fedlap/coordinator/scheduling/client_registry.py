@@ -20,6 +20,8 @@ class InvitedClient:
     progress_at: float
     """When it last had fewer bytes to download than before, was ready and unassigned, or delivered."""
     invited_at: float
+    failure_count: int = 0
+    """Its recent invitations that ended without an update. Clients with fewer have priority."""
     load_seconds: float | None = None
     """From its invitation until it first had nothing to download."""
     min_missing_bytes: float = math.inf

@@ -10,7 +10,12 @@ import numpy as np
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.upload_margin import compute_planned_size
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
-from fedlap.coordinator.scheduling.planner import UNMEASURED_DELIVERY_SHARE, FleetEstimate, PeriodPlan
+from fedlap.coordinator.scheduling.planner import (
+    UNMEASURED_DELIVERY_SHARE,
+    UNMEASURED_SECONDS,
+    FleetEstimate,
+    PeriodPlan,
+)
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RoundSummary
@@ -19,6 +24,8 @@ _OFFSET_GAIN = 0.1
 _MAX_SAMPLE_COUNT = 512
 # An estimate is the median of at least this share of the present members, so under half of it cannot set one.
 _QUORUM_SHARE = 1 / 3
+# No single client controls the median of this many values.
+_ROBUST_SAMPLE_COUNT = 3
 # Reports are untrusted. This bound keeps every estimate, and the replicated hints, finite and above 0.
 _MAX_LOG_SECONDS = 16.0
 # Steps that clients lose beyond the plan reveal delays that none of them measures. They act two rounds later.
@@ -30,10 +37,11 @@ class FleetEstimator:
     def __init__(self, job: JobDescriptor, block_seconds: Mapping[int, float]) -> None:
         self._job = job
         self._scheme = create_scheme(job, "0" * 64)
-        # No single client controls the median of three reports.
-        self._min_report_count = self._smallest_quorum = min(3, job.min_updates)
+        self._min_report_count = self._smallest_quorum = min(_ROBUST_SAMPLE_COUNT, job.min_updates)
         self.block_seconds = dict(block_seconds)
         """Per block, the training time of a client whose offset is 0."""
+        self._needs_hints = bool(block_seconds)
+        """Until a quorum is measured, a former leader's block times stand in for the members."""
         block_size_bytes = max(block.size_bytes for block in job.layout.blocks)
         self.patch_size_bytes = float(block_size_bytes if job.spec.download == "raw" else 0)
         self._commit_seconds = self._unmeasured_seconds = 0.0
@@ -43,6 +51,8 @@ class FleetEstimator:
         """Fit the blocks' costs and the clients' offsets to the members' paces in `round_numbers`."""
         members = [client for client in clients if client.was_assigned]
         present_count = sum(now <= client.present_until for client in members)
+        # Up to three members need only min_updates reports, so that one without a pace prevents no plan.
+        self._smallest_quorum = min(_ROBUST_SAMPLE_COUNT, max(self._job.min_updates, present_count - 1))
         self._min_report_count = max(self._smallest_quorum, math.ceil(_QUORUM_SHARE * present_count))
         reports_by_round: defaultdict[int, list[tuple[InvitedClient, float]]] = defaultdict(list)
         for client in members:
@@ -54,6 +64,8 @@ class FleetEstimator:
             if len(samples) < self._min_report_count and block not in self.block_seconds:
                 samples = [value for _, value in reports]
             if len(samples) >= self._min_report_count:
+                if len(samples) < _ROBUST_SAMPLE_COUNT:
+                    samples.append(math.log(self._get_block_seconds(block)))
                 self.block_seconds[block] = math.exp(_limit_logarithm(median(samples)))
             for client, value in reports if block in self.block_seconds else ():
                 offset = _limit_logarithm(value - math.log(self.block_seconds[block]))
@@ -83,11 +95,14 @@ class FleetEstimator:
     def estimate_fleet(self, clients: Collection[InvitedClient], block: int) -> FleetEstimate | None:
         """Return the times of `clients` for `block`, or None while too few of them are measured."""
         sample = [client for client in clients if client.offset is not None]
-        if len(sample) < self._min_report_count:
+        if len(sample) >= self._min_report_count:
+            sample, self._needs_hints = sample[:: math.ceil(len(sample) / _MAX_SAMPLE_COUNT)], False
+        elif self._needs_hints and any(client.was_assigned for client in clients):
+            sample = []
+        else:
             return None
-        sample = sample[:: math.ceil(len(sample) / _MAX_SAMPLE_COUNT)]
-        block_seconds = self.block_seconds.get(block) or median(self.block_seconds.values())
-        train_seconds = block_seconds * np.exp([client.offset or 0.0 for client in sample])
+        offsets = [client.offset or 0.0 for client in sample] or [0.0]
+        train_seconds = self._get_block_seconds(block) * np.exp(offsets)
         uploads = self._fill_rates([client.report.upload_bytes_per_second for client in sample])
         downloads = (
             self._fill_rates([client.report.download_bytes_per_second for client in sample]) or uploads
@@ -106,6 +121,9 @@ class FleetEstimator:
             commit_seconds=self._commit_seconds,
             delivery_share=self._delivery_share,
         )
+
+    def _get_block_seconds(self, block: int) -> float:
+        return self.block_seconds.get(block) or median(self.block_seconds.values() or [UNMEASURED_SECONDS])
 
     def _fill_rates(self, rates: list[float | None]) -> list[float]:
         """Give unmeasured links the median rate. Return no rates while few links are measured."""

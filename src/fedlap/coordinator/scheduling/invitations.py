@@ -1,6 +1,7 @@
 """The table of invited clients, its timeouts, and the decision on each uninvited one. No I/O."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence, Set
 from statistics import median
 
@@ -31,6 +32,8 @@ _IDLE_CHECK_IN_SHARE = 0.25
 _PROGRESS_ROUNDS = 3
 _LOAD_BYTES_PER_SECOND = 20e6
 _MIN_PROGRESS_TIMEOUT_SECONDS = 5.0
+# While no client is ready, every link may be slow, and a load is overdue only after this multiple.
+_UNPROVEN_LOAD_FACTOR = 4
 # An absent client keeps its invitation for this many periods.
 _ABSENCE_ROUNDS = 8
 # A client that was released without progress is invited in the next rounds only if others are lacking.
@@ -44,7 +47,11 @@ class Invitations:
         self._exhausted_ids: set[str] = set()
         """Clients whose privacy budget has not paid for an invitation since the latest version."""
         self._excluded_until: dict[str, int] = {}
-        self._supply_count = self._peak_ready_count = 0
+        self._invitation_counts: Counter[str] = Counter()
+        """Since the latest version."""
+        self._supply_counts: Counter[int] = Counter()
+        """The clients that are expected to serve, by failure_count."""
+        self._peak_ready_count = 0
         model_size_bytes = sum(block.size_bytes for block in job.layout.blocks)
         self._load_seconds = _MIN_PROGRESS_TIMEOUT_SECONDS + model_size_bytes / _LOAD_BYTES_PER_SECOND
         block_seconds = record.timing.block_seconds
@@ -59,8 +66,6 @@ class Invitations:
         self.latest_version = 0
         self._grown_at = now
         """When more clients were ready than ever before."""
-        self._unblocked_at = now
-        """When no member last held up a round."""
         self._short_at = now
         """When fewer than min_updates were last ready."""
 
@@ -112,7 +117,9 @@ class Invitations:
             if client is None and (report.is_inherited or self._try_invite_client(report, required_count)):
                 client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now, now)
                 client.was_assigned = client_id in self._member_ids
-                self._supply_count += 1
+                client.failure_count = self._count_failures(client_id)
+                self._invitation_counts[client_id] += 1
+                self._supply_counts[client.failure_count] += 1
             if client is not None:
                 client.record_report(check_in, now - report.age_seconds, timeout_seconds)
             if (report.is_inherited or not report.is_invited) and (client or client_id in self._member_ids):
@@ -147,11 +154,11 @@ class Invitations:
                 client.progress_at = now
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
         unreplaced_count = max(len(readiness.absent) - count_required_clients(self.cohort_size), 0)
-        # Clients that load for ever must not keep out the replacements that a round is waiting for.
-        self._unblocked_at = self._unblocked_at if stalled_ids else now
-        max_seconds = max(self._load_seconds, (now - self._unblocked_at) / 2) if stalled_ids else math.inf
-        loading_count = sum(now - client.invited_at < max_seconds for client in readiness.catching_up)
-        self._supply_count = len(readiness.ready) + loading_count + unreplaced_count
+        loading = readiness.catching_up
+        if stalled_ids or len(readiness.ready) < self._job.min_updates:
+            loading = self._exclude_overdue_clients(loading, now)
+        self._supply_counts = Counter(client.failure_count for client in (*readiness.ready, *loading))
+        self._supply_counts[0] += unreplaced_count
         if len(readiness.ready) > self._peak_ready_count:
             self._peak_ready_count, self._grown_at = len(readiness.ready), now
         if len(readiness.ready) < self._job.min_updates:
@@ -185,16 +192,33 @@ class Invitations:
             self.clients[client_id].was_assigned = True
         if has_new_round:
             self._exhausted_ids.clear()
+            self._invitation_counts.clear()
             members = [self.clients[key] for key in job.cohorts[-1].client_ids if key in self.clients]
             # A client that is invited now would be ready too late for the last cohort.
             self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
         self._excluded_until = {key: end for key, end in self._excluded_until.items() if end > version}
+        stalled_ids = {client.client_id for client in self.readiness.stalled} - delivered_ids
         if len(self.readiness.ready) >= self.cohort_size:
-            stalled_ids = {client.client_id for client in self.readiness.stalled} - delivered_ids
-            self._excluded_until |= dict.fromkeys(stalled_ids, version + _EXCLUSION_ROUNDS)
             released_ids = (*released_ids, *stalled_ids)
+        self._excluded_until |= dict.fromkeys(
+            stalled_ids.intersection(released_ids), version + _EXCLUSION_ROUNDS
+        )
         for client_id in released_ids:
             self.clients.pop(client_id, None)
+
+    def _exclude_overdue_clients(self, loading: list[InvitedClient], now: float) -> list[InvitedClient]:
+        """Clients that load for ever must not keep out others, whatever they report.
+
+        Only a few are excluded per load time, because all may be slow, and more would share their bandwidth.
+        """
+        load_seconds = self._load_seconds * (1 if self.readiness.ready else _UNPROVEN_LOAD_FACTOR)
+        ages = [age for client in loading if (age := now - client.invited_at) > load_seconds]
+        excluded_count = math.ceil(math.sqrt(self.cohort_size) / 2 * median(ages or [0.0]) / load_seconds)
+        return sorted(loading, key=lambda client: client.invited_at)[min(excluded_count, len(ages)) :]
+
+    def _count_failures(self, client_id: str) -> int:
+        """Of an uninvited client: its invitations since the latest version, or its earlier exclusion."""
+        return max(self._invitation_counts[client_id], client_id in self._excluded_until)
 
     def _try_invite_client(self, report: ClientReport, required_count: int) -> bool:
         # A round that lacks clients takes even one whose budget ends with it.
@@ -204,7 +228,9 @@ class Invitations:
         if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
             self._exhausted_ids.add(report.client_id)
             return False
-        if self._supply_count < required_count:
+        # Clients that have failed more often keep no other out, however quickly they ask again.
+        failure_count = self._count_failures(report.client_id)
+        if sum(count for key, count in self._supply_counts.items() if key <= failure_count) < required_count:
             return True
         is_candidate = not report.is_invited and report.client_id not in self._excluded_until
         return is_candidate and self.budget.try_spend(report.check_in, self.latest_version)

@@ -107,7 +107,7 @@ def compute_first_cohort_size(job: JobDescriptor) -> int:
 
 
 def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
-    train_seconds = float(np.median(fleet.train_seconds))
+    train_seconds = _compute_median(fleet.train_seconds)
     preferred_seconds = fleet.download_seconds + fleet.preferred_upload_seconds
     # Without overlap no transfer is hidden, so the smallest width would always win.
     upload_seconds = fleet.min_upload_seconds if job.spec.overlap else fleet.preferred_upload_seconds
@@ -119,7 +119,9 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
     required_seconds = np.maximum(
         _PERIOD_FACTOR * fleet.train_seconds, np.maximum(link_seconds, cycle_seconds)
     )
-    periods = np.quantile(required_seconds, _CANDIDATE_QUANTILES, method="lower")[:, np.newaxis]
+    # The lowest quantile of three clients would be the fastest one.
+    quantiles = np.maximum(_CANDIDATE_QUANTILES, 0.5 if len(required_seconds) == 3 else 0.0)
+    periods = np.quantile(required_seconds, quantiles, method="lower")[:, np.newaxis]
     max_windows = window_periods * periods - fleet.commit_seconds
     compute_seconds = np.minimum(periods / _PERIOD_FACTOR, max_windows - transfer_seconds)
     link_shares = np.minimum(periods / link_seconds, 1)
@@ -156,7 +158,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         period_seconds=period_seconds,
         compute_seconds=float(np.median(compute_seconds[index])),
         window_seconds=window_seconds,
-        transfer_seconds=float(np.median(preferred_seconds)),
+        transfer_seconds=_compute_median(preferred_seconds),
         rates=fleet.rates,
         cohort_size=cohort_size,
         max_stripes=_count_releasable_stripes(job, fleet, period_seconds, cohort_size),
@@ -197,6 +199,11 @@ def _count_releasable_stripes(
     seconds = np.quantile(fleet.preferred_upload_seconds, min(masking.min_sum_size / cohort_size, 1))
     share = LARGER_WIDTH_FACTOR * period_seconds / float(seconds)
     return math.ceil(share * masking.max_stripes) if share < 1 else None
+
+
+def _compute_median(seconds: Seconds) -> float:
+    """Of two values return the lower, because one client controls their mean."""
+    return float(np.min(seconds) if np.size(seconds) == 2 else np.median(seconds))
 
 
 def _count_updates(cohort_size: int, delivery_share: float, deviation_count: float) -> float:

@@ -18,6 +18,7 @@ from collections.abc import Set
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
+from fedlap.coordinator.scheduling.member_timeouts import MemberTimeouts
 from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_stall_timeout
 from fedlap.protocol.job import JobDescriptor
 
@@ -28,14 +29,10 @@ _MAX_GRACE_PERIODS = 0.3
 _COMPLETE_SHARE = 0.99
 # A new training time revises a deadline only beyond this relative change, because that wakes every client.
 _REVISION_TOLERANCE = 0.05
-# Later extensions double. Otherwise a round would wait for ever for a client that no extension fits.
+# Later extensions grow with the wait. Otherwise a round would wait for ever for a client that none fits.
 _CONSTANT_EXTENSIONS = 3
-_MAX_DOUBLINGS = 16
 # The first failed seal is repeated at once. Each attempt may write its sums to every coordinator.
 _FIRST_BACKOFF_SECONDS = 0.05
-# A member has this many periods to deliver, or this share of the time that the round had waited before it.
-_REPLACEMENT_PERIODS = 10
-_REPLACEMENT_WAIT_SHARE = 0.25
 
 Action = Literal["wait", "announce", "refill", "seal"]
 """announce: the deadline has changed. refill: add ready clients, also for `list_replaceable_ids`."""
@@ -130,8 +127,9 @@ class RoundMachine:
         self._retry_at, self._retry_seconds = -math.inf, 0.0
         self._clients = ClientsClassified(frozenset())
         self._uncounted_ids: Set[str] = frozenset()
-        self._join_times: dict[str, float] = {}
-        self._extension_count = 0
+        self._timeouts = MemberTimeouts()
+        self._extended_at: float | None = None
+        """The first extension, or the end of a later outage."""
         self._oldest_since = self._viable_at = self._next_refill_at = opened_at
         self._last_delivery_at = self._min_reached_at = opened_at
         self._last_loss_at = -math.inf
@@ -152,8 +150,11 @@ class RoundMachine:
         """Return the time of the last delivery if the round is complete, else the deadline."""
         return min(now, self.deadline or now, self._last_delivery_at if self._is_complete() else now)
 
+    def get_assignment_time(self, client_id: str) -> float:
+        return self._timeouts.get_join_time(client_id, self.opened_at)
+
     def is_plan_outdated(self, plan: PeriodPlan) -> bool:
-        if self.plan is None or self._extension_count:
+        if self.plan is None or self._extended_at is not None:
             return self.plan is None
         has_first_rates = plan.rates is not None and self.plan.rates is None
         return has_first_rates or abs(plan.train_seconds / self.plan.train_seconds - 1) > _REVISION_TOLERANCE
@@ -168,21 +169,20 @@ class RoundMachine:
                 return client_id in self._uncounted_ids
             if client_id in self._clients.withdrawn_ids and (self.phase == "extended" or self.plan is None):
                 return True
-            waited_seconds = max(self._join_times.get(client_id, -math.inf) - self._oldest_since, 0.0)
-            timeout_seconds = max(
-                _REPLACEMENT_PERIODS * self._period_seconds, _REPLACEMENT_WAIT_SHARE * waited_seconds
-            )
-            return now > self._oldest_since + waited_seconds + timeout_seconds
+            return now > self._timeouts.get_expiry_time(client_id, self._oldest_since, self._period_seconds)
 
         return sorted(filter(is_replaceable, self.client_ids), key=self._clients.active_ids.__contains__)
 
     def handle_event(self, event: Event, now: float) -> None:
         match event:
             case CohortRecorded(client_ids) if client_ids != self.client_ids:
+                if self.client_ids:
+                    self._timeouts.record_change(
+                        self.client_ids, client_ids, self._oldest_since, self._period_seconds, now
+                    )
                 if self.client_ids and (self.phase == "extended" or self.plan is None):
-                    self._join_times |= dict.fromkeys(set(client_ids).difference(self.client_ids), now)
                     self._next_refill_at = now + self._period_seconds
-                    self._extend_deadline(max(self._extension_count, 1), now)
+                    self._extend_deadline(now, needs_training=True)
                 self.client_ids = client_ids
             case PlanChanged(plan, previous_end):
                 deadline = plan.predict_end(previous_end, self.opened_at)
@@ -215,7 +215,7 @@ class RoundMachine:
                     2 * self._retry_seconds or _FIRST_BACKOFF_SECONDS, self._period_seconds
                 )
                 open_phase: Literal["collecting", "extended"] = (
-                    "extended" if self._extension_count else "collecting"
+                    "collecting" if self._extended_at is None else "extended"
                 )
                 self.phase = "sealed" if event.has_durable_sums else open_phase
 
@@ -239,12 +239,18 @@ class RoundMachine:
                 if now < self._min_reached_at + seconds
                 else self._start_seal(now)
             )
+        is_shortened = False
+        if self.phase == "extended":
+            # A long extension was for a client that the round needed. It needs none now.
+            latest_deadline = self._min_reached_at + self._compute_extension_seconds(self.plan)
+            is_shortened, self.deadline = self.deadline > latest_deadline, min(self.deadline, latest_deadline)
         due_at = self.deadline
         # An extension for slow links lets their uploads finish. One for lost updates ends with min_updates.
         if self.phase == "extended" and (not expected_count or self._last_loss_at > -math.inf):
             due_at = min(self._min_reached_at, due_at)
         if now < due_at:
-            return self._wait_for_deadline(now)
+            action = self._wait_for_deadline(now)
+            return "announce" if is_shortened else action
         if now < self._compute_grace_end(self.plan, due_at, expected_count):
             return self._wait("uploading", f"{expected_count} more that it needs may still arrive")
         return self._start_seal(now)
@@ -253,14 +259,14 @@ class RoundMachine:
         min_updates = self._job.min_updates
         if self._outage is not None:
             self._oldest_since = self._viable_at = now
-            self._extension_count = min(self._extension_count, 1)
+            self._extended_at = None if self._extended_at is None else now
         is_due = self.deadline is not None and now >= self.deadline
         if self.phase == "extended" or is_due:
             self._wait("below_min_updates", f"it needs min_updates = {min_updates}, and admits other clients")
         else:
             self._wait_for_deadline(now)
         if is_due:
-            self._extend_deadline(self._extension_count, now)
+            self._extend_deadline(now, needs_training=self._extended_at is not None)
             return "announce"
         if self.phase == "collecting" and self.deadline is not None:
             self._viable_at = now
@@ -271,19 +277,31 @@ class RoundMachine:
         # Uploads in progress do not count, because that of a client which lost its network stays open.
         viable_ids = self.progress.delivered_ids | (self._clients.active_ids & set(self.client_ids))
         viable_count = len(viable_ids - self._uncounted_ids - set(self.list_replaceable_ids(now)))
-        if viable_count >= min_updates and self._extension_count <= _CONSTANT_EXTENSIONS:
+        if viable_count >= min_updates and self._count_extensions(now) < _CONSTANT_EXTENSIONS:
             self._viable_at = now
         return "refill" if now >= self._viable_at + stall_timeout_seconds else "wait"
 
-    def _extend_deadline(self, extension_count: int, now: float) -> None:
+    def _extend_deadline(self, now: float, *, needs_training: bool) -> None:
         """Allow first for sending updates again, then for training from the start, then for slow clients."""
         if (plan := self.plan) is not None:
-            seconds = compute_stall_timeout(plan.period_seconds) + plan.transfer_seconds + plan.margin_seconds
-            seconds += plan.train_seconds if extension_count else 0.0
-            doubling_count = min(max(extension_count - _CONSTANT_EXTENSIONS, 0), _MAX_DOUBLINGS)
-            self.deadline = now + seconds * 2**doubling_count
-            self.phase, self._extension_count = "extended", extension_count + 1
+            seconds = self._compute_extension_seconds(plan) - (0.0 if needs_training else plan.train_seconds)
+            self.deadline = now + seconds * max(self._count_extensions(now) - _CONSTANT_EXTENSIONS + 1, 1)
+            self.phase, self._extended_at = (
+                "extended",
+                now if self._extended_at is None else self._extended_at,
+            )
             self.attempt_times = (math.inf, math.inf)
+
+    @staticmethod
+    def _compute_extension_seconds(plan: PeriodPlan) -> float:
+        seconds = compute_stall_timeout(plan.period_seconds) + plan.transfer_seconds + plan.margin_seconds
+        return seconds + plan.train_seconds
+
+    def _count_extensions(self, now: float) -> float:
+        """Return the time since `_extended_at`, in constant extensions."""
+        if self.plan is None or self._extended_at is None:
+            return 0.0
+        return (now - self._extended_at) / self._compute_extension_seconds(self.plan)
 
     def _compute_grace_end(self, plan: PeriodPlan, due_at: float, expected_count: int) -> float:
         """Wait in proportion to the work that waiting can gain. Lost updates get time to be sent again."""

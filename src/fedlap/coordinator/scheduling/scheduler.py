@@ -75,10 +75,10 @@ class Scheduler:
     ) -> None:
         for client_id in progress.delivered_ids - open_round.progress.delivered_ids:
             if client := self.invitations.clients.get(client_id):
-                client.record_delivery(open_round.number, now - open_round.opened_at)
+                client.record_delivery(open_round.number, now - open_round.get_assignment_time(client_id))
                 # The last deliveries close the round before refresh_plans can see them.
                 if open_round is self.open_rounds[0]:
-                    client.progress_at = now
+                    client.progress_at, client.failure_count = now, 0
         open_round.handle_event(progress, now)
 
     def record_outage(self, outage: Reason | None, now: float) -> None:
@@ -173,7 +173,8 @@ class Scheduler:
         return CohortChange(tuple(cohorts), tuple(replaced_ids))
 
     def _list_ready_ids(self) -> list[str]:
-        return [client.client_id for client in self.invitations.readiness.ready]
+        ready = sorted(self.invitations.readiness.ready, key=lambda client: client.failure_count)
+        return [client.client_id for client in ready]
 
     def _create_round(self, job: JobRecord, number: int, now: float) -> RoundMachine:
         opened_at = now

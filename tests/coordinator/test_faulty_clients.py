@@ -1,0 +1,116 @@
+"""Clients that never load, never deliver or report false times neither keep others out nor set the pace."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.coordinator.scheduling.round_machine import ProgressReported
+from fedlap.coordinator.scheduling.scheduler import Scheduler
+from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn, PaceReport
+from tests.coordinator.jobs import create_job
+from tests.coordinator.scheduled_fleet import TRAIN_SECONDS, ScheduledFleet
+
+
+def send_reports(scheduler, check_ins, now):
+    clients = scheduler.invitations.clients
+    reports = [ClientReport(key, check_in, key in clients) for key, check_in in check_ins.items()]
+    scheduler.invitations.record_reports(reports, now)
+    scheduler.refresh_plans(now)
+
+
+@pytest.mark.parametrize("faulty_count", [2, 5])
+@pytest.mark.parametrize("is_rejoining", [False, True])
+def test_clients_that_ask_first_and_never_deliver_do_not_keep_the_free_slot(faulty_count, is_rejoining):
+    fleet = ScheduledFleet(2, clients_per_round=2)
+    oldest, faulty_ids = fleet.scheduler.open_rounds[0], [f"faulty-{index}" for index in range(faulty_count)]
+    fleet.advance_time(0)
+    fleet.scheduler.record_progress(oldest, ProgressReported({"client-0"}), fleet.now)
+    while "working" not in oldest.client_ids:
+        assert fleet.now < 15 * (faulty_count + 1) * TRAIN_SECONDS
+        fleet.now += 1
+        if is_rejoining:
+            fleet.send_reports(dict.fromkeys(faulty_ids, CheckIn("job", is_available=False)))
+            fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+        fleet.check_in_clients(["client-0", *faulty_ids, "working"])
+        fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+        fleet.record_change(fleet.scheduler.decide_action(fleet.now))
+
+
+@pytest.mark.parametrize("kind", ["suspended", "loading", "rejoining"])
+@pytest.mark.parametrize(("min_updates", "faulty_count"), [(2, 1), (2, 2), (10, 6), (10, 14)])
+def test_clients_that_never_finish_loading_do_not_prevent_the_first_round(kind, min_updates, faulty_count):
+    scheduler = Scheduler(*create_job(clients_per_round=min_updates, min_updates=min_updates), 0.0)
+    faulty_ids = [f"faulty-{index}" for index in range(faulty_count)]
+    working = {f"working-{index}": CheckIn("job", 0, 0) for index in range(min_updates)}
+    now = 0
+    while (action := scheduler.decide_action(now)) == "wait":
+        assert now < 90, scheduler.reason
+        check_in = CheckIn(
+            "job", 0, loading_bytes=10**6 - now, suspension_seconds=3600 * (kind == "suspended")
+        )
+        if kind == "rejoining":
+            send_reports(scheduler, dict.fromkeys(faulty_ids, CheckIn("job", is_available=False)), now)
+        faulty = {} if kind == "suspended" and now else dict.fromkeys(faulty_ids, check_in)
+        send_reports(scheduler, faulty | working, now)
+        now += 1
+    assert set(action.cohorts[0].client_ids) == set(working)
+
+
+def test_a_fleet_that_loads_slowly_gets_few_further_invitations():
+    """Each load takes twelve times as long as expected."""
+    scheduler = Scheduler(*create_job(clients_per_round=400), 0.0)
+    counts = []
+    for now in range(65):
+        check_in = CheckIn("job", 0, loading_bytes=10**6 - now)
+        send_reports(scheduler, {f"client-{index}": check_in for index in range(1000)}, now)
+        counts.append(len(scheduler.invitations.clients))
+    assert counts[-1] < 1.1 * counts[0]
+
+
+def test_the_pace_of_a_replacement_that_reports_none_excludes_the_wait_before_it_joined():
+    fleet = ScheduledFleet(2, clients_per_round=2)
+    fleet.advance_time(0)
+    scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]
+    while "unpaced" not in oldest.client_ids:
+        fleet.now += 1000
+        scheduler.refresh_plans(fleet.now)
+        fleet.send_reports({"unpaced": CheckIn("job", 0, 0)})
+        scheduler.refresh_plans(fleet.now, is_forced=True)
+        for _ in range(2):
+            fleet.record_change(scheduler.decide_action(fleet.now))
+    scheduler.record_progress(oldest, ProgressReported({"unpaced"}), fleet.now + TRAIN_SECONDS)
+    assert scheduler.invitations.clients["unpaced"].pace.train_seconds == pytest.approx(TRAIN_SECONDS)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("clients_per_round", [2, 3, 4, 5])
+def test_one_client_sets_no_deadline_of_a_small_cohort(seed, clients_per_round):
+    """The honest clients report different rounds, so that at times only one contradicts the false report."""
+    fleet, generator = (
+        ScheduledFleet(clients_per_round, clients_per_round=clients_per_round),
+        random.Random(seed),
+    )
+    create_honest_check_in = fleet.create_check_in
+
+    def create_check_in(client_id):
+        check_in, number = (
+            create_honest_check_in(client_id),
+            fleet.job.latest_version + generator.randrange(1, 3),
+        )
+        if client_id != "client-0":
+            return replace(check_in, pace=PaceReport(number, TRAIN_SECONDS))
+        rate = generator.choice((1.0, 5e5, 1e12))
+        pace = PaceReport(number, generator.choice((1e-9, 1e7)))
+        return replace(check_in, pace=pace, upload_bytes_per_second=rate, download_bytes_per_second=rate)
+
+    fleet.create_check_in = create_check_in
+    # One of two or three clients cannot be told from a slow one, for which a round would wait this long.
+    max_factor = {2: 30, 3: 7}.get(clients_per_round, 4)
+    for _ in range(35):
+        fleet.commit_round()
+        for machine in filter(lambda machine: machine.plan, fleet.scheduler.open_rounds):
+            seconds = (machine.plan.period_seconds, machine.plan.train_seconds, machine.plan.transfer_seconds)
+            assert max(seconds) < max_factor * TRAIN_SECONDS
+            assert clients_per_round < 4 or machine.plan.period_seconds > 0.9 * TRAIN_SECONDS
