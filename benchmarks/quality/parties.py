@@ -1,5 +1,6 @@
 """One job's clients, aggregator and key holders without I/O, on the shipped planner and arithmetic."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -7,13 +8,23 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
-from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.envelope import certify_envelope_key, open_envelope, seal_envelope
+from fedlap.aggregation.keystream import generate_words
+from fedlap.aggregation.masked_format import (
+    BLINDING_WORD_COUNT,
+    COMMITMENT_LENGTH,
+    HEADER_SIZE_BYTES,
+    PREFIX_SIZE_BYTES,
+    MaskedHeader,
+)
 from fedlap.aggregation.noise import generate_noise
 from fedlap.aggregation.planning import add_masking
+from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
 from fedlap.aggregation.range_check import RangeSampler, sample_mask
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.codec.ring import get_word_dtype, pack_words
 from fedlap.key_holder.mask_sums import Mask, add_masks
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.privacy import DEMO_POLICY
 
 _DIGEST = "0" * 64
@@ -35,9 +46,25 @@ def plan_masking(job, parameter_count=None):
     return replace(planned, layout=job.layout, masking=masking)
 
 
-def open_mask_seed(payload):
+def open_content(payload):
     header, envelope = bytes(payload[:HEADER_SIZE_BYTES]), bytes(payload[HEADER_SIZE_BYTES:PREFIX_SIZE_BYTES])
-    return bytes.fromhex(open_envelope(envelope, _PRIVATE_KEY, _DIGEST, header).mask_seed)
+    return open_envelope(envelope, _PRIVATE_KEY, _DIGEST, header)
+
+
+def open_mask_seed(payload):
+    return bytes.fromhex(open_content(payload).mask_seed)
+
+
+def encode_unchecked_words(header, content, words, public_key, descriptor_digest=_DIGEST):
+    """Return a well-formed update whose unmasked words are `words`, as a harmful client can."""
+    seed, dtype = bytes.fromhex(content.mask_seed), get_word_dtype(header.ring_bits)
+    masks = generate_words(seed, 0, BLINDING_WORD_COUNT + header.sum_count, dtype)
+    packed, tag_table = pack_words(masks + words.astype(dtype), header.ring_bits), b""
+    if header.commitment:
+        header = dataclasses.replace(header, commitment=compute_digest(packed)[:COMMITMENT_LENGTH])
+        tag_table = compute_tag_table(seed, compute_candidate_sums(header, packed, masks)[0])
+    envelope = seal_envelope(content, public_key, descriptor_digest, header.encode())
+    return header.encode() + envelope + packed + tag_table
 
 
 def run_range_check(payload, generator):

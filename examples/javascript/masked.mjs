@@ -1,18 +1,17 @@
 // The encoder of masked updates (docs/formats.md, "Masked update").
 
-import { createCipheriv, randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 
+import { computeCandidateSums, computeTagTable, computeWorstRms, generateKeystream, SUM_COUNT } from "./candidates.mjs";
 import { sealEnvelope } from "./envelope.mjs";
 import { encodeLosses } from "./losses.mjs";
 import { arrangeForUpload, listTrainedIndices } from "./stripes.mjs";
 
 const HEADER_BYTES = 64;
 const CHECK_WORDS = 64;
-const BLINDING_WORDS = 32;
 const SUM_DEVIATION = Math.sqrt((1024 * 2) / 3);
 
-const generateKeystream = (seed, length) =>
-  createCipheriv("aes-128-ctr", seed, Buffer.alloc(16)).update(Buffer.alloc(length));
+const computeBlindingFactor = (masking) => Math.max(1.5, 3 * masking.noise_multiplier);
 const computeNorm = (values) => Math.sqrt(values.reduce((sum, value) => sum + value * value, 0));
 
 /** Return numbers in (0, 1) that no server can predict. */
@@ -35,33 +34,42 @@ export function roundToLevels(values, maxNorm, { scale, max_level: maxLevel, cli
 }
 
 function drawBlinding(masking) {
-  const [radii, angles] = [drawUniforms(BLINDING_WORDS), drawUniforms(BLINDING_WORDS)];
-  const deviation = Math.max(1.5, 3 * masking.noise_multiplier) * SUM_DEVIATION * masking.clip_level;
+  const [radii, angles] = [drawUniforms(SUM_COUNT), drawUniforms(SUM_COUNT)];
+  const deviation = computeBlindingFactor(masking) * SUM_DEVIATION * masking.clip_level;
   return radii.map((uniform, index) =>
     Math.round(deviation * Math.sqrt(-2 * Math.log(uniform)) * Math.cos(2 * Math.PI * angles[index])),
   );
 }
 
-export function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }) {
+function computeMaxSumRms(masking) {
+  const factor = computeBlindingFactor(masking);
+  return Math.max(Math.sqrt(2.88 * (factor ** 2 + 1)), 1.25 * factor + 2.4) * SUM_DEVIATION * masking.clip_level;
+}
+
+function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }, commitment) {
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
-  header.set([3, ringBits], 4);
+  header.set([commitment ? 4 : 3, ringBits], 4);
   header.writeUInt16LE(stripeCount, 6);
   [parameterCount, timeShare, round].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
   header.write(baseDigest, 24, "hex");
+  commitment?.copy(header, 20, 0, 4);
+  commitment?.copy(header, 56, 4, 12);
   return header;
 }
 
-/** Return the blinding values, the check words, the statistics and the levels, masked and packed. */
-export function maskWords(blinding, statistics, levels, ringBits, maskSeed) {
-  const words = Int32Array.from([...blinding, ...new Int32Array(CHECK_WORDS), ...statistics, ...levels]);
+function maskWords(words, ringBits, maskSeed) {
   const [wordBytes, modulus] = [ringBits <= 16 ? 2 : 4, 2 ** ringBits];
   const keystream = generateKeystream(maskSeed, wordBytes * words.length);
+  const readMask = (index) => keystream.readUIntLE(wordBytes * index, wordBytes);
+  return Uint32Array.from(words, (word, index) => (word + readMask(index) + 2 ** 32) % modulus);
+}
+
+function packWords(words, ringBits) {
   const packed = Buffer.alloc((words.length * ringBits) / 8);
   let [pending, pendingBits, offset] = [0, 0, 0];
-  words.forEach((word, index) => {
-    const masked = (word + keystream.readUIntLE(wordBytes * index, wordBytes) + 2 ** 32) % modulus;
-    pending += masked * 2 ** pendingBits;
+  words.forEach((word) => {
+    pending += word * 2 ** pendingBits;
     for (pendingBits += ringBits; pendingBits >= 8; pendingBits -= 8) {
       packed[offset++] = pending % 256;
       pending = Math.floor(pending / 256);
@@ -70,19 +78,35 @@ export function maskWords(blinding, statistics, levels, ringBits, maskSeed) {
   return packed;
 }
 
+/** Return the header, and the bytes after the envelope. A committed update also has the RMS of its worst selection. */
+export function encodeWords(fields, { blinding, statistics, levels }, maskSeed, isCommitted) {
+  const words = Int32Array.from([...blinding, ...new Int32Array(CHECK_WORDS), ...statistics, ...levels]);
+  const maskedWords = maskWords(words, fields.ringBits, maskSeed);
+  const packed = packWords(maskedWords, fields.ringBits);
+  if (!isCommitted) return { header: encodeHeader(fields), body: packed };
+  const header = encodeHeader(fields, createHash("sha256").update(packed).digest());
+  const [sums, maskedSums] = computeCandidateSums(header, [words, maskedWords]);
+  const body = Buffer.concat([packed, computeTagTable(maskedSums, fields.ringBits, maskSeed)]);
+  return { header, body, worstRms: computeWorstRms(sums) };
+}
+
 /** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the losses. */
 export function encodeMaskedUpdate(delta, fields, { descriptor: { masking, spec }, descriptorDigest }, credential) {
   fields = { ...fields, ringBits: masking.ring_bits, parameterCount: delta.length };
-  const [header, maskSeed] = [encodeHeader(fields), randomBytes(16)];
-  const envelope = sealEnvelope(
-    { mask_seed: maskSeed.toString("hex"), credential },
-    { publicKey: masking.envelope_key.public_key, descriptorDigest, header },
-  );
+  const maskSeed = randomBytes(16);
   const maxNorm = masking.clip_level * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
   const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, masking);
   const losses = [fields.trainLoss ?? null];
   if ((fields.round - 1) % Math.ceil(100 / spec.local_steps) === 0) losses.push(fields.heldOutLoss ?? null);
   const statistics = encodeLosses(losses, masking, masking.guarantee ? drawUniforms(2) : undefined);
-  const words = maskWords(drawBlinding(masking), statistics, levels, masking.ring_bits, maskSeed);
-  return Buffer.concat([header, envelope, words]);
+  let encoded;
+  do {
+    const words = { blinding: drawBlinding(masking), statistics, levels };
+    encoded = encodeWords(fields, words, maskSeed, Boolean(masking.guarantee));
+  } while (masking.guarantee && encoded.worstRms > computeMaxSumRms(masking));
+  const envelope = sealEnvelope(
+    { mask_seed: maskSeed.toString("hex"), credential },
+    { publicKey: masking.envelope_key.public_key, descriptorDigest, header: encoded.header },
+  );
+  return Buffer.concat([encoded.header, envelope, encoded.body]);
 }

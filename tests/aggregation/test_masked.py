@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.quality.parties import encode_unchecked_words
 from fedlap.aggregation.keystream import generate_normals, generate_words, sample_words
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
@@ -16,8 +17,9 @@ from fedlap.aggregation.masked_format import (
 )
 from fedlap.aggregation.noise import compute_max_norm, generate_noise
 from fedlap.aggregation.range_check import RangeSampler, sample_mask
-from fedlap.codec.ring import centre_words, gather_words, pack_words
+from fedlap.codec.ring import centre_words, gather_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.support.masking import UPDATE_RMS, MaskedJob, create_range_query
@@ -155,7 +157,11 @@ def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
         job.encode_update(zeros, step_count=count, weight=count, train_loss=loss, held_out_loss=loss)[0]
         for count, loss in ((3, None), (17, 2.0))
     )
-    assert first[:64] == second[:64]
+    # The commitment is a digest of masked words.
+    assert first[:20] + first[24:56] == second[:20] + second[24:56]
+    for payload in (first, second):
+        header = MaskedHeader.parse(payload)
+        assert header.commitment == compute_digest(payload[PREFIX_SIZE_BYTES : header.tag_table_offset])[:24]
     assert replace(job.open_envelope(first), mask_seed="") == replace(job.open_envelope(second), mask_seed="")
 
 
@@ -185,10 +191,12 @@ def check_range(job, payload):
 
 def add_levels(job, payload, levels, first_sum=FIRST_VALUE_SUM):
     """Return `payload` with `levels` added to its first values, as a client that skips the clipping can."""
-    bits, packed = job.masking.ring_bits, bytes(payload[PREFIX_SIZE_BYTES:])
-    words = gather_words(packed, np.arange(8 * len(packed) // bits), bits).astype(job.scheme.sum_dtype)
-    words[BLINDING_WORD_COUNT + first_sum :][: levels.size] += levels.astype(words.dtype)
-    return payload[:PREFIX_SIZE_BYTES] + pack_words(words, bits)
+    header, content, dtype = MaskedHeader.parse(payload), job.open_envelope(payload), job.scheme.sum_dtype
+    indices = np.arange(BLINDING_WORD_COUNT + header.sum_count)
+    words = gather_words(bytes(payload[PREFIX_SIZE_BYTES:]), indices, header.ring_bits).astype(dtype)
+    words -= generate_words(bytes.fromhex(content.mask_seed), 0, indices.size, dtype)
+    words[BLINDING_WORD_COUNT + first_sum :][: levels.size] += levels.astype(dtype)
+    return encode_unchecked_words(header, content, words, job.masking.envelope_key.public_key, job.digest)
 
 
 @pytest.mark.parametrize(
@@ -201,6 +209,7 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
         assert check_range(job, job.encode_update(delta, train_loss=1.0, held_out_loss=9.0)[0])
     payload, _ = job.encode_update(np.zeros(2**16, np.float32))
     value_count, half_ring = job.trained.count, 2 ** (masking.ring_bits - 1)
+    assert check_range(job, add_levels(job, payload, np.ones(value_count)))
     random_levels = generator.integers(0, 2 * half_ring, value_count)
     for levels in (
         random_levels,

@@ -15,9 +15,11 @@ from fedlap.aggregation.envelope import is_envelope_key_certified, open_envelope
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
 from fedlap.aggregation.statistics import dither_losses, encode_losses
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_trained_values
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 
@@ -62,6 +64,12 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
         bytes.fromhex(content.mask_seed), 0, expected.size, get_word_dtype(header.ring_bits)
     )
     assert np.array_equal(centre_words(words - mask, header.ring_bits), expected)
+    if header.commitment:
+        packed, seed = payload[PREFIX_SIZE_BYTES : header.tag_table_offset], bytes.fromhex(content.mask_seed)
+        masked_sums, sums = compute_candidate_sums(header, packed, mask)
+        assert compute_digest(packed).startswith(header.commitment)
+        assert compute_tag_table(seed, masked_sums) == payload[header.tag_table_offset :]
+        assert np.sqrt(np.mean(np.abs(sums).max(axis=0) ** 2.0)) == pytest.approx(vector["worst_rms"])
 
 
 @pytest.mark.parametrize("vector", PRIVACY["policy_checks"], ids=lambda vector: vector["name"])

@@ -12,7 +12,7 @@ import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mj
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
 import { decodeBlock, decodeFloat, encodeFloat, roundHalfToEven } from "../../examples/javascript/floats.mjs";
 import { encodeLosses } from "../../examples/javascript/losses.mjs";
-import { encodeHeader, maskWords, roundToLevels } from "../../examples/javascript/masked.mjs";
+import { encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
 import { arrangeForUpload } from "../../examples/javascript/stripes.mjs";
@@ -65,19 +65,21 @@ for (const vector of masked.updates) {
   test(`masked update: ${vector.name}`, () => {
     const toCamelCase = (name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
     const fields = Object.fromEntries(Object.entries(vector.header).map(([key, value]) => [toCamelCase(key), value]));
-    const header = encodeHeader(fields);
+    const levels = Array.from({ length: fields.parameterCount }, (_, index) => ((7 * index) % 11) - 5);
+    const words = {
+      blinding: Array.from({ length: 32 }, (_, index) => 30 * index - 1000),
+      statistics: encodeVector(vector),
+      levels: arrangeForUpload(levels, fields.stripeCount),
+    };
+    const { header, body, worstRms } = encodeWords(fields, words, parseHex(vector.content.mask_seed), "commitment" in fields);
+    assert.equal(worstRms?.toFixed(6), vector.worst_rms?.toFixed(6));
     const key = Buffer.concat([parseHex("302e020100300506032b656e04220420"), parseHex(vector.ephemeral_private_key)]);
     const envelope = sealEnvelope(
       vector.content,
       { publicKey: masked.envelope_key.public_key, descriptorDigest: masked.descriptor_digest, header },
       createPrivateKey({ key, format: "der", type: "pkcs8" }),
     );
-    const levels = Array.from({ length: fields.parameterCount }, (_, index) => ((7 * index) % 11) - 5);
-    const blinding = Array.from({ length: 32 }, (_, index) => 30 * index - 1000);
-    const statistics = encodeVector(vector);
-    const [values, maskSeed] = [arrangeForUpload(levels, fields.stripeCount), parseHex(vector.content.mask_seed)];
-    const words = maskWords(blinding, statistics, values, fields.ringBits, maskSeed);
-    assert.equal(Buffer.concat([header, envelope, words]).toString("hex"), vector.payload);
+    assert.equal(Buffer.concat([header, envelope, body]).toString("hex"), vector.payload);
   });
 }
 

@@ -174,7 +174,17 @@ async def test_envelope_of_another_round_or_job_is_refused(holders):
     assert await holders.check_updates([update]) == ["envelope"]
 
 
-async def test_one_credential_counts_once_and_has_few_tries(holders):
+async def test_one_credential_has_three_tries_at_the_range_check(holders):
+    updates = [holders.create_update(index, subject="same") for index in range(9)]
+    for payload, _ in updates[5:8]:
+        payload[get_sum_offset(0, holders.job.masking.ring_bits)] ^= 1
+    # The first five stand for a client that loses its directory after each upload.
+    assert await holders.check_updates(updates[:7]) == 5 * ["accepted"] + 2 * ["values"]
+    await holders.restart()
+    assert await holders.check_updates(updates[7:]) == ["values", "repeated"]
+
+
+async def test_one_credential_counts_once_and_has_a_bounded_record(holders):
     updates = [
         holders.create_update(index, subject="same") for index in range(MAX_ENVELOPES_PER_CREDENTIAL + 1)
     ]

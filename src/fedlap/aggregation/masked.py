@@ -1,5 +1,6 @@
 """The masked scheme: clipped integer updates under one-time masks, of which only sums are ever unmasked."""
 
+import hashlib
 import math
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, ge
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.aggregation.statistics import count_losses
-from fedlap.codec.kernels import Buffer, Floats, Sliceable
+from fedlap.codec.kernels import Buffer, Floats, Sliceable, view_bytes
 from fedlap.codec.ring import add_words, centre_words, get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError
@@ -43,7 +44,7 @@ def count_released_stripes(contributions: Collection[Contribution], min_sum_size
 
 
 class _MaskedValidator:
-    """Checks the header and the size. The values are the subject of the range check."""
+    """Checks the header, the size and the commitment. The values are the subject of the range check."""
 
     def __init__(self, job: JobDescriptor, terms: UpdateTerms, size_bytes: int, sum_count: int) -> None:
         self._job = job
@@ -53,6 +54,7 @@ class _MaskedValidator:
         self._received_bytes = 0
         self._prefix = bytearray()
         self._header: MaskedHeader | None = None
+        self._words_hash = hashlib.sha256()
 
     @property
     def validated_sum_count(self) -> int:
@@ -60,7 +62,8 @@ class _MaskedValidator:
             return 0
         if self._received_bytes == self._size_bytes:
             return self._sum_count  # It adds nothing to the stripes that it lacks.
-        return max(self._received_bytes - get_sum_offset(0, header.ring_bits), 0) * 8 // header.ring_bits
+        stop = min(self._received_bytes, header.tag_table_offset)
+        return max(stop - get_sum_offset(0, header.ring_bits), 0) * 8 // header.ring_bits
 
     def feed(self, data: Buffer) -> None:
         if self._header is None:
@@ -69,11 +72,19 @@ class _MaskedValidator:
                 self._header = self._check_header(MaskedHeader.parse(self._prefix))
         if self._received_bytes + len(data) > self._size_bytes:
             raise InvalidUpdateError("size", f"update exceeds its declared {self._size_bytes} bytes")
+        if self._header is not None and self._header.commitment:
+            start, stop = (
+                max(offset - self._received_bytes, 0)
+                for offset in (PREFIX_SIZE_BYTES, self._header.tag_table_offset)
+            )
+            self._words_hash.update(view_bytes(data)[start:stop].data)
         self._received_bytes += len(data)
 
     def create_contribution(self, client_id: str, digest: str) -> Contribution:
         if (header := self._header) is None or self._received_bytes < self._size_bytes:
             raise InvalidUpdateError("size", f"update ends before its declared {self._size_bytes} bytes")
+        if not self._words_hash.hexdigest().startswith(header.commitment):
+            raise InvalidUpdateError("values", "the words do not match the header's commitment")
         return Contribution(
             client_id=client_id,
             digest=digest,
@@ -102,12 +113,14 @@ class MaskedScheme:
         widths = np.linspace(masking.max_stripes, masking.min_stripes, _MAX_WIDTH_COUNT)
         self.widths = tuple(dict.fromkeys(round(width) for width in widths))
         self.sum_dtype = get_word_dtype(masking.ring_bits)
+        self._tag_table_size_bytes = layout.TAG_TABLE_SIZE_BYTES if masking.guarantee else 0
 
     def get_bits(self, width: int) -> float:
         return self._masking.ring_bits * width / STRIPE_COUNT
 
     def compute_update_size(self, parameter_count: int, width: int) -> int:
-        return get_sum_offset(layout.count_summed_words(parameter_count, width), self._masking.ring_bits)
+        sum_count = layout.count_summed_words(parameter_count, width)
+        return get_sum_offset(sum_count, self._masking.ring_bits) + self._tag_table_size_bytes
 
     def count_sums(self, parameter_count: int) -> int:
         return layout.count_summed_words(parameter_count, self._masking.max_stripes)
@@ -123,7 +136,8 @@ class MaskedScheme:
     def create_validator(self, terms: UpdateTerms, size_bytes: int) -> _MaskedValidator:
         parameter_count = self._job.count_parameters(terms.round)
         smallest, largest = (self.compute_update_size(parameter_count, self.widths[end]) for end in (-1, 0))
-        if not smallest <= size_bytes <= largest:
+        # An update that a client of release 0.3.0 has stored has no tags.
+        if not smallest - self._tag_table_size_bytes <= size_bytes <= largest:
             raise InvalidUpdateError("size", f"no update of {parameter_count} values has {size_bytes} bytes")
         return _MaskedValidator(self._job, terms, size_bytes, self.count_sums(parameter_count))
 

@@ -1,5 +1,6 @@
 """A client's half of the masked scheme: clip, round, and add a one-time mask."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -8,19 +9,23 @@ from fedlap.aggregation import masked_format as layout
 from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
 from fedlap.aggregation.keystream import derive_seed, generate_normals, generate_words
 from fedlap.aggregation.noise import compute_max_norm
-from fedlap.aggregation.range_check import compute_blinding_deviation
+from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
+from fedlap.aggregation.range_check import compute_blinding_deviation, passes_every_selection
 from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.aggregation.statistics import count_losses, dither_losses, encode_losses
 from fedlap.codec.kernels import Floats, view_read_only
 from fedlap.codec.ring import Words, add_rounded_levels, get_word_dtype, pack_words
 from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 
 # Unbiased rounding adds at most this to the mean square of the levels.
 _ROUNDING_VARIANCE = 0.25
 _RETRY_SHRINKAGE = 0.98
+# In a job that the policy permits, an attempt fails less than once in 20, whatever the update.
+_MAX_BLINDING_ATTEMPTS = 32
 # An infinite factor would turn zeros into NaN, whose squares as integers wrap the norm.
 _MAX_LEVELS_PER_UNIT = float(np.finfo(np.float32).max)
 
@@ -30,7 +35,10 @@ def _get_word_index(chunk_index: int) -> int:
 
 
 class MaskedEncoder(UpdateEncoder):
-    """Chunks are in upload order. Only encode_update guarantees the limit on the norm."""
+    """Chunks are in upload order. Only encode_update guarantees the limit on the norm.
+
+    Under a guarantee, `header`, `prefix` and `suffix` are final only after commit_payload.
+    """
 
     def __init__(
         self, job: JobDescriptor, descriptor_digest: str, metadata: UpdateMetadata, secret: bytes
@@ -45,29 +53,23 @@ class MaskedEncoder(UpdateEncoder):
             time_share=max(round(layout.FULL_TIME_SHARE * step_share), 1),
             round=terms.round,
             base_digest=terms.base_digest,
+            commitment="0" * layout.COMMITMENT_LENGTH if masking.guarantee else "",
         )
         header.check_limits(job, terms.round)
         self._max_norm = compute_max_norm(masking, header.parameter_count, header.stripe_count)
         self.levels_per_unit = 0.0
         self._square_sum = 0
         # The key holders get the mask's seed alone, so they cannot remove the blinding.
-        self._mask_seed, self._rounding_seed, blinding_seed = (
+        self._mask_seed, self._rounding_seed, self._blinding_seed = (
             derive_seed(secret, purpose) for purpose in (b"mask", b"rounding", b"blinding")
         )
-        content = EnvelopeContent(self._mask_seed.hex(), metadata.credential)
-        envelope = seal_envelope(content, masking.envelope_key.public_key, descriptor_digest, header.encode())
-        blinding = generate_normals(blinding_seed, 0, layout.BLINDING_WORD_COUNT)
+        self._content = EnvelopeContent(self._mask_seed.hex(), metadata.credential)
+        self._descriptor_digest = descriptor_digest
         losses = (metadata.train_loss, metadata.held_out_loss)[: count_losses(job, terms.round)]
         # The values' draws start at FIRST_VALUE_WORD.
         uniforms = generate_words(self._rounding_seed, 0, len(losses), "<u2") / 2**16
-        leading_levels = (
-            np.rint(compute_blinding_deviation(masking) * blinding).astype(np.int64),
-            np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
-            encode_losses(masking, dither_losses(masking, losses, uniforms.tolist())),
-        )
-        words = self._generate_masks(0, layout.FIRST_VALUE_WORD)
-        words += np.concatenate(leading_levels).astype(words.dtype)
-        self.prefix = header.encode() + envelope + pack_words(words, masking.ring_bits)
+        self._statistics = encode_losses(masking, dither_losses(masking, losses, uniforms.tolist()))
+        self.prefix = self._seal_header() + self._encode_leading_words(0)
         self.size_bytes = header.size_bytes
 
     def set_norm(self, norm: float) -> None:
@@ -108,8 +110,48 @@ class MaskedEncoder(UpdateEncoder):
             self._square_sum = 0
             payload = super().encode_update(values)
             if self._square_sum <= self._max_norm**2:
+                self.commit_payload(payload)
                 return payload
             self.levels_per_unit *= _RETRY_SHRINKAGE
+
+    def commit_payload(self, payload: bytearray) -> None:
+        """Under a guarantee, write the final prefix and the tags around the chunks of `payload`.
+
+        The blinding is drawn again until no selection of the aggregator fails the range check.
+        """
+        if not self.header.commitment:
+            return
+        packed_words = memoryview(payload)[layout.PREFIX_SIZE_BYTES : self.header.tag_table_offset]
+        masks = self._generate_masks(0, layout.BLINDING_WORD_COUNT + self.header.sum_count)
+        for attempt in range(_MAX_BLINDING_ATTEMPTS):
+            leading_words = self._encode_leading_words(attempt)
+            packed_words[: len(leading_words)] = leading_words
+            commitment = compute_digest(packed_words)[: layout.COMMITMENT_LENGTH]
+            self.header = dataclasses.replace(self.header, commitment=commitment)
+            masked_sums, sums = compute_candidate_sums(self.header, packed_words, masks)
+            if passes_every_selection(sums, self._masking):
+                self.prefix = self._seal_header() + leading_words
+                self.suffix = compute_tag_table(self._mask_seed, masked_sums)
+                payload[: len(self.prefix)] = self.prefix
+                payload[self.header.tag_table_offset :] = self.suffix
+                return
+        raise InvalidInputError(f"the update fails the range check with {_MAX_BLINDING_ATTEMPTS} blindings")
+
+    def _seal_header(self) -> bytes:
+        header, public_key = self.header.encode(), self._masking.envelope_key.public_key
+        return header + seal_envelope(self._content, public_key, self._descriptor_digest, header)
+
+    def _encode_leading_words(self, attempt: int) -> bytes:
+        count = layout.BLINDING_WORD_COUNT
+        blinding = generate_normals(self._blinding_seed, attempt * count, count)
+        levels = (
+            np.rint(compute_blinding_deviation(self._masking) * blinding).astype(np.int64),
+            np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
+            self._statistics,
+        )
+        words = self._generate_masks(0, layout.FIRST_VALUE_WORD)
+        words += np.concatenate(levels).astype(words.dtype)
+        return pack_words(words, self.header.ring_bits)
 
     def _generate_masks(self, word_index: int, count: int) -> Words:
         return generate_words(self._mask_seed, word_index, count, get_word_dtype(self.header.ring_bits))

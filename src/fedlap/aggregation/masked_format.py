@@ -2,7 +2,8 @@
 
 The words are the blinding values and then the summed words: zeros, which prove that aggregators and key
 holders have summed the same updates, the statistics, and the trained values in upload order. So an update
-with fewer stripes is a prefix. Word i is masked with word i of the mask's keystream.
+with fewer stripes is a prefix. Word i is masked with word i of the mask's keystream. Under a guarantee the
+header has a commitment to the words, and the tags of range_candidates.py follow them.
 """
 
 import struct
@@ -22,6 +23,7 @@ from fedlap.protocol.privacy import STRIPE_COUNT
 
 _MAGIC = b"FLUP"
 _FORMAT_VERSION = 3
+_COMMITTED_FORMAT_VERSION = 4
 _HEADER = struct.Struct("<4sBBHIII4s32s8s")
 HEADER_SIZE_BYTES = _HEADER.size
 PREFIX_SIZE_BYTES = HEADER_SIZE_BYTES + ENVELOPE_SIZE_BYTES
@@ -30,6 +32,11 @@ FIRST_STATISTICS_SUM = 64
 FIRST_VALUE_SUM = 128
 FIRST_VALUE_WORD = BLINDING_WORD_COUNT + FIRST_VALUE_SUM
 FULL_TIME_SHARE = 16
+COMMITMENT_LENGTH = 24
+"""In hexadecimal digits."""
+CANDIDATE_COUNT = 32
+TAG_SIZE_BYTES = 4
+TAG_TABLE_SIZE_BYTES = CANDIDATE_COUNT * BLINDING_WORD_COUNT * TAG_SIZE_BYTES
 
 
 def count_summed_words(parameter_count: int, stripe_count: int) -> int:
@@ -56,6 +63,8 @@ class MaskedHeader:
     """The sixteenths of local_steps that the deadline allowed. The client's examples do not affect it."""
     round: int
     base_digest: str
+    commitment: str = ""
+    """The first COMMITMENT_LENGTH digits of the packed words' digest. Empty in format 3."""
 
     @property
     def sum_count(self) -> int:
@@ -67,17 +76,24 @@ class MaskedHeader:
         return self.sum_count - FIRST_VALUE_SUM
 
     @property
+    def tag_table_offset(self) -> int:
+        """The end of the packed words."""
+        return get_sum_offset(self.sum_count, self.ring_bits)
+
+    @property
     def size_bytes(self) -> int:
         """The size of the whole update."""
-        return get_sum_offset(self.sum_count, self.ring_bits)
+        return self.tag_table_offset + (TAG_TABLE_SIZE_BYTES if self.commitment else 0)
 
     def count_allowed_steps(self, job: JobDescriptor) -> int:
         return max(round(job.spec.local_steps * self.time_share / FULL_TIME_SHARE), 1)
 
     def encode(self) -> bytes:
+        commitment = bytes.fromhex(self.commitment)
+        version = _COMMITTED_FORMAT_VERSION if commitment else _FORMAT_VERSION
         return _HEADER.pack(
-            *(_MAGIC, _FORMAT_VERSION, self.ring_bits, self.stripe_count, self.parameter_count),
-            *(self.time_share, self.round, b"", bytes.fromhex(self.base_digest), b""),
+            *(_MAGIC, version, self.ring_bits, self.stripe_count, self.parameter_count),
+            *(self.time_share, self.round, commitment[:4], bytes.fromhex(self.base_digest), commitment[4:]),
         )
 
     @classmethod
@@ -85,9 +101,12 @@ class MaskedHeader:
         header = bytes(payload[:HEADER_SIZE_BYTES])
         if len(header) < HEADER_SIZE_BYTES:
             raise InvalidUpdateError("size", f"update has {len(header)} bytes, fewer than its header")
-        magic, version, *fields, padding, base, reserved = _HEADER.unpack(header)
-        if (magic, version) != (_MAGIC, _FORMAT_VERSION) or any(padding + reserved):
-            raise InvalidUpdateError("format", f"header is not that of update format {_FORMAT_VERSION}")
+        magic, version, *fields, commitment_start, base, commitment_end = _HEADER.unpack(header)
+        commitment = commitment_start + commitment_end
+        if (magic, version) == (_MAGIC, _COMMITTED_FORMAT_VERSION):
+            return cls(*(*fields, base.hex(), commitment.hex()))
+        if (magic, version) != (_MAGIC, _FORMAT_VERSION) or any(commitment):
+            raise InvalidUpdateError("format", "header is not that of update format 3 or 4")
         return cls(*(*fields, base.hex()))
 
     def check_limits(self, job: JobDescriptor, round_number: int) -> None:
@@ -97,6 +116,8 @@ class MaskedHeader:
             raise InvalidUpdateError("base", f"round is {self.round}, expected {round_number}")
         if self.ring_bits != masking.ring_bits:
             raise InvalidUpdateError("format", f"ring_bits is {self.ring_bits}, expected {masking.ring_bits}")
+        if self.commitment and masking.guarantee is None:
+            raise InvalidUpdateError("format", "update format 4 is only for a job with a guarantee")
         if not masking.min_stripes <= self.stripe_count <= masking.max_stripes:
             limits = f"{masking.min_stripes} to {masking.max_stripes}"
             raise InvalidUpdateError("size", f"stripe_count is {self.stripe_count}, expected {limits}")

@@ -2,7 +2,8 @@
 
 The aggregator computes random sums of the masked words at positions that the client cannot predict. The key
 holders compute the same sums of the mask, and judge the differences. The client has blinded each sum
-with noise, so that they tell the key holders next to nothing. See journal/range-check.md.
+with noise, so that they tell the key holders next to nothing. See journal/range-check.md. Under a
+guarantee, range_candidates.py keeps the verdict from telling the aggregator anything.
 """
 
 import hmac
@@ -20,27 +21,41 @@ from fedlap.aggregation.masked_format import (
     MaskedHeader,
     compute_check_digest,
 )
+from fedlap.aggregation.range_candidates import (
+    DRAW_COUNT,
+    MEAN_SAMPLES_PER_SUM,
+    SAMPLE_COUNT,
+    SKIP_BIT,
+    compute_tags,
+    derive_tag_key,
+    draw_selected_candidates,
+    locate_words,
+    select_candidates,
+    select_tags,
+)
 from fedlap.codec.kernels import Buffer, Integers, view_bytes
 from fedlap.codec.ring import Words, centre_words, get_word_dtype
-from fedlap.codec.sampling import UnsignedWords, add_samples, gather_word_parts, locate_samples
+from fedlap.codec.sampling import UnsignedWords, add_samples, gather_word_parts
 from fedlap.protocol.key_holder_messages import RangeQuery, UploadHint
 from fedlap.protocol.privacy import MaskingParameters
 
-# Each sample joins a random sum. With a fixed, even number in each, an update with every word at half the
-# ring would pass, and with a fixed position, a client could confine its harm to one sum.
-_MEAN_SAMPLES_PER_SUM = 1024 * 2 / 3
-SAMPLE_COUNT = int(BLINDING_WORD_COUNT * _MEAN_SAMPLES_PER_SUM)
 _WINDOW_SAMPLES = 2048
 _LEADING_INDICES = np.arange(FIRST_VALUE_WORD)
-_SUM_DEVIATION = math.sqrt(_MEAN_SAMPLES_PER_SUM)
+_SUM_DEVIATION = math.sqrt(MEAN_SAMPLES_PER_SUM)
 # The blinding's deviation over a sum's. What the sums tell the key holders adds up over a client's rounds, as
 # what the released sums tell the operator does. So it follows the noise.
 _MIN_BLINDING_FACTOR = 1.5
 _BLINDING_PER_NOISE_MULTIPLIER = 3
 # The quantile of chi-squared with 32 degrees of freedom, over 32, that an honest update exceeds once in 1e7.
 _TOLERANCE = 2.88
+# The RMS of a committed update's worst selection exceeds this multiple of the blinding's deviation plus this
+# multiple of a sum's in few attempts. It is above _TOLERANCE only for a noise multiplier below 1.7.
+_WORST_BLINDING_DEVIATIONS = 1.25
+_WORST_SUM_DEVIATIONS = 2.4
 # In a tighter ring, the sums of random bytes look like honest ones.
 _MIN_HALF_RING_DEVIATIONS = 5.44
+# A client can search for a commitment whose candidates are small.
+_COMMITTED_RING_FACTOR = 1.5
 
 
 def compute_blinding_deviation(masking: MaskingParameters) -> float:
@@ -52,13 +67,31 @@ def _compute_blinded_deviation(masking: MaskingParameters) -> float:
     return math.hypot(_SUM_DEVIATION * masking.clip_level, compute_blinding_deviation(masking))
 
 
+def compute_max_sum_rms(masking: MaskingParameters) -> float:
+    """Return the largest RMS of the blinded sums that passes."""
+    limit = math.sqrt(_TOLERANCE) * _compute_blinded_deviation(masking)
+    worst_selection = (
+        _WORST_BLINDING_DEVIATIONS * compute_blinding_deviation(masking)
+        + _WORST_SUM_DEVIATIONS * _SUM_DEVIATION * masking.clip_level
+    )
+    return max(limit, worst_selection) if masking.guarantee else limit
+
+
 def compute_min_half_ring(masking: MaskingParameters) -> float:
-    return _MIN_HALF_RING_DEVIATIONS * _compute_blinded_deviation(masking)
+    if masking.guarantee is None:
+        return _MIN_HALF_RING_DEVIATIONS * _compute_blinded_deviation(masking)
+    deviation = compute_max_sum_rms(masking) / math.sqrt(_TOLERANCE)
+    return _COMMITTED_RING_FACTOR * _MIN_HALF_RING_DEVIATIONS * deviation
 
 
 def compute_max_statistics_norm(masking: MaskingParameters) -> float:
     """Return the L2 norm of forged statistics words that pass half of the time if nothing is blinded."""
-    return math.sqrt(_TOLERANCE * BLINDING_WORD_COUNT) * _compute_blinded_deviation(masking)
+    return math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(masking)
+
+
+def passes_every_selection(sums: Words, masking: MaskingParameters) -> bool:
+    """`sums` has the unmasked, blinded sums, with one row per candidate."""
+    return bool(np.square(sums, dtype=np.float64).max(axis=0).mean() <= compute_max_sum_rms(masking) ** 2)
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +101,8 @@ class MaskSample:
     ring_bits: int
     sums: UnsignedWords
     check_digest: str
+    tag_key: bytes | None
+    """None for an update without a commitment."""
 
     def unmask_query(self, query: RangeQuery) -> tuple[Words, bool]:
         """Return all that `query` tells the key holders: the blinded sums, and if the check words are 0."""
@@ -77,24 +112,39 @@ class MaskSample:
     def is_in_range(self, query: RangeQuery, masking: MaskingParameters) -> bool:
         """Answers to several queries about one envelope would decrypt it."""
         sums, has_zero_check_words = self.unmask_query(query)
-        scores = sums / _compute_blinded_deviation(masking)
-        return has_zero_check_words and bool(scores @ scores <= _TOLERANCE * scores.size)
+        return (
+            self._has_valid_tags(query)
+            and has_zero_check_words
+            and passes_every_selection(sums[None], masking)
+        )
+
+    def _has_valid_tags(self, query: RangeQuery) -> bool:
+        if self.tag_key is None:
+            return True
+        tags = compute_tags(self.tag_key, select_candidates(query.seed), np.frombuffer(query.sums, "<u4"))
+        return hmac.compare_digest(tags, query.tags)
+
+
+def _generate_draws(header: MaskedHeader, seed: bytes, start: int, stop: int) -> UnsignedWords:
+    if header.commitment:
+        return draw_selected_candidates(header, seed, start, stop)
+    draws: UnsignedWords = generate_words(seed, start, stop - start, "<u4")
+    return draws & ~SKIP_BIT
 
 
 def draw_samples(header: MaskedHeader, seed: bytes, start: int, stop: int) -> tuple[UnsignedWords, Integers]:
-    draws = generate_words(seed, start, stop - start, "<u4")
-    indices = locate_samples(draws, start, SAMPLE_COUNT, header.value_word_count)
-    indices += FIRST_VALUE_WORD
-    return draws, indices
+    draws = _generate_draws(header, seed, start, stop)
+    return draws, locate_words(header, draws, start)
 
 
 def _finish_sums(
-    sums: UnsignedWords, leading_words: UnsignedWords, seed: bytes, ring_bits: int
+    sums: UnsignedWords, leading_words: UnsignedWords, seed: bytes, header: MaskedHeader
 ) -> tuple[UnsignedWords, str]:
     """Return the sums with the blinding values and every statistics word, and the check words' digest."""
     blinding, summed_words = np.split(leading_words, [BLINDING_WORD_COUNT])
-    sums, statistics = sums + blinding, summed_words[FIRST_STATISTICS_SUM:]
-    add_samples(sums, generate_words(seed, SAMPLE_COUNT, statistics.size, "<u4"), statistics)
+    sums, ring_bits = sums[:BLINDING_WORD_COUNT] + blinding, header.ring_bits
+    draws = _generate_draws(header, seed, SAMPLE_COUNT, DRAW_COUNT)
+    add_samples(sums, draws, summed_words[FIRST_STATISTICS_SUM:])
     return sums & np.uint32(2**ring_bits - 1), compute_check_digest(summed_words, ring_bits)
 
 
@@ -112,7 +162,8 @@ class RangeSampler:
         self._prefix = b""
         self._offset = 0
         self._window: tuple[int, UnsignedWords, Integers] | None = None
-        self._sums = np.zeros(BLINDING_WORD_COUNT, np.uint32)
+        self._sums = np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
+        self._tag_table = b""
         self._leading_words = np.zeros(FIRST_VALUE_WORD, np.uint32)
 
     def feed(self, data: Buffer) -> None:
@@ -137,6 +188,7 @@ class RangeSampler:
             add_samples(self._sums, draws, gather_word_parts(array, offset, indices, bits))
         if first_word < 0:
             self._leading_words += gather_word_parts(array, offset, _LEADING_INDICES, bits)
+        self._tag_table += array[max(header.tag_table_offset - PREFIX_SIZE_BYTES - offset, 0) :].tobytes()
         self._offset += array.size
 
     def _get_samples(self, seed: bytes, start: int, stop: int) -> tuple[UnsignedWords, Integers]:
@@ -151,12 +203,10 @@ class RangeSampler:
     def create_query(self, update_digest: str) -> RangeQuery:
         """The whole payload must have been fed."""
         assert self.hint is not None
-        sums, check_digest = _finish_sums(
-            self._sums, self._leading_words, self.hint.seed, self._header.ring_bits
-        )
-        return RangeQuery(
-            update_digest, self._prefix, self.hint.seed, sums.astype("<u4").tobytes(), check_digest
-        )
+        seed = self.hint.seed
+        sums, check_digest = _finish_sums(self._sums, self._leading_words, seed, self._header)
+        tags = select_tags(self._tag_table, seed) if self._header.commitment else b""
+        return RangeQuery(update_digest, self._prefix, seed, sums.astype("<u4").tobytes(), check_digest, tags)
 
 
 def sample_mask(header: MaskedHeader, seed: bytes, mask_seed: bytes) -> MaskSample:
@@ -164,6 +214,7 @@ def sample_mask(header: MaskedHeader, seed: bytes, mask_seed: bytes) -> MaskSamp
     draws, indices = draw_samples(header, seed, 0, SAMPLE_COUNT)
     indices = np.concatenate((indices, _LEADING_INDICES))
     words = sample_words(mask_seed, indices, get_word_dtype(header.ring_bits)).astype(np.uint32)
-    sums = np.zeros(BLINDING_WORD_COUNT, np.uint32)
+    sums = np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
     add_samples(sums, draws, words)
-    return MaskSample(header.ring_bits, *_finish_sums(sums, words[SAMPLE_COUNT:], seed, header.ring_bits))
+    tag_key = derive_tag_key(mask_seed) if header.commitment else None
+    return MaskSample(header.ring_bits, *_finish_sums(sums, words[SAMPLE_COUNT:], seed, header), tag_key)

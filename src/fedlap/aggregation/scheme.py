@@ -44,9 +44,10 @@ class UpdateMetadata:
 
 
 class UpdateEncoder(ABC):
-    """Encodes one update, which is its prefix followed by its chunks."""
+    """Encodes one update, which is its prefix, its chunks and its suffix."""
 
     prefix: bytes
+    suffix = b""
     size_bytes: int
 
     @abstractmethod

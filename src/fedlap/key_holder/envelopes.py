@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from fedlap.aggregation.envelope import EnvelopeContent, open_envelope
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.range_check import MaskSample, sample_mask
-from fedlap.key_holder.ledger import MAX_ENVELOPES_PER_CREDENTIAL, CheckedEnvelope
+from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.state import JobKeyRecord
 from fedlap.protocol.encoding import compute_digest
@@ -14,6 +14,8 @@ from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import RangeQuery, RoundReference, UploadHint
 from fedlap.security.tokens import TokenVerifier
+
+_MAX_CACHED_ENVELOPES_PER_CREDENTIAL = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +65,7 @@ class EnvelopeChecker:
         """Keep a few envelopes per credential, so that a repeated request adds no work to an overload."""
         if (opened := self._opened.get(hint)) is None and (opened := self._open_envelope(hint)) is not None:
             subject = self._find_subject(opened.content)
-            if subject is not None and self._opened_counts[subject] < MAX_ENVELOPES_PER_CREDENTIAL:
+            if subject is not None and self._opened_counts[subject] < _MAX_CACHED_ENVELOPES_PER_CREDENTIAL:
                 self._opened_counts[subject] += 1
                 self._opened[hint] = opened
         return opened

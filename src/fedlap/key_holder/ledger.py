@@ -14,8 +14,10 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CheckResult, Release, Verdict
 from fedlap.protocol.manifest import Contribution
 
-# Each envelope is another try at the range check. An honest client needs a second one after a resync.
-MAX_ENVELOPES_PER_CREDENTIAL = 3
+# Each refusal is another try at the range check.
+MAX_REFUSALS_PER_CREDENTIAL = 3
+# This bounds the record. An honest client needs another envelope after a resync or the loss of its directory.
+MAX_ENVELOPES_PER_CREDENTIAL = 32
 
 
 class CheckedEnvelope(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -45,11 +47,13 @@ class RoundLedger:
         self.envelopes: dict[str, CheckedEnvelope] = {}
         self.envelope_counts: Counter[str] = Counter()
         """By subject. A subject that is listed has used this round of its budget."""
+        self._refusal_counts: Counter[str] = Counter()
 
     def add_envelopes(self, envelopes: Iterable[CheckedEnvelope]) -> None:
         for envelope in envelopes:
             self.envelopes[envelope.envelope_digest] = envelope
             self.envelope_counts[envelope.subject] += 1
+            self._refusal_counts[envelope.subject] += envelope.verdict != "accepted"
 
     def admit_envelope(
         self, envelope: CheckedEnvelope | None, charge_round: Callable[[str], bool]
@@ -59,7 +63,10 @@ class RoundLedger:
             return CheckResult("envelope")
         if envelope.envelope_digest not in self.envelopes:
             envelope_count = self.envelope_counts[envelope.subject]
-            if envelope_count >= MAX_ENVELOPES_PER_CREDENTIAL:
+            if (
+                envelope_count >= MAX_ENVELOPES_PER_CREDENTIAL
+                or self._refusal_counts[envelope.subject] >= MAX_REFUSALS_PER_CREDENTIAL
+            ):
                 return CheckResult("repeated")
             if not envelope_count and not charge_round(envelope.subject):
                 return CheckResult("budget")

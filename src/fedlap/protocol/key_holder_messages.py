@@ -111,6 +111,8 @@ class RangeQuery(Message, frozen=True):
     seed: _Seed
     sums: Annotated[bytes, msgspec.Meta(min_length=128, max_length=128)]
     check_digest: Digest
+    tags: Annotated[bytes, msgspec.Meta(max_length=128)] = b""
+    """The client's tags of `sums`, if the update has a commitment."""
 
 
 class CheckRequest(Message, frozen=True):

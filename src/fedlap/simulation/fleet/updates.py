@@ -94,6 +94,13 @@ class SyntheticPayload:
         if delta is not None:
             leading_bytes = self._encoder.encode_update(delta)
             checksum = hashlib.sha256(leading_bytes)
+        elif isinstance(self._encoder, MaskedEncoder) and self._encoder.header.commitment:
+            leading_bytes = bytearray(self._encoder.prefix)
+            for chunk in range(self._chunk_count):
+                leading_bytes += self._encode_chunk(chunk)
+            leading_bytes += bytes(self.size_bytes - len(leading_bytes))
+            self._encoder.commit_payload(leading_bytes)
+            checksum = hashlib.sha256(leading_bytes)
         else:
             leading_bytes = bytearray(self._encoder.prefix + self._encode_chunk(0))
             checksum = hashlib.sha256(leading_bytes)
@@ -114,7 +121,8 @@ class SyntheticPayload:
         chunk_size_bytes = self._encoder.get_chunk_offset(1) - first_offset
         first_chunk = min((offset - first_offset) // chunk_size_bytes, chunk_count - 1)
         stop_chunk = min(first_chunk + max(length // chunk_size_bytes, 1), chunk_count)
-        data = memoryview(b"".join(map(self._encode_chunk, range(first_chunk, stop_chunk))))
+        suffix = self._encoder.suffix if stop_chunk == chunk_count else b""
+        data = memoryview(b"".join([*map(self._encode_chunk, range(first_chunk, stop_chunk)), suffix]))
         return data[offset - self._encoder.get_chunk_offset(first_chunk) :][:length]
 
     def _encode_chunk(self, chunk: int) -> bytes:

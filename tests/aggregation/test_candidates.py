@@ -1,0 +1,111 @@
+"""The commitment and the candidate sums of an update under a guarantee."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.quality.parties import encode_unchecked_words
+from fedlap.aggregation import masked_encoder
+from fedlap.aggregation.keystream import generate_words
+from fedlap.aggregation.masked_format import (
+    BLINDING_WORD_COUNT,
+    FIRST_VALUE_WORD,
+    PREFIX_SIZE_BYTES,
+    MaskedHeader,
+)
+from fedlap.aggregation.range_candidates import compute_candidate_sums, select_candidates
+from fedlap.aggregation.range_check import compute_blinding_deviation, compute_max_sum_rms, sample_mask
+from fedlap.codec.update import InvalidUpdateError
+from tests.support.masking import MaskedJob, create_range_query
+
+PARAMETER_COUNT = 3000
+DELTA = np.random.default_rng(1).standard_normal(PARAMETER_COUNT).astype(np.float32)
+
+
+def unmask_candidates(job, payload):
+    header, seed = MaskedHeader.parse(payload), bytes.fromhex(job.open_envelope(payload).mask_seed)
+    masks = generate_words(seed, 0, BLINDING_WORD_COUNT + header.sum_count, job.scheme.sum_dtype)
+    return compute_candidate_sums(header, payload[PREFIX_SIZE_BYTES : header.tag_table_offset], masks)[1]
+
+
+def query_payload(job, payload):
+    query, seed = create_range_query(payload, "0" * 64), bytes.fromhex(job.open_envelope(payload).mask_seed)
+    return query, sample_mask(MaskedHeader.parse(payload), query.seed, seed)
+
+
+def validate_payload(job, payload):
+    validator = job.scheme.create_validator(job.create_metadata().terms, len(payload))
+    for start in range(0, len(payload), 333):
+        validator.feed(payload[start : start + 333])
+        assert validator.validated_sum_count <= job.scheme.count_sums(PARAMETER_COUNT)
+    return validator.create_contribution("client", "0" * 64)
+
+
+@pytest.mark.parametrize("ring_bits", [12, 16, 20, 24, 32])
+def test_key_holders_see_the_candidates_that_the_client_has_checked(ring_bits):
+    job = MaskedJob(PARAMETER_COUNT, privacy_epsilon=8)
+    job.set_descriptor(replace(job.descriptor, masking=replace(job.masking, ring_bits=ring_bits)))
+    payload, _ = job.encode_update(DELTA, train_loss=2.0, width=job.scheme.widths[-1])
+    sums = unmask_candidates(job, payload)
+    for _ in range(10):
+        query, sample = query_payload(job, payload)
+        selected_sums = sums[select_candidates(query.seed), np.arange(BLINDING_WORD_COUNT)]
+        assert np.array_equal(sample.unmask_query(query)[0], selected_sums)
+        assert sample.is_in_range(query, job.masking)
+
+
+def test_blinding_that_would_fail_a_selection_is_drawn_again(monkeypatch):
+    job, generate_normals = MaskedJob(PARAMETER_COUNT, privacy_epsilon=8), masked_encoder.generate_normals
+
+    def generate_large_first_blinding(seed, start, count):
+        return generate_normals(seed, start, count) if start else np.full(count, 1.7)
+
+    monkeypatch.setattr(masked_encoder, "generate_normals", generate_large_first_blinding)
+    payload, _ = job.encode_update(DELTA)
+    sums = unmask_candidates(job, payload)
+    assert sums.mean() < 1.3 * compute_blinding_deviation(job.masking)
+    assert np.sqrt(np.mean(np.abs(sums).max(axis=0) ** 2.0)) <= compute_max_sum_rms(job.masking)
+    validate_payload(job, payload)
+
+
+def test_words_that_differ_from_the_commitment_are_refused():
+    """A client could otherwise choose its words after it has learned the candidates."""
+    job = MaskedJob(PARAMETER_COUNT, privacy_epsilon=8)
+    payload, _ = job.encode_update(DELTA)
+    validate_payload(job, payload)
+    for offset in (20, 63, PREFIX_SIZE_BYTES, MaskedHeader.parse(payload).tag_table_offset - 1):
+        with pytest.raises(InvalidUpdateError, match="commitment"):
+            validate_payload(job, payload[:offset] + bytes([payload[offset] ^ 1]) + payload[offset + 1 :])
+
+
+def test_no_commitment_makes_the_sample_counts_of_most_sums_even():
+    """Words at half the ring cancel in pairs, so each candidate must have its own parity."""
+    job = MaskedJob(PARAMETER_COUNT, privacy_epsilon=8)
+    payload, _ = job.encode_update(DELTA)
+    header = MaskedHeader.parse(payload)
+    words = np.full(BLINDING_WORD_COUNT + header.sum_count, 2 ** (header.ring_bits - 1))
+    words[:FIRST_VALUE_WORD] = 0
+    key = job.masking.envelope_key.public_key
+    payload = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
+    is_even = unmask_candidates(job, payload) == 0
+    assert 0.4 < is_even.mean() < 0.6 and not is_even.all(axis=0).any()
+
+
+@pytest.mark.parametrize("epsilon", ["inf", 8])
+def test_commitment_needs_a_guarantee_and_an_update_of_release_0_3_0_needs_none(epsilon):
+    job = MaskedJob(PARAMETER_COUNT, privacy_epsilon=epsilon)
+    payload, _ = job.encode_update(DELTA, width=job.scheme.widths[-1])
+    header = dataclasses.replace(
+        MaskedHeader.parse(payload), commitment="00" * 12 if epsilon == "inf" else ""
+    )
+    words, key = np.zeros(BLINDING_WORD_COUNT + header.sum_count), job.masking.envelope_key.public_key
+    payload = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
+    if epsilon == "inf":
+        with pytest.raises(InvalidUpdateError, match="only for a job with a guarantee"):
+            header.check_limits(job.descriptor, 1)
+    else:
+        validate_payload(job, payload)
+        query, sample = query_payload(job, payload)
+        assert sample.is_in_range(query, job.masking)
