@@ -8,12 +8,23 @@ import math
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
-from msgspec.structs import replace
 
-from benchmarks.quality.parties import Parties, plan_masking, run_range_check
-from fedlap.aggregation.masked_format import FIRST_VALUE_WORD, HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
-from fedlap.aggregation.range_check import compute_min_half_ring
-from fedlap.codec.ring import gather_words, pack_words
+from benchmarks.quality.parties import (
+    Parties,
+    encode_unchecked_words,
+    open_content,
+    plan_masking,
+    run_range_check,
+)
+from fedlap.aggregation.masked_format import (
+    BLINDING_WORD_COUNT,
+    FIRST_STATISTICS_SUM,
+    FIRST_VALUE_WORD,
+    HEADER_SIZE_BYTES,
+    MaskedHeader,
+)
+from fedlap.aggregation.range_candidates import MEAN_SAMPLES_PER_SUM
+from fedlap.aggregation.range_check import compute_max_sum_rms
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -23,7 +34,6 @@ CLIENT_COUNT, ROUND_COUNT, STEP_COUNT, BATCH_SIZE, LEARNING_RATE, SEEDS = 99, 40
 SHAPES = ((17, 64), (65, 16))  # The last row of each is the bias.
 # A harmful masked update's RMS, over that at which the range check refuses about half.
 RMS_FACTORS = (0.65, 0.8, 1.0, 1.3)
-RMS_LIMIT_PER_HALF_RING = 3.06 / 256
 SCHEMES = {
     "plain": {"secure_aggregation": False},
     "no noise": {},
@@ -62,15 +72,17 @@ def encode_harmful_update(parties, number, direction, rms_factor, generator):
     direction = direction / np.sqrt(np.mean(direction**2))
     if masking is None:
         return parties.encode_update(number, direction * 0.98 * job.max_update_rms, generator)
-    # A tiny clip_level removes the blinding, whose allowance then goes to the values.
-    unblinded_job = replace(job, masking=replace(masking, clip_level=1e-6))
-    payload = Parties(unblinded_job).encode_update(number, 0 * direction, generator)
+    payload = parties.encode_update(number, 0 * direction, generator)
     values = get_block_values(job, job.get_block(number)).arrange_for_upload(direction, job.stripe_count)
-    rms_limit = RMS_LIMIT_PER_HALF_RING * compute_min_half_ring(masking)
-    packed, bits = bytes(payload[PREFIX_SIZE_BYTES:]), masking.ring_bits
-    words = gather_words(packed, np.arange(8 * len(packed) // bits), bits).astype(parties.scheme.sum_dtype)
-    words[FIRST_VALUE_WORD:] += np.rint(values * rms_factor * rms_limit).astype(np.int64).astype(words.dtype)
-    return payload[:PREFIX_SIZE_BYTES] + pack_words(words, bits)
+    # Without blinding, its allowance goes to the values.
+    rms_limit = compute_max_sum_rms(masking) / math.sqrt(MEAN_SAMPLES_PER_SUM)
+    levels = np.rint(values * rms_factor * rms_limit).astype(np.int64)
+    return replace_words(parties, payload, np.concatenate((np.zeros(FIRST_VALUE_WORD, np.int64), levels)))
+
+
+def replace_words(parties, payload, words):
+    header, public_key = MaskedHeader.parse(payload), parties.job.masking.envelope_key.public_key
+    return encode_unchecked_words(header, open_content(payload), words, public_key)
 
 
 def create_payload(parties, number, delta, attack, rms_factor, generator):
@@ -78,9 +90,12 @@ def create_payload(parties, number, delta, attack, rms_factor, generator):
         direction = -delta if attack == "sign-flipped" else np.ones_like(delta)
         return encode_harmful_update(parties, number, direction, rms_factor, generator)
     payload = parties.encode_update(number, delta, generator)
-    if attack == "random bytes":
-        offset = HEADER_SIZE_BYTES if parties.job.masking is None else PREFIX_SIZE_BYTES
-        payload[offset:] = generator.bytes(len(payload) - offset)
+    if attack == "random bytes" and parties.job.masking is None:
+        payload[HEADER_SIZE_BYTES:] = generator.bytes(len(payload) - HEADER_SIZE_BYTES)
+    elif attack == "random bytes":
+        words = generator.integers(0, 2**32, BLINDING_WORD_COUNT + MaskedHeader.parse(payload).sum_count)
+        words[BLINDING_WORD_COUNT:][:FIRST_STATISTICS_SUM] = 0
+        return replace_words(parties, payload, words)
     return payload
 
 

@@ -30,7 +30,8 @@ from fedlap.aggregation.masked_format import (
     MaskedHeader,
 )
 from fedlap.aggregation.noise import compute_draw_deviation
-from fedlap.aggregation.range_check import SAMPLE_COUNT, draw_samples
+from fedlap.aggregation.range_candidates import SAMPLE_COUNT, SKIP_BIT
+from fedlap.aggregation.range_check import draw_samples
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobSpec
@@ -77,7 +78,7 @@ def receive_upload(payload, generator):
     sums, _ = mask_sample.unmask_query(query)
     # The transpose of the sampling gives each sampled word its sum, with its sign.
     draws, sample_indices = draw_samples(header, query.seed, 0, SAMPLE_COUNT)
-    terms = np.where(draws & 128, 1, -1) * sums[draws % BLINDING_WORD_COUNT]
+    terms = np.where(draws & 128, 1, -1) * sums[draws % BLINDING_WORD_COUNT] * (draws & SKIP_BIT == 0)
     sampled = np.bincount(sample_indices - FIRST_VALUE_WORD, terms, indices.size)
     return np.array([centre_words(words, bits), sampled, centre_words(words - mask, bits)], np.float32)
 

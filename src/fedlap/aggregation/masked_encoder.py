@@ -24,7 +24,7 @@ from fedlap.protocol.job import JobDescriptor
 # Unbiased rounding adds at most this to the mean square of the levels.
 _ROUNDING_VARIANCE = 0.25
 _RETRY_SHRINKAGE = 0.98
-# In a job that the policy permits, an attempt fails less than once in 20, whatever the update.
+# In a job that the policy permits, an attempt fails less than once in 100, whatever the update.
 _MAX_BLINDING_ATTEMPTS = 32
 # An infinite factor would turn zeros into NaN, whose squares as integers wrap the norm.
 _MAX_LEVELS_PER_UNIT = float(np.finfo(np.float32).max)
