@@ -17,7 +17,7 @@ with a full disk was told to check etcd.
 A job that lacks clients, or is paused for its owner, gets a notice and exit status 0. Otherwise a fleet that trains only at night would block every
 rolling restart by day. The price: a fault that keeps clients from every aggregator is a notice too.
 
-**Tests.** `tests/deterministic/test_status.py` and `tests/operations/test_diagnosis.py`. On 4d3e2e4 the lists of problems were empty, or had
+**Tests.** `tests/deterministic/test_status.py` and `tests/operations/test_diagnosis.py`. Before the fix the lists of problems were empty, or had
 only `key_holder_no_leader`. `test_partial_failures.py` now also accepts `aggregator_cut_off` for a cut aggregator, where it had depended on the schedule.
 
 **Original scripts.** `status_hides_full_follower` passes, also with `--aggregator`.

@@ -10,7 +10,7 @@
 **Failed attempt.** The resignation alone left the job stalled. An aggregator answers `received` when a verdict takes over half a second, as in a
 failover. A refusal after that drops the update, and its client never sends it again.
 
-**Tests.** The two `clock` cases of `tests/deterministic/test_status.py`. On 4d3e2e4 the leader stayed, and refused valid credentials.
+**Tests.** The two `clock` cases of `tests/deterministic/test_status.py`. Before the fix the leader stayed, and refused valid credentials.
 
 **Original script.** `key_holder_leader_clock_stalls_job` passes.
 

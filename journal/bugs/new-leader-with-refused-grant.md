@@ -7,6 +7,6 @@
 **Fix.** A refusal starts the probe too, so the leader resigns if a follower is accepted. Every coordinator, leading or not, reports `grant_refused` when
 most key holders refuse it.
 
-**Test.** `test_leader_whose_grant_is_refused_hands_over_and_is_named`, which also follows the remedy. On 4d3e2e4 the job stopped.
+**Test.** `test_leader_whose_grant_is_refused_hands_over_and_is_named`, which also follows the remedy. Before the fix, status did not name the node.
 
 **Original script.** `leader_with_outdated_grant_stalls_job` passes. **Cost.** None.

@@ -8,7 +8,7 @@
 **Fix.** It also moves on after a 401, and raises that only from the node that a follower named, or once all were asked and a majority refuses.
 Status reports one node's 401 as `token_refused`.
 
-**Tests.** The two `that_refuses_the` cases of `tests/deterministic/test_status.py`. On 4d3e2e4 the command raised the 401, and the job stopped.
+**Tests.** The two `that_refuses_the` cases of `tests/deterministic/test_status.py`. Before the fix the command raised the 401, and status blamed the range checks.
 
 **Original scripts.** `coordinator_follower_401_blocks_commands` and `key_holder_follower_401_halts_jobs`, also with `--clock`, pass.
 

@@ -303,11 +303,13 @@ def test_leader_whose_grant_is_refused_hands_over_and_is_named():
     check_schedule(run_schedule, MASKED)
 
 
-async def start_drain(cluster):
+async def start_drain(cluster, hold_seconds=0):
     """Hold a round before its seal, and drain an aggregator with its updates. Return the command's lines."""
     await cluster.start()
     await cluster.wait_for_version(1)
     _, resumed = await cluster.wait_for_step("seal.started")
+    # The next round's updates arrive meanwhile, and that round has the other reducer.
+    await asyncio.sleep(hold_seconds)
     node_id = max((await cluster.diagnose()).aggregators, key=lambda item: item.held_update_count).node_id
     lines = []
     command = cluster.run_as_operator(drain_aggregator(cluster.operator, node_id, lines.append))
@@ -350,7 +352,7 @@ def test_drain_says_that_an_aggregator_is_unreachable_instead_of_empty():
 
 def test_cut_towards_a_draining_aggregator_blocks_no_round():
     async def run_schedule(cluster):
-        drain = await start_drain(cluster)
+        drain = await start_drain(cluster, hold_seconds=5)
         async with faults.cut(cluster, cluster.list_hosts("aggregator"), [drain.host]):
             drain.resumed.set()
             await wait_for_commits(cluster)
