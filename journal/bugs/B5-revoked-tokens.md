@@ -23,6 +23,7 @@ revocations if no aggregator's disk survives, and applies them late if no aggreg
 `clients_ignore_the_job_of_a_deposed_leader...`, because the deposed leader's aggregator no longer answers. That test now runs with long leases.
 
 **Original scripts.** All three pass, and the testers' two. One of those needed the node's real token id in place of `aggregator-1.0`.
+In 180 s of plain jobs under 38 random faults, all 729 answered probes with revoked tokens got 401, and the checker found no violation in 377 versions.
 
 **Cost.** Without a leader, aggregators refuse uploads and downloads after two stall timeouts, at least 10 s; before, they served them without limit. Without a majority,
 coordinators serve no blob to aggregators. `token revoke` takes up to 41 s while an aggregator is silent. The first leader after a restore serves 2 to 10 s later.
