@@ -1,7 +1,6 @@
 // The privacy budget and its durable ledger (docs/formats.md, "Budget").
 
-import { closeSync, existsSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
-import { dirname } from "node:path";
+import { readRecord, writeRecord } from "./record.mjs";
 
 const DELTA = 1e-6;
 const MAX_REPORTED_RANGES = 32;
@@ -38,12 +37,6 @@ export function computeRoundCost({ layout, masking }, chargedRounds, round) {
   return (1 + 2 * sumValues(overlaps)) / masking.noise_multiplier ** 2;
 }
 
-function syncPath(path) {
-  const descriptor = openSync(path, "r");
-  fsyncSync(descriptor);
-  closeSync(descriptor);
-}
-
 /** The budget of one job with a guarantee. The file at `ledgerPath` covers all jobs; a damaged one throws. */
 export class Budget {
   #ledgerPath;
@@ -54,9 +47,7 @@ export class Budget {
 
   constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon) {
     const { epsilon, account = "" } = descriptor.masking.guarantee;
-    const ledger = existsSync(ledgerPath) ? JSON.parse(readFileSync(ledgerPath)) : { format_version: 1, jobs: {} };
-    if (ledger.format_version !== 1) throw new Error(`${ledgerPath} has an unknown format_version`);
-    [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, ledger.jobs, descriptor];
+    [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, readRecord(ledgerPath).jobs ?? {}, descriptor];
     this.#charges = this.#jobs[descriptorDigest] ??= { account, cost: 0, rounds: [] };
     const jobs = Object.values(this.#jobs);
     this.#remainingCost = Math.min(
@@ -79,11 +70,7 @@ export class Budget {
     this.#remainingCost -= cost;
     this.#charges.cost += cost;
     this.#charges.rounds = [...new Set([...this.#charges.rounds, round])].sort((first, second) => first - second);
-    const temporaryPath = `${this.#ledgerPath}.new`;
-    writeFileSync(temporaryPath, JSON.stringify({ format_version: 1, jobs: this.#jobs }));
-    syncPath(temporaryPath);
-    renameSync(temporaryPath, this.#ledgerPath);
-    syncPath(dirname(this.#ledgerPath));
+    writeRecord(this.#ledgerPath, { jobs: this.#jobs });
   }
 
   /** Return the `budget` of a check-in. */

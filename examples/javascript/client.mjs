@@ -10,6 +10,7 @@ import { decodeBlock } from "./floats.mjs";
 import { encodeMaskedUpdate } from "./masked.mjs";
 import { Model } from "./model.mjs";
 import { findPolicyViolation, getTotalEpsilon } from "./policy.mjs";
+import { readRecord, writeRecord } from "./record.mjs";
 import { RequestError, Transport } from "./transport.mjs";
 import { encodeUpdate } from "./update.mjs";
 import { Upload } from "./upload.mjs";
@@ -37,6 +38,8 @@ export class Client extends EventEmitter {
   #abortController = new AbortController();
   #checkInUrl;
   #position = null;
+  /** By URL, whether each server that has failed since the latest reply has refused the token. */
+  #failures = new Map();
   #reply = {};
   #replyTime = 0;
   #aggregators = [];
@@ -53,6 +56,26 @@ export class Client extends EventEmitter {
     this.#ledgerPath = ledgerPath;
     this.#trainer = trainer;
     this.#transport = transport;
+    try {
+      this.#position = readRecord(`${ledgerPath}.position`).position ?? null;
+    } catch {
+      // A damaged position could make the client ignore every reply, so the next reply replaces it.
+    }
+  }
+
+  /** Follow a renewed token or enrolment of the same client. */
+  updateProfile({ token, privacy }) {
+    this.#transport.token = token;
+    if (JSON.stringify(privacy) === JSON.stringify(this.#privacy)) return;
+    this.#privacy = privacy;
+    if (this.#job) this.#applyPolicy(this.#job);
+  }
+
+  #applyPolicy(job) {
+    job.violation = findPolicyViolation(job.chain.descriptor, this.#privacy);
+    const hasBudget = !job.violation && job.chain.descriptor.masking?.guarantee;
+    job.budget = hasBudget ? new Budget(this.#ledgerPath, job.chain, getTotalEpsilon(this.#privacy)) : null;
+    if (job.violation) job.uploads.clear();
   }
 
   /** Take part until a job finishes. Return its final manifest, whose blocks are installed and verified. */
@@ -108,13 +131,22 @@ export class Client extends EventEmitter {
         throw new RequestError(`${this.#checkInUrl} answered from an outdated record`);
       }
       if (isBehind) [this.#job, reply.job] = [null, null]; // A restore has ended the job.
-      this.#position = reply.position ?? this.#position;
+      this.#failures.clear();
       const urls = (reply.aggregators ?? []).filter((item) => !item.is_draining).map((item) => item.url);
       if (urls.length && !urls.includes(this.#checkInUrl)) this.#checkInUrl = urls[randomInt(urls.length)];
     } catch (error) {
       const urls = [...this.#aggregators.map((item) => item.url), ...this.#coordinatorUrls];
+      if (error.leaderUrl) this.#failures.clear(); // That server has accepted the token.
+      else this.#failures.set(this.#checkInUrl, error.isRefusal);
+      const refusalCount = [...this.#failures.values()].filter(Boolean).length;
+      const hasTriedAll = urls.every((url) => this.#failures.has(url));
+      if (error.isRefusal && hasTriedAll && refusalCount >= Math.min(2, urls.length)) throw new Error(error.message);
       this.#checkInUrl = error.leaderUrl ?? urls[(urls.indexOf(this.#checkInUrl) + 1) % urls.length];
       throw error;
+    }
+    if (reply.position && JSON.stringify(reply.position) !== JSON.stringify(this.#position)) {
+      writeRecord(`${this.#ledgerPath}.position`, { position: reply.position });
+      this.#position = reply.position;
     }
     if (request.refusal) throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
     await this.#applyReply(reply);
@@ -169,20 +201,19 @@ export class Client extends EventEmitter {
 
   async #openJob(reply) {
     const digest = reply.job.descriptor_digest;
-    const descriptorBytes = await this.#downloadFile(`/v1/blobs/${digest}`, MAX_DESCRIPTOR_BYTES);
-    if (computeDigest(descriptorBytes) !== digest) throw new RequestError(`the descriptor is not ${digest}`);
-    const chain = new ManifestChain(descriptorBytes);
-    const model = new Model(chain, (path, maxBytes) => this.#downloadFile(path, maxBytes), this);
+    const decodeBody = (body) => (computeDigest(body) === digest ? body : null);
+    const chain = new ManifestChain(await this.#downloadFile(`/v1/blobs/${digest}`, MAX_DESCRIPTOR_BYTES, decodeBody));
+    const model = new Model(chain, this.#downloadFile.bind(this), this);
     const [trainedRounds, contributedRounds, uploads] = [new Set(), new Set(), new Set()];
-    const violation = findPolicyViolation(chain.descriptor, this.#privacy);
-    const hasBudget = !violation && chain.descriptor.masking?.guarantee;
-    const budget = hasBudget ? new Budget(this.#ledgerPath, chain, getTotalEpsilon(this.#privacy)) : null;
-    return { id: reply.job.job_id, violation, budget, chain, model, trainedRounds, contributedRounds, uploads };
+    const job = { id: reply.job.job_id, chain, model, trainedRounds, contributedRounds, uploads };
+    this.#applyPolicy(job);
+    return job;
   }
 
-  #downloadFile(path, maxBytes) {
+  #downloadFile(path, maxBytes, decodeBody) {
     const baseUrls = [...(this.#reply.download_urls ?? []), ...this.#aggregators.map((item) => item.url)];
-    return this.#transport.downloadFile(baseUrls, path, maxBytes, this.#stallSeconds + MAX_SEAL_HOLD_SECONDS);
+    const timeoutSeconds = this.#stallSeconds + MAX_SEAL_HOLD_SECONDS;
+    return this.#transport.downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody);
   }
 
   /** Do the most urgent task, or wait for a reply. Return the final manifest when the job has finished. */
@@ -226,6 +257,7 @@ export class Client extends EventEmitter {
       stepCount < maxStepCount &&
       stepSeconds + 1.15 * this.#uploadSeconds < this.#getSecondsLeft(assignment)
     );
+    if (job.violation || !(job.budget?.canAfford(assignment.round) ?? true)) return; // The policy has changed.
     job.trainedRounds.add(assignment.round);
     const delta = weights.map((value, index) => value - base[index]);
     if (!delta.every(Number.isFinite) || !Number.isFinite(trainLoss ?? 0)) {
@@ -247,7 +279,7 @@ export class Client extends EventEmitter {
       header.weight = Math.min(this.#trainer.exampleCount, stepCount * (descriptor.spec.batch_size ?? 1));
       payload = encodeUpdate(delta, header);
     }
-    const upload = new Upload(assignment, payload);
+    const upload = new Upload(assignment, payload, this.#privacy.credential);
     if (assignment.round > job.chain.latestVersion) job.uploads.add(upload);
     this.emit("trained", { upload, header, delta, blocks, seconds: getSeconds() - startTime });
   }
@@ -264,17 +296,25 @@ export class Client extends EventEmitter {
     try {
       answer = await upload.sendUpdate(this.#transport, this.clientId, this.#aggregators, timeoutSeconds);
     } catch (error) {
-      if (error.status !== 403) throw error;
+      // The next attempt goes to another aggregator, for as long as the round is assigned.
+      const isAssigned = this.#reply.assignments?.some((item) => item.round === upload.assignment.round);
+      if (error.code !== "forbidden" || isAssigned) throw error;
       answer = { status: "forbidden" };
     }
     if (answer.status === "partial")
       throw new RequestError(`the upload stopped at offset ${answer.offset ?? 0}`, undefined, answer);
+    const isEnvelopeRefused = answer.status === "invalid" && answer.reason === "envelope";
+    if (isEnvelopeRefused && upload.credential === this.#privacy.credential) {
+      const reply = { retry_after_seconds: this.#stallSeconds };
+      throw new RequestError(`the key holders refuse the envelope: ${answer.message}`, undefined, reply);
+    }
     if (answer.status === "received") {
       this.#uploadSeconds = getSeconds() - startTime;
       job.contributedRounds.add(upload.assignment.round);
     } else {
       // "invalid" needs nothing more, because every round starts by verifying all blocks.
       job.uploads.delete(upload);
+      if (isEnvelopeRefused || answer.status === "forbidden") job.trainedRounds.delete(upload.assignment.round);
       if (answer.status === "stale") job.model.discardBlock(upload.assignment.block);
     }
     this.emit("answered", { upload, answer });

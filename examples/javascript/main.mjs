@@ -12,6 +12,13 @@ try {
   if (positionals.length !== 1) throw new Error("usage: node main.mjs PROFILE [--enrolment FILE] [--ledger FILE]");
   const profile = readProfile(positionals[0], values.enrolment);
   const client = new Client(profile, weightDecayTrainer, values.ledger ?? `${positionals[0]}.ledger.json`);
+  setInterval(() => {
+    try {
+      client.updateProfile(readProfile(positionals[0], values.enrolment));
+    } catch (error) {
+      console.error(`cannot follow the profile: ${error.message}`);
+    }
+  }, 1000).unref();
   client.on("installed", ({ version }) => console.log(`installed version ${version}`));
   client.on("answered", ({ upload, answer }) =>
     console.log(`round ${upload.assignment.round}: ${answer.status}`),

@@ -2,7 +2,6 @@
 
 import { computeDigest } from "./chain.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "./patch.mjs";
-import { RequestError } from "./transport.mjs";
 
 export class Model {
   /** The highest version whose blocks were all verified. */
@@ -12,7 +11,7 @@ export class Model {
   #downloadFile;
   #events;
 
-  /** `downloadFile(path, maxBytes)` resolves to a Buffer. */
+  /** `downloadFile(path, maxBytes, decodeBody)` is like that of Transport. */
   constructor(chain, downloadFile, events) {
     [this.#chain, this.#downloadFile, this.#events] = [chain, downloadFile, events];
   }
@@ -57,18 +56,20 @@ export class Model {
     const parameterCount = layout.blocks[block].parameter_count;
     const digest = this.#chain.manifests[version].blocks[block];
     const { path, source, isRaw } = this.#chooseDownload(version, block, digest);
-    const body = await this.#downloadFile(path, computeMaxPatchSize(parameterCount));
-    try {
-      const revision = isRaw ? body : applyPatch(body, source, parameterCount, layout.dtype);
-      if (computeDigest(revision) === digest) {
-        this.#events.emit("downloaded", { path, block, sizeBytes: body.length, isFull: !source });
-        return revision;
+    return this.#downloadFile(path, computeMaxPatchSize(parameterCount), (body) => {
+      try {
+        const revision = isRaw ? body : applyPatch(body, source, parameterCount, layout.dtype);
+        if (computeDigest(revision) === digest) {
+          this.#events.emit("downloaded", { path, block, sizeBytes: body.length, isFull: !source });
+          return revision;
+        }
+      } catch (error) {
+        if (!(error instanceof PatchError)) throw error;
       }
-    } catch (error) {
-      if (!(error instanceof PatchError)) throw error;
-    }
-    this.discardBlock(block);
-    throw new RequestError(`${path} did not produce the revision ${digest}`);
+      // If no server has a patch that applies, the next download is a full one.
+      this.discardBlock(block);
+      return null;
+    });
   }
 
   #chooseDownload(version, block, digest) {

@@ -8,22 +8,29 @@ export class RequestError extends Error {
   constructor(message, status, reply = {}) {
     super(message);
     this.status = status;
+    this.code = reply.code;
     this.leaderUrl = reply.leader_url;
     this.retryAfterSeconds = reply.retry_after_seconds;
   }
 
+  /** A fedlap server, not a proxy, has refused the token. One server alone may have a wrong clock. */
+  get isRefusal() {
+    return ["unauthenticated", "forbidden"].includes(this.code);
+  }
+
   get isRetryable() {
-    return ![400, 401, 403].includes(this.status);
+    return this.code !== "invalid_input";
   }
 }
 
 export class Transport {
   #agent;
-  #token;
+  /** The servers whose latest download failed, which are tried last. */
+  #failedUrls = new Set();
 
   constructor(profile) {
     this.#agent = new https.Agent({ ca: profile.ca_certificate || undefined, keepAlive: true });
-    this.#token = profile.token;
+    this.token = profile.token;
   }
 
   /** Return the response, whose body is still to be read. `timeoutSeconds` limits each pause in the traffic. */
@@ -32,10 +39,17 @@ export class Transport {
       const options = {
         method,
         agent: this.#agent,
-        headers: { Authorization: `Bearer ${this.#token}`, ...headers },
+        headers: { Authorization: `Bearer ${this.token}`, ...headers },
         timeout: 1000 * timeoutSeconds,
       };
-      const request = https.request(url, options, resolve);
+      const request = https.request(url, options, (response) => {
+        // An answer can come before the body is complete, and the server then no longer reads it.
+        const { socket } = response;
+        response.prependOnceListener("end", () => {
+          if (!request.writableFinished) socket.on("error", reject).destroy();
+        });
+        resolve(response);
+      });
       request.on("timeout", () => request.destroy(new Error(`no progress for ${timeoutSeconds} s`)));
       request.on("error", reject);
       request.end(body);
@@ -46,8 +60,11 @@ export class Transport {
     return this.#readResponse(method, url, options, async (response) => JSON.parse(await buffer(response)));
   }
 
-  /** Download `path`, in two attempts at each of `baseUrls`. An attempt continues the previous one. */
-  async downloadFile(baseUrls, path, maxBytes, timeoutSeconds) {
+  /**
+   * Download `path`, in two attempts at each of `baseUrls`. An attempt continues the previous one.
+   * Return the result of `decodeBody`, which is null for a body that has the wrong digest.
+   */
+  async downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody) {
     let chunks = [];
     let size = 0;
     const appendBody = async (response) => {
@@ -60,15 +77,22 @@ export class Transport {
       return Buffer.concat(chunks);
     };
     let lastError = new RequestError("no download server is known");
-    for (const baseUrl of baseUrls.flatMap((url) => [url, url])) {
-      const headers = size ? { Range: `bytes=${size}-` } : {};
+    const orderedUrls = baseUrls.toSorted((first, second) => this.#failedUrls.has(first) - this.#failedUrls.has(second));
+    for (const baseUrl of orderedUrls.flatMap((url) => [url, url])) {
+      const [url, headers] = [baseUrl + path, size ? { Range: `bytes=${size}-` } : {}];
       try {
-        return await this.#readResponse("GET", baseUrl + path, { headers, timeoutSeconds }, appendBody);
+        const result = decodeBody(await this.#readResponse("GET", url, { headers, timeoutSeconds }, appendBody));
+        if (result) {
+          this.#failedUrls.delete(baseUrl);
+          return result;
+        }
+        [chunks, size, lastError] = [[], 0, new RequestError(`${url} has the wrong digest`)];
       } catch (error) {
         if (!error.isRetryable) throw error;
         if (error.status === 416) [chunks, size] = [[], 0];
         lastError = error;
       }
+      this.#failedUrls.add(baseUrl);
     }
     throw lastError;
   }

@@ -8,7 +8,9 @@ export class Upload {
   incarnation = null;
   #attemptCount = 0;
 
-  constructor(assignment, payload) {
+  /** `credential` is the one in the payload's envelope, if it has one. */
+  constructor(assignment, payload, credential) {
+    this.credential = credential;
     this.assignment = assignment;
     this.payload = payload;
     this.digest = computeDigest(payload);
@@ -18,10 +20,11 @@ export class Upload {
   async sendUpdate(transport, clientId, aggregators, timeoutSeconds) {
     const computeRank = ({ node_id: nodeId, weight = 1 }) =>
       -Math.log1p(-parseInt(computeDigest(`${clientId}/${nodeId}`).slice(0, 8), 16) / 2 ** 32) / weight;
-    const candidates = aggregators
-      .filter((aggregator) => !aggregator.is_draining)
-      .sort((first, second) => (computeRank(first) < computeRank(second) ? -1 : 1));
-    if (!candidates.length) throw new RequestError("every aggregator is draining");
+    const candidates = aggregators.toSorted(
+      (first, second) =>
+        Boolean(first.is_draining) - Boolean(second.is_draining) || computeRank(first) - computeRank(second),
+    );
+    if (!candidates.length) throw new RequestError("no aggregator is known");
     const isRetry = this.#attemptCount > 0;
     const aggregator = candidates[(this.#attemptCount++ >> 1) % candidates.length];
     const url = `${aggregator.url}/v1/uploads/${this.digest}`;

@@ -19,12 +19,13 @@ from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.manifest import Manifest
 from fedlap.protocol.operator_messages import JobSubmission
+from fedlap.security.certificates import create_certificate_authority, issue_certificate
 from fedlap.simulation import history
 from fedlap.simulation.audit.ledger import load_ledger
 from fedlap.simulation.fleet.spec import Behaviour
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.storage.blobs import BlobStore
-from fedlap.transport.config import EnrolmentFile, write_access_profile, write_toml_file
+from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile, write_toml_file
 from tests.coordinator.fleet import wait_for_status
 from tests.javascript.openapi import Exchange, validate_request, validate_response
 from tests.support.cluster import run_cluster
@@ -163,6 +164,42 @@ async def test_enrolled_clients_finish_a_private_job_and_keep_their_ledgers(tmp_
             await cluster.operator.submit_job(JobSubmission("weaker", spec, submission.model), blobs.get_path)
             status = await wait_for_status(cluster.operator, "weaker", lambda status: status.client_refusals)
             assert "at most 8" in str(status.client_refusals) and await first.wait() == 1
+
+
+def test_faults_of_servers_proxies_and_files(tmp_path):
+    authority = create_certificate_authority()
+    node = issue_certificate(authority, "node", ["127.0.0.1"], is_client=False)
+    files = {
+        "ca.pem": authority.public,
+        "certificate.pem": node.public,
+        "key.pem": node.private,
+    }
+    for name, content in files.items():
+        (tmp_path / name).write_text(content)
+    command = ["node", TEST_DIRECTORY / "faults.test.mjs"]
+    result = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
+    assert result.returncode == 0, result.stdout
+
+
+async def test_running_client_follows_a_stricter_policy(tmp_path):
+    blobs = open_model_store(tmp_path)
+    submission = JobSubmission(
+        "example", JobSpec(rounds=10_000, clients_per_round=2), create_tiny_model(blobs)
+    )
+    async with (
+        run_cluster(tmp_path / "cluster", 1, 1) as cluster,
+        start_script(MAIN_SCRIPT, cluster.directory, "first") as first,
+        start_script(MAIN_SCRIPT, cluster.directory, "second"),
+    ):
+        await cluster.operator.submit_job(submission, blobs.get_path)
+        await wait_for_status(cluster.operator, "example", lambda status: status.latest_version >= 2)
+        profile = load_access_profile(path := cluster.directory / "first.toml")
+        privacy = msgspec.structs.replace(profile.privacy, max_epsilon=None)
+        write_access_profile(path, msgspec.structs.replace(profile, privacy=privacy))
+
+        await asyncio.wait_for(first.communicate(), 60)
+        status = await wait_for_status(cluster.operator, "example", lambda status: status.client_refusals)
+    assert first.returncode == 1 and "at most 8" in str(status.client_refusals)
 
 
 @pytest.mark.skipif(shutil.which("etcd") is None, reason="needs etcd")

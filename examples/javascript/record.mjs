@@ -1,0 +1,32 @@
+// A small durable JSON file whose damage is detected.
+
+import { closeSync, existsSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { dirname } from "node:path";
+
+import { computeDigest } from "./chain.mjs";
+
+function syncPath(path) {
+  const descriptor = openSync(path, "r");
+  fsyncSync(descriptor);
+  closeSync(descriptor);
+}
+
+/** Return the fields of the file, or none if it does not exist. Throw if it is damaged. */
+export function readRecord(path) {
+  if (!existsSync(path)) return {};
+  const { format_version: formatVersion, checksum, ...fields } = JSON.parse(readFileSync(path));
+  const hasNoChecksum = formatVersion === 1 && checksum === undefined;
+  if (!hasNoChecksum && (formatVersion !== 2 || checksum !== computeDigest(JSON.stringify(fields)))) {
+    throw new Error(`${path} is damaged, or has an unknown format_version`);
+  }
+  return fields;
+}
+
+/** Return once `fields` are durable. */
+export function writeRecord(path, fields) {
+  const checksum = computeDigest(JSON.stringify(fields));
+  writeFileSync(`${path}.new`, JSON.stringify({ format_version: 2, checksum, ...fields }));
+  syncPath(`${path}.new`);
+  renameSync(`${path}.new`, path);
+  syncPath(dirname(path));
+}

@@ -1,0 +1,120 @@
+// The example client against scripted HTTPS servers. The working directory has ca.pem, certificate.pem and key.pem.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
+import https from "node:https";
+import test from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Budget } from "../../examples/javascript/budget.mjs";
+import { computeDigest } from "../../examples/javascript/chain.mjs";
+import { Client } from "../../examples/javascript/client.mjs";
+import { Transport } from "../../examples/javascript/transport.mjs";
+import { Upload } from "../../examples/javascript/upload.mjs";
+
+const OPTIONS = { timeout: 60_000 };
+const TOKEN = `a.${Buffer.from('{"sub": "phone"}').toString("base64url")}.c`;
+const PROFILE = { ca_certificate: readFileSync("ca.pem", "utf8"), token: TOKEN };
+const VECTORS = JSON.parse(readFileSync(new URL("../../docs/vectors/manifest.json", import.meta.url)));
+/** Ends runJob. */
+const FATAL_ERROR = [400, { code: "invalid_input", message: "end of the test" }];
+const REFUSAL = [401, { code: "unauthenticated", message: "expired" }];
+
+/** `respond(request)` returns the status and a JSON body, or else a Buffer. */
+async function startServer(context, respond) {
+  const options = { cert: readFileSync("certificate.pem"), key: readFileSync("key.pem") };
+  const server = https.createServer(options, (request, response) => {
+    const [status, body] = respond(request, response);
+    response.writeHead(status, { "Content-Type": Buffer.isBuffer(body) ? "text/html" : "application/json" });
+    response.end(Buffer.isBuffer(body) ? body : JSON.stringify(body));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `https://127.0.0.1:${server.address().port}`;
+}
+
+function createClient(urls, ledgerPath = `${mkdtempSync("client-")}/ledger.json`) {
+  return new Client({ ...PROFILE, coordinator_urls: urls }, {}, ledgerPath);
+}
+
+test("an early answer ends the upload", OPTIONS, async (context) => {
+  const sizeBytes = 2 ** 27;
+  let socket;
+  const url = await startServer(context, (request) => {
+    socket = request.socket;
+    return [200, { status: "received" }];
+  });
+  const transport = new Transport(PROFILE);
+  context.after(() => transport.closeConnections());
+  const answer = await transport.requestJson("PUT", url, { body: Buffer.alloc(sizeBytes), timeoutSeconds: 60 });
+  while (!socket.destroyed && socket.bytesRead < sizeBytes) await sleep(10);
+  assert.equal(answer.status, "received");
+  assert.ok(socket.bytesRead < sizeBytes);
+});
+
+test("a proxy's refusal is retried", OPTIONS, async (context) => {
+  const replies = [403, 401, 400].map((status) => [status, Buffer.from("<h1>Refused</h1>")]);
+  const url = await startServer(context, () => replies.shift() ?? FATAL_ERROR);
+  await assert.rejects(createClient([url]).runJob(), /end of the test/);
+});
+
+test("one server's refusal is retried elsewhere, and that of all ends the client", OPTIONS, async (context) => {
+  const urls = await Promise.all([REFUSAL, REFUSAL, FATAL_ERROR].map((reply) => startServer(context, () => reply)));
+  await assert.rejects(createClient(urls).runJob(), /end of the test/);
+  await assert.rejects(createClient(urls.slice(0, 2)).runJob(), /expired/);
+});
+
+test("a cache's damaged file is downloaded from an aggregator", OPTIONS, async (context) => {
+  const descriptor = Buffer.from(VECTORS.descriptor);
+  let checkInCount = 0;
+  const cacheUrl = await startServer(context, () => [200, Buffer.from("damaged")]);
+  const url = await startServer(context, (request) => {
+    if (request.method === "GET") return [200, descriptor];
+    const job = { job_id: "job", descriptor_digest: computeDigest(descriptor), latest_version: 0 };
+    const reply = { is_invited: true, job, download_urls: [cacheUrl], aggregators: [{ node_id: "a", url }] };
+    const replies = [{ download_urls: [cacheUrl] }, reply, reply];
+    return checkInCount < replies.length ? [200, replies[checkInCount++]] : FATAL_ERROR;
+  });
+  // The client has decoded the descriptor if it compares it with its policy.
+  await assert.rejects(createClient([url]).runJob(), /refused job/);
+});
+
+test("the position of replies survives a restart", OPTIONS, async (context) => {
+  const createReply = (sequence) => [200, { position: { epoch: 1, sequence, cluster_id: "c", lineage_id: "l" } }];
+  const replies = [createReply(5), FATAL_ERROR, createReply(4), FATAL_ERROR];
+  const url = await startServer(context, () => replies.shift());
+  const [ledgerPath, errors] = [`${mkdtempSync("client-")}/ledger.json`, []];
+  for (let start = 0; start < 2; start++) {
+    const client = createClient([url], ledgerPath).on("retry", (error) => errors.push(error.message));
+    await assert.rejects(client.runJob(), /end of the test/);
+  }
+  assert.match(errors.join(), /outdated record/);
+});
+
+test("a draining aggregator gets an update only after the others have failed", OPTIONS, async (context) => {
+  const replies = { draining: [200, { status: "received", incarnation: "1" }], dead: [503, {}] };
+  const aggregators = [];
+  for (const [name, reply] of Object.entries(replies)) {
+    aggregators.push({ node_id: name, url: await startServer(context, () => reply), is_draining: name === "draining" });
+  }
+  const [transport, upload] = [new Transport(PROFILE), new Upload({ ticket: "ticket" }, Buffer.from("update"))];
+  context.after(() => transport.closeConnections());
+  const sendUpdate = () => upload.sendUpdate(transport, "phone", aggregators, 60);
+  await assert.rejects(sendUpdate(), /503/);
+  await assert.rejects(sendUpdate(), /503/);
+  assert.equal((await sendUpdate()).nodeId, "draining");
+});
+
+test("a ledger of format 1 opens, and a changed digit in its successor is detected", OPTIONS, () => {
+  const masking = { guarantee: { epsilon: 8, account: "job" }, noise_multiplier: 2 };
+  const chain = { descriptor: { masking, layout: { blocks: [{}, {}] } }, descriptorDigest: "digest" };
+  const path = `${mkdtempSync("client-")}/ledger.json`;
+  const jobs = { digest: { account: "job", cost: 1, rounds: [1] } };
+  writeFileSync(path, JSON.stringify({ format_version: 1, jobs }));
+  new Budget(path, chain, Infinity).chargeRound(2);
+  assert.deepEqual(new Budget(path, chain, Infinity).createReport().charged_rounds, [[1, 2]]);
+
+  writeFileSync(path, readFileSync(path, "utf8").replace('"cost":1.25', '"cost":0.25'));
+  assert.throws(() => new Budget(path, chain, Infinity), /damaged/);
+});
