@@ -11,6 +11,8 @@ from aiohttp import web
 
 from fedlap.operations import changes
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.protocol.device_messages import BLOB_PATH
+from fedlap.protocol.errors import FedlapError
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.security.certificates import create_certificate_authority
@@ -144,3 +146,36 @@ async def test_balancer_follows_a_node_to_its_new_address(tmp_path, public_autho
             while (status := await get_status()) == 502:
                 await asyncio.sleep(0.1)
         assert status == 401
+
+
+async def test_cache_follows_the_aggregators_to_their_new_addresses(tmp_path, public_authority):
+    provision_cluster(tmp_path, 1, 2)
+    port, token = reserve_port(), create_access_profile(tmp_path, "device", "phone").token
+
+    async def send_blob(request):
+        return web.Response(body=b"content")
+
+    async with contextlib.AsyncExitStack() as stack:
+        transport, dns = await asyncio.get_running_loop().create_datagram_endpoint(
+            DnsServer, ("127.0.0.1", 0)
+        )
+        stack.callback(transport.close)
+        dns.address, dns_port = "127.0.0.1", transport.get_extra_info("sockname")[1]
+        for node_id in ("aggregator-1", "aggregator-2"):
+            node = await stack.enter_async_context(open_node(get_node_directory(tmp_path, node_id)))
+            await stack.enter_async_context(serve_routes(node, [web.get(BLOB_PATH, send_blob)], lambda: True))
+        await stack.enter_async_context(
+            run_nginx("nginx.conf", tmp_path / "nginx", tmp_path, port, public_authority, dns_port)
+        )
+
+        async def download_blob(token):
+            url = f"https://127.0.0.1:{port}{BLOB_PATH.format(digest='0' * 64)}"
+            async with (
+                HttpClient(create_client_context(""), token) as http,
+                http.request("GET", url) as response,
+            ):
+                return await response.read()
+
+        assert await download_blob(token) == b"content"
+        with pytest.raises(FedlapError, match="401"):
+            await download_blob("unknown")

@@ -43,6 +43,8 @@ async def run_nginx(
         lambda match: f"{match[1] if dns_port else '127.0.0.1'}:{ports[match[2]]}",
         text,
     )
+    # nginx would ask the system's resolver for these at its start. No node listens at this address.
+    text = re.sub(r"server [\w-]+\.example:", "server 127.0.0.2:", text)
     text = re.sub(r"resolver [\d.]+;", f"resolver 127.0.0.1:{dns_port} ipv6=off;" if dns_port else "", text)
     text = text.replace("listen 443", f"listen 127.0.0.1:{port}").replace("processes auto", "processes 1")
     issuer = issuer or load_authority(cluster_directory).rings["certificate"].active_key
