@@ -3,16 +3,22 @@
 import asyncio
 import collections
 import itertools
+import time
+from types import SimpleNamespace
+from unittest import mock
 
+import numpy as np
 import pytest
 
 from fedlap.aggregator.check_in import service
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
+from fedlap.protocol import seal_messages as seals
 from fedlap.protocol.announcements import AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import (
     BLOB_PATH,
     CHECK_IN_PATH,
+    MAX_MANIFESTS_PER_REPLY,
     REVISION_PATH,
     CheckIn,
     CheckInReply,
@@ -23,6 +29,8 @@ from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import FencedError, NotFoundError, UnavailableError
 from fedlap.protocol.node_messages import ClusterView
 from fedlap.protocol.seal_messages import FREEZE_PATH, UNFREEZE_PATH, SealLabel
+from fedlap.transport import request_pacer
+from tests.support.aggregators import Seal
 from tests.support.cluster import wait_until
 
 _NUMBERS = itertools.count(1)
@@ -156,7 +164,8 @@ def test_clients_that_never_return_do_not_delay_the_remaining_one():
 @pytest.mark.parametrize("is_available", [False, True])
 async def test_one_clients_early_check_ins_do_not_delay_other_uninvited_clients(leader, is_available):
     await exchange_reports(leader, latest_version=0, job_state="idle")
-    for _ in range(150):
+    await leader.exchange_messages(leader.urls[0], idle_check_ins_per_second=1.0)
+    for _ in range(50):
         await send_check_in(leader, "early", is_available=is_available)
     assert (await send_check_in(leader, "other")).retry_after_seconds < 3
 
@@ -167,6 +176,23 @@ async def test_one_clients_check_ins_take_one_entry_of_the_candidates(leader, mo
     for client_id in (*["early"] * 3, "other"):
         await send_check_in(leader, client_id)
     assert {report.client_id for report in await wait_for_reports(leader)} == {"early", "other"}
+
+
+@pytest.mark.parametrize(("manifest_version", "is_delayed"), [(-1, True), (MAX_MANIFESTS_PER_REPLY, False)])
+async def test_long_replies_count_against_a_clients_request_rate(
+    leader, monkeypatch, manifest_version, is_delayed
+):
+    for number in range(1, MAX_MANIFESTS_PER_REPLY + 1):
+        seal = Seal(seals.SealLabel("job-1", number, leader.epoch, number), {})
+        await leader.commit_version(seal, np.float32(1e-3), leader.urls[:1])
+    rounds = (AnnouncedRound(MAX_MANIFESTS_PER_REPLY + 1, ("member",), 60.0),)
+    await exchange_reports(leader, latest_version=MAX_MANIFESTS_PER_REPLY, rounds=rounds)
+    now, sleep = time.monotonic(), mock.AsyncMock()
+    monkeypatch.setattr(request_pacer, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(request_pacer, "asyncio", SimpleNamespace(sleep=sleep))
+    for _ in range(request_pacer.MAX_REQUESTS_PER_SECOND // 2):
+        await send_check_in(leader, "member", manifest_version=manifest_version)
+    assert sleep.called == is_delayed
 
 
 async def test_one_client_cannot_hold_many_check_ins(leader):

@@ -149,13 +149,33 @@ async def test_wrong_base_size_digest_and_format_are_named(leader):
     assert (await leader.send_upload("e", 1, payload)).status == "received"
 
 
-async def test_forged_borrowed_and_missing_tickets_are_refused(leader, monkeypatch):
-    monkeypatch.setattr("fedlap.aggregator.check_in.service.VIEW_WAIT_SECONDS", 0.01)
+async def send_ticket_during_exchanges(leader, payload, text):
+    upload = asyncio.create_task(leader.send_upload("client", 1, payload, headers={TICKET_HEADER: text}))
+    while not upload.done():
+        await leader.exchange_messages(leader.urls[0])
+        await asyncio.wait([upload], timeout=0.02)
+    return await upload
+
+
+async def test_an_aggregator_whose_cohort_may_be_outdated_does_not_forbid_an_upload(leader, monkeypatch):
+    monkeypatch.setattr("fedlap.aggregator.check_in.service.VIEW_WAIT_SECONDS", 0.2)
+    payload, ticket = leader.create_payload(1, 0), leader.create_ticket(1)
+    await leader.assign_clients(["other"], leader.urls[0])
+    with pytest.raises(UnavailableError, match="cannot confirm the cohort"):
+        await leader.send_upload("client", 1, payload, headers={TICKET_HEADER: ticket})
+    # A new leader's exchanges have no announcement at first.
+    leader.epoch += 1
+    with pytest.raises(UnavailableError, match="cannot confirm the cohort"):
+        await send_ticket_during_exchanges(leader, payload, ticket)
+    assert (await leader.send_upload("client", 1, payload)).status == "received"
+
+
+async def test_forged_borrowed_and_missing_tickets_are_refused(leader):
     payload, ticket = leader.create_payload(1, 0), leader.create_ticket(1)
     await leader.assign_clients(["other"], leader.urls[0])
     for text in (ticket, ticket + "x", ""):
         with pytest.raises(ForbiddenError):
-            await leader.send_upload("client", 1, payload, headers={TICKET_HEADER: text})
+            await send_ticket_during_exchanges(leader, payload, text)
     assert (await leader.get_status(leader.urls[0])).spool_bytes == 0
 
 

@@ -114,3 +114,13 @@ def test_one_client_sets_no_deadline_of_a_small_cohort(seed, clients_per_round):
             seconds = (machine.plan.period_seconds, machine.plan.train_seconds, machine.plan.transfer_seconds)
             assert max(seconds) < max_factor * TRAIN_SECONDS
             assert clients_per_round < 4 or machine.plan.period_seconds > 0.9 * TRAIN_SECONDS
+
+
+def test_a_client_that_keeps_withdrawing_does_not_spend_the_catch_up_budget_of_others():
+    fleet = ScheduledFleet(30)
+    for _ in range(39):
+        fleet.commit_round()
+        for _ in range(5):
+            fleet.send_reports({"rejoining": CheckIn()})
+            fleet.send_reports({"rejoining": CheckIn("job", is_available=False)})
+    assert all(fleet.contributions.values())

@@ -41,6 +41,8 @@ class CheckInService:
         self._idle_rate = 1.0
         self._exchanged_at = 0.0
         self._batch_count = 0
+        self._confirmation_count = 0
+        """The exchanges with the leader that made the current announcement."""
         self._invited_ids: set[str] = set()
         self._new_reports: dict[str, tuple[ClientReport, float]] = {}
         self._latest_reports: dict[str, tuple[ClientReport, float]] = {}
@@ -63,6 +65,8 @@ class CheckInService:
     async def authorise_upload(self, ticket_text: str, client_id: str) -> Ticket:
         """Return the terms of the named round. While it is open, only its announced cohort is admitted."""
         ticket = Ticket.decode(ticket_text, client_id)
+        # Cohorts grow. The next exchange may have begun before this request, but not the one after it.
+        confirmation_count = self._confirmation_count + 2
 
         def is_decidable() -> bool:
             if self._replies is not None and self._replies.has_round(ticket.job_id, ticket.round):
@@ -74,6 +78,9 @@ class CheckInService:
         if self._replies is not None and self._replies.has_round(ticket.job_id, ticket.round):
             if assigned_ticket := self._replies.find_ticket(client_id, ticket.round):
                 return assigned_ticket
+            if self._confirmation_count < confirmation_count:
+                message = f"this aggregator cannot confirm the cohort of round {ticket.round} with a leader"
+                raise UnavailableError(message, _RETRY_AFTER_SECONDS)
             raise ForbiddenError(f"client {client_id} is not in the cohort of round {ticket.round}")
         if not self._has_round_closed(ticket):
             raise UnavailableError(f"round {ticket.round} is not open here yet", _RETRY_AFTER_SECONDS)
@@ -140,6 +147,8 @@ class CheckInService:
             }
         self._idle_rate, self._exchanged_at = request.idle_check_ins_per_second, time.monotonic()
         self._batch_count += 1
+        if self._replies is not None and self._replies.announcement_id[0] == request.epoch:
+            self._confirmation_count += 1
         self._exchanged.notify()
         now, rate = self._exchanged_at, request.idle_check_ins_per_second
         return (

@@ -26,6 +26,7 @@ class InvitedClient:
     """From its invitation until it first had nothing to download."""
     min_missing_bytes: float = math.inf
     was_assigned: bool = False
+    has_delivered: bool = False
     pace: PaceReport | None = None
     offset: float | None = None
     """Logarithm of its training time / the block's cost."""
@@ -46,6 +47,7 @@ class InvitedClient:
 
     def record_delivery(self, round_number: int, elapsed_seconds: float) -> None:
         """Take the fastest delivery as the pace of a client that reports none."""
+        self.has_delivered = True
         if self.report.pace is None:
             seconds = min(elapsed_seconds, self.pace.train_seconds if self.pace else math.inf)
             self.pace = PaceReport(round_number, max(seconds, 1e-3))

@@ -110,6 +110,9 @@ class Invitations:
             client_id, check_in = report.client_id, report.check_in
             client = self.clients.get(client_id)
             if not check_in.is_available:
+                if client is not None and not client.has_delivered:
+                    # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
+                    self._excluded_until[client_id] = self.latest_version + _EXCLUSION_ROUNDS
                 self.clients.pop(client_id, None)
                 self.withdrawn_ids |= {client_id} & self._member_ids
                 continue

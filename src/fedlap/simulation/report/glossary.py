@@ -19,7 +19,7 @@ FIGURES = {
     "participation": "Counted updates, at most clients_per_round a round / the updates asked for.",
     "counted_updates": "Updates that are part of a version.",
     "discarded_work": "Share of all local steps that were never counted.",
-    "max_selection_factor": "The largest cohort / clients_per_round.",
+    "max_selection_factor": "The most clients of one round, with replaced ones, / clients_per_round.",
     "slow_link_share": "Share of counted steps from the slowest quarter of links.",
     "slow_compute_share": "Share of counted steps from the slowest quarter of processors.",
     "wall_seconds": "From the first assignment until the median client has the last version.",
