@@ -9,7 +9,7 @@ from fedlap.client import events
 from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.errors import ForbiddenError, IntegrityError, UnavailableError
-from tests.client.machine import Driver, create_chain
+from tests.client.machine import AGGREGATORS, Driver, create_chain
 
 
 def start_measured_client() -> Driver:
@@ -209,9 +209,19 @@ def test_round_is_trained_again_when_its_stored_update_cannot_be_sent(error: Exc
     driver.announce(0, {1: None})
     driver.train_round()
     driver.start().announce(0, {1: None})
-    driver.end(ops.SendUpdate, error=error)
+    for _ in range(len(AGGREGATORS) if isinstance(error, ForbiddenError) else 1):
+        driver.end(ops.SendUpdate, error=error)
     assert driver.train_round() == 1
     assert driver.get_running(ops.SendUpdate).update is driver.updates[1]
+
+
+def test_update_goes_to_the_next_aggregator_after_a_403() -> None:
+    driver = Driver(create_chain(0)).start()
+    driver.announce(0, {1: None})
+    driver.train_round()
+    first = driver.get_running(ops.SendUpdate)
+    driver.end(ops.SendUpdate, error=ForbiddenError("client is not in the cohort of round 1"))
+    assert driver.updates and driver.get_running(ops.SendUpdate).aggregator != first.aggregator
 
 
 @pytest.mark.parametrize("first_round", [2, 4, 5])

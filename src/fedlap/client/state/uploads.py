@@ -32,6 +32,7 @@ class Delivery:
         self._ranges: tuple[tuple[int, int], ...] = ((0, update.payload.size_bytes),) if is_new else ()
         self._aggregator: AggregatorAddress | None = None
         self._attempt_count = self._held_bytes = self._move_count = self._restart_count = 0
+        self._forbidden_count = 0
         self._backoff: Backoff | None = None
         self._started_at = self._queued_seconds = 0.0
         self._needs_admission = is_new and update.payload.size_bytes > MAX_UNQUEUED_UPLOAD_BYTES
@@ -69,7 +70,12 @@ class Delivery:
         self.operation, error = None, ended.error
         if isinstance(ended.operation, Sleep):
             return None
-        if isinstance(error, ForbiddenError | OSError):
+        # An aggregator that is behind may not know that the cohort has grown.
+        self._forbidden_count += isinstance(error, ForbiddenError)
+        is_forbidden = isinstance(error, ForbiddenError) and self._forbidden_count >= len(
+            servers.aggregator_urls
+        )
+        if is_forbidden or isinstance(error, OSError):
             return error
         if isinstance(error, FedlapError):
             # A stall or a refusal is the aggregator's fault. A broken connection may be the link's.

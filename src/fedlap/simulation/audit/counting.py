@@ -1,7 +1,7 @@
 """P2 and the servers' part of P4: what the contributor lists count, and what uploads were told."""
 
 from collections import Counter
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from fedlap.simulation.audit.documents import ContributionDocument
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
@@ -55,6 +55,18 @@ def _check_contribution(
         yield Violation("P2", f"{subject} with another weight, step_count or stripe_count than it has")
 
 
+def _may_hold_valid_update(ledger: Ledger, answers: Iterable[UploadAnswered], answer: UploadAnswered) -> bool:
+    """An aggregator that holds an update of the client answers "received" without reading another."""
+    return any(
+        (item.client_id, item.round, item.aggregator_id)
+        == (answer.client_id, answer.round, answer.aggregator_id)
+        and item.start_time < answer.time
+        and (update := ledger.updates.get((item.client_id, item.digest)))
+        and update.defect in (None, *_HIDDEN_DEFECTS)
+        for item in answers
+    )
+
+
 def check_answers(
     ledger: Ledger, history: History, majority_times: dict[str, float], clock_tolerance_seconds: float
 ) -> Iterator[Violation]:
@@ -64,7 +76,8 @@ def check_answers(
         for number, contributors in ledger.list_rounds()
         for item in contributors.contributions
     }
-    for answer in history.get_records(UploadAnswered):
+    answers = history.get_records(UploadAnswered)
+    for answer in answers:
         subject = f"the round {answer.round} update of {answer.client_id} was answered {answer.status!r}"
         update = ledger.updates.get((answer.client_id, answer.digest))
         is_counted = (answer.round, answer.client_id, answer.digest) in counted
@@ -75,7 +88,12 @@ def check_answers(
                 yield Violation("P1", f"{subject} before a majority held its version")
         elif answer.status in ("stale", "round_closed") and is_counted:
             yield Violation("P2", f"{subject}, but its version lists it")
-        elif answer.status == "received" and update and update.defect not in (None, *_HIDDEN_DEFECTS):
+        elif (
+            answer.status == "received"
+            and update
+            and update.defect not in (None, *_HIDDEN_DEFECTS)
+            and not _may_hold_valid_update(ledger, answers, answer)
+        ):
             yield Violation("P4" if update.defect == "base" else "P2", f"{subject} despite {update.defect!r}")
         stale_version = ledger.job.get_base_version(answer.round) + 2
         if answer.status == "stale" and stale_version < len(ledger.versions):
