@@ -71,9 +71,7 @@ class ReplyBuilder:
             is_invited=True,
             position=announcement.position,
             state_tag=self.state_tag,
-            job=_describe_job(
-                chain, check_in, announcement.latest_version, announcement.job_state == "ended"
-            ),
+            job=self._describe_job(chain, check_in),
             assignments=assignments,
             aggregators=announcement.aggregators,
             download_urls=announcement.download_urls,
@@ -88,11 +86,11 @@ class ReplyBuilder:
         """With `previous_chain`, the reply describes that ended job in place of the announced one."""
         announcement, job, refused_digest = self.announcement, None, None
         if previous_chain is not None:
-            job = _describe_job(previous_chain, check_in, previous_chain.latest_version, True)
+            job = self._describe_job(previous_chain, check_in)
         elif self._chain is not None and announcement.job_state != "ended":
             refused_digest = self._chain.descriptor_digest if check_in.refusal else None
         elif self._chain is not None and check_in.is_invited:
-            job = _describe_job(self._chain, check_in, announcement.latest_version, True)
+            job = self._describe_job(self._chain, check_in)
         return CheckInReply(
             is_invited=False,
             position=announcement.position,
@@ -104,19 +102,18 @@ class ReplyBuilder:
             stall_timeout_seconds=announcement.stall_timeout_seconds,
         )
 
-
-def _describe_job(
-    chain: ManifestChain, check_in: CheckIn, version: int, is_finished: bool
-) -> JobAnnouncement:
-    first_version = check_in.manifest_version + 1
-    stop_version = min(version + 1, first_version + MAX_MANIFESTS_PER_REPLY)
-    return JobAnnouncement(
-        job_id=chain.descriptor.job_id,
-        descriptor_digest=chain.descriptor_digest,
-        latest_version=version,
-        latest_digest=chain.digests[version],
-        is_finished=is_finished,
-        manifests=tuple(
-            chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
-        ),
-    )
+    def _describe_job(self, chain: ManifestChain, check_in: CheckIn) -> JobAnnouncement:
+        is_previous_job = chain is not self._chain
+        version = chain.latest_version if is_previous_job else self.announcement.latest_version
+        first_version = check_in.manifest_version + 1
+        stop_version = min(version + 1, first_version + MAX_MANIFESTS_PER_REPLY)
+        return JobAnnouncement(
+            job_id=chain.descriptor.job_id,
+            descriptor_digest=chain.descriptor_digest,
+            latest_version=version,
+            latest_digest=chain.digests[version],
+            is_finished=is_previous_job or self.announcement.job_state == "ended",
+            manifests=tuple(
+                chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
+            ),
+        )
