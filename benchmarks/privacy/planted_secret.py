@@ -30,9 +30,10 @@ from fedlap.aggregation.masked_format import (
     MaskedHeader,
 )
 from fedlap.aggregation.noise import compute_draw_deviation
-from fedlap.aggregation.range_candidates import SAMPLE_COUNT, SKIP_BIT
+from fedlap.aggregation.range_candidates import SAMPLE_COUNT
 from fedlap.aggregation.range_check import draw_samples
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
+from fedlap.codec.sampling import SKIP_BIT
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobSpec
 from fedlap.training.update_rules import GradientRoot

@@ -39,13 +39,15 @@ and 4,000 blindings each, for Gaussian updates and the most concentrated ones th
 
 | | Before | Now |
 |---|---|---|
-| Client | 8.5 ms, 0.4 ms | 40 ms, 13 ms, and 8 bytes of memory per value |
-| Aggregator: hashing, validation and sampling | 4.2 ms, 0.3 ms | 9.1 ms, 1.4 ms |
-| Key holder | 0.4 ms, 0.3 ms | 0.8 ms, 1.5 ms |
+| Client | 8.5 ms, 0.4 ms | 37 ms, 6.6 ms, and 8 bytes of memory per value |
+| Aggregator: hashing, validation and sampling | 4.2 ms, 0.3 ms | 8.7 ms, 0.7 ms |
+| Key holder | 0.4 ms, 0.3 ms | 0.8 ms, 0.7 ms |
 
 An update grows by 4,096 bytes and a query by 128. Emulated clients pay the client's cost too. Below a noise multiplier of 1.7 the limit is wider, by up to 40%.
 By calculation, 2^40 hashes per update let a harmful client raise its RMS by 19%, or triple its few unsampled values. So the smallest ring with noise is 1.5 times as wide, which
 affects only jobs of few values or little noise.
+
+The first encoder made about 1,500 calls that release the interpreter lock. Seven clients in one process then missed deadlines of half a second, so one kernel now sums all candidates.
 
 **Tests.** In `tests/key_holder/test_verdicts.py`, the aligned update gets `values` on 4d3e2e4, and sums with an offset get `accepted`. `tests/aggregation/test_candidates.py`
 covers the commitment, and the JavaScript and Python encoders agree on a golden vector.

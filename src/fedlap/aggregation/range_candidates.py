@@ -23,20 +23,16 @@ from fedlap.aggregation.masked_format import (
     TAG_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.codec.kernels import Buffer, Integers
+from fedlap.codec.kernels import Buffer
 from fedlap.codec.ring import Words, add_words, centre_words
-from fedlap.codec.sampling import UnsignedWords, add_samples, locate_samples
+from fedlap.codec.sampling import UnsignedWords, add_candidate_samples, combine_draws
 
 # Each sample joins a random sum. With a fixed, even number in each, an update with every word at half the
 # ring would pass, and with a fixed position, a client could confine its harm to one sum.
 MEAN_SAMPLES_PER_SUM = 1024 * 2 / 3
 SAMPLE_COUNT = int(BLINDING_WORD_COUNT * MEAN_SAMPLES_PER_SUM)
-STATISTICS_WORD_COUNT = FIRST_VALUE_SUM - FIRST_STATISTICS_SUM
-DRAW_COUNT = SAMPLE_COUNT + STATISTICS_WORD_COUNT
+DRAW_COUNT = SAMPLE_COUNT + FIRST_VALUE_SUM - FIRST_STATISTICS_SUM
 """One draw for each sample, then one for each statistics word."""
-SKIP_BIT = np.uint32(BLINDING_WORD_COUNT)
-"""A draw with this bit adds to the upper half of an array of twice as many sums, which is discarded."""
-_SUM_MASK = np.uint32(BLINDING_WORD_COUNT - 1)
 _TAGGED_FIELDS = struct.Struct("<BBI")
 
 
@@ -50,28 +46,13 @@ def _derive_draw_seed(header: MaskedHeader) -> bytes:
     return hashlib.sha256(header.encode()).digest()[:SEED_SIZE_BYTES]
 
 
-def _combine_draws(sum_indices: UnsignedWords, draws: UnsignedWords, start: int) -> UnsignedWords:
-    """A client can search for a commitment with even sample counts, so candidates skip 1 sample in 32."""
-    is_skipped = draws & _SUM_MASK == 0
-    is_skipped[max(SAMPLE_COUNT - start, 0) :] = False
-    combined: UnsignedWords = draws & ~(SKIP_BIT | _SUM_MASK) | sum_indices | is_skipped * SKIP_BIT
-    return combined
-
-
 def draw_selected_candidates(header: MaskedHeader, seed: bytes, start: int, stop: int) -> UnsignedWords:
     """Return the draws [start, stop) of the candidates that `seed` selects."""
     draw_seed = _derive_draw_seed(header)
-    sum_indices = generate_words(draw_seed, start, stop - start, "<u4") & _SUM_MASK
+    sum_draws = generate_words(draw_seed, start, stop - start, "<u4")
     offsets = (select_candidates(seed).astype(np.int64) + 1) * DRAW_COUNT
-    draws = sample_words(draw_seed, offsets.take(sum_indices) + np.arange(start, stop), "<u4")
-    return _combine_draws(sum_indices, draws, start)
-
-
-def locate_words(header: MaskedHeader, draws: UnsignedWords, start: int) -> Integers:
-    """Return the index in the update of the word of each sample from `start`."""
-    indices = locate_samples(draws, start, SAMPLE_COUNT, header.value_word_count)
-    indices += FIRST_VALUE_WORD
-    return indices
+    indices = offsets.take(sum_draws % BLINDING_WORD_COUNT) + np.arange(start, stop)
+    return combine_draws(sum_draws, sample_words(draw_seed, indices, "<u4"), SAMPLE_COUNT - start)
 
 
 def compute_candidate_sums(
@@ -81,16 +62,11 @@ def compute_candidate_sums(
     ring_bits, draw_seed = header.ring_bits, _derive_draw_seed(header)
     words = np.zeros_like(masks)
     add_words(words, packed_words, ring_bits, 1)
-    sum_indices = generate_words(draw_seed, 0, DRAW_COUNT, "<u4") & _SUM_MASK
+    draws = generate_words(draw_seed, 0, (CANDIDATE_COUNT + 1) * DRAW_COUNT, "<u4").reshape(-1, DRAW_COUNT)
     sums = np.zeros((2, CANDIDATE_COUNT, 2 * BLINDING_WORD_COUNT), np.uint32)
-    for candidate in range(CANDIDATE_COUNT):
-        draws = generate_words(draw_seed, (candidate + 1) * DRAW_COUNT, DRAW_COUNT, "<u4")
-        draws = _combine_draws(sum_indices, draws, 0)
-        indices = locate_words(header, draws, 0)
-        indices[SAMPLE_COUNT:] = np.arange(FIRST_VALUE_WORD - STATISTICS_WORD_COUNT, FIRST_VALUE_WORD)
-        for row, source in zip(sums[:, candidate], (words, masks), strict=True):
-            row[:BLINDING_WORD_COUNT] = source[:BLINDING_WORD_COUNT]
-            add_samples(row, draws, source.take(indices).astype(np.uint32, copy=False))
+    for table, source in zip(sums, (words, masks), strict=True):
+        table[:, :BLINDING_WORD_COUNT] = source[:BLINDING_WORD_COUNT]
+        add_candidate_samples(table, draws, source, FIRST_VALUE_WORD, SAMPLE_COUNT)
     masked_sums, mask_sums = sums[:, :, :BLINDING_WORD_COUNT] & np.uint32(2**ring_bits - 1)
     return masked_sums, centre_words(masked_sums - mask_sums, ring_bits)
 
@@ -101,10 +77,12 @@ def derive_tag_key(mask_seed: bytes) -> bytes:
 
 def compute_tags(tag_key: bytes, candidates: NDArray[np.uint8], masked_sums: UnsignedWords) -> bytes:
     """Return the tags of one candidate of each sum."""
-    return b"".join(
-        hmac.digest(tag_key, _TAGGED_FIELDS.pack(index, *fields), "sha256")[:TAG_SIZE_BYTES]
-        for index, fields in enumerate(zip(candidates.tolist(), masked_sums.tolist(), strict=True))
-    )
+    # Unlike hmac.digest, a copy keeps the interpreter lock, for which each tag would otherwise wait.
+    keyed_hmac, tags = hmac.new(tag_key, digestmod="sha256"), []
+    for index, fields in enumerate(zip(candidates.tolist(), masked_sums.tolist(), strict=True)):
+        (tag_hmac := keyed_hmac.copy()).update(_TAGGED_FIELDS.pack(index, *fields))
+        tags.append(tag_hmac.digest()[:TAG_SIZE_BYTES])
+    return b"".join(tags)
 
 
 def compute_tag_table(mask_seed: bytes, masked_sums: UnsignedWords) -> bytes:

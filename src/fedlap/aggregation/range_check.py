@@ -25,17 +25,15 @@ from fedlap.aggregation.range_candidates import (
     DRAW_COUNT,
     MEAN_SAMPLES_PER_SUM,
     SAMPLE_COUNT,
-    SKIP_BIT,
     compute_tags,
     derive_tag_key,
     draw_selected_candidates,
-    locate_words,
     select_candidates,
     select_tags,
 )
 from fedlap.codec.kernels import Buffer, Integers, view_bytes
 from fedlap.codec.ring import Words, centre_words, get_word_dtype
-from fedlap.codec.sampling import UnsignedWords, add_samples, gather_word_parts
+from fedlap.codec.sampling import SKIP_BIT, UnsignedWords, add_samples, gather_word_parts, locate_samples
 from fedlap.protocol.key_holder_messages import RangeQuery, UploadHint
 from fedlap.protocol.privacy import MaskingParameters
 
@@ -129,12 +127,14 @@ def _generate_draws(header: MaskedHeader, seed: bytes, start: int, stop: int) ->
     if header.commitment:
         return draw_selected_candidates(header, seed, start, stop)
     draws: UnsignedWords = generate_words(seed, start, stop - start, "<u4")
-    return draws & ~SKIP_BIT
+    return draws & ~np.uint32(SKIP_BIT)
 
 
 def draw_samples(header: MaskedHeader, seed: bytes, start: int, stop: int) -> tuple[UnsignedWords, Integers]:
     draws = _generate_draws(header, seed, start, stop)
-    return draws, locate_words(header, draws, start)
+    indices = locate_samples(draws, start, SAMPLE_COUNT, header.value_word_count)
+    indices += FIRST_VALUE_WORD
+    return draws, indices
 
 
 def _finish_sums(

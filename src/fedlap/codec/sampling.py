@@ -7,9 +7,11 @@ Each sample has one random 32-bit draw: its low byte gives the sign and the sum,
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.codec.kernels import Bytes, Integers, compile_kernel
+from fedlap.codec.kernels import Bits, Bytes, Integers, compile_kernel
 
 UnsignedWords = NDArray[np.uint32]
+SKIP_BIT = 32
+"""There are 32 sums. A draw with this bit adds to the upper half of an array of 64, which is discarded."""
 
 
 @compile_kernel
@@ -45,3 +47,42 @@ def add_samples(sums: UnsignedWords, draws: UnsignedWords, words: UnsignedWords)
     for position in range(min(draws.size, words.size)):
         sign = np.int64(draws[position] >> 6 & 2) - 1
         sums[draws[position] & sums.size - 1] += sign * np.int64(words[position])
+
+
+@compile_kernel
+def combine_draws(sum_draws: UnsignedWords, draws: UnsignedWords, sample_count: int) -> UnsignedWords:
+    """Return `draws` with the sums of `sum_draws`. Of the first `sample_count`, 1 in 32 gets SKIP_BIT.
+
+    A client can search for `sum_draws` that give each sum an even number of samples. Skipping undoes that.
+    """
+    combined = np.empty(draws.size, np.uint32)
+    for position in range(draws.size):
+        draw = np.int64(draws[position])
+        is_skipped = position < sample_count and draw & SKIP_BIT - 1 == 0
+        combined[position] = draw & -2 * SKIP_BIT | sum_draws[position] & SKIP_BIT - 1 | is_skipped * SKIP_BIT
+    return combined
+
+
+@compile_kernel
+def add_candidate_samples(
+    sums: UnsignedWords,
+    draws: UnsignedWords,
+    words: Bits | UnsignedWords,
+    first_value_word: int,
+    sample_count: int,
+) -> None:
+    """Add to row c of `sums` the samples of row c + 1 of `draws`, whose row 0 chooses the sums.
+
+    The draws after `sample_count` take the last words before `first_value_word`. One call serves all
+    candidates, because each call waits for the interpreter lock.
+    """
+    draw_count = draws.shape[1]
+    sampled_words = np.empty(draw_count, np.uint32)
+    for position in range(sample_count, draw_count):
+        sampled_words[position] = words[first_value_word - draw_count + position]
+    for candidate in range(sums.shape[0]):
+        combined = combine_draws(draws[0], draws[candidate + 1], sample_count)
+        indices = locate_samples(combined, 0, sample_count, words.size - first_value_word)
+        for position in range(sample_count):
+            sampled_words[position] = words[first_value_word + indices[position]]
+        add_samples(sums[candidate], combined, sampled_words)

@@ -8,7 +8,7 @@ from fedlap.codec.grid import Segment
 from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
-from fedlap.codec.sampling import add_samples, locate_samples
+from fedlap.codec.sampling import add_candidate_samples, add_samples, combine_draws, locate_samples
 from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
@@ -26,10 +26,13 @@ def compile_kernels() -> None:
     for words in (np.zeros(2, np.uint16), np.zeros(2, np.uint32)):
         packed = pack_words(words, 12)
         add_words(words, packed, 12)
+        add_candidate_samples(np.zeros((1, 64), np.uint32), np.zeros((2, 1), np.uint32), words, 0, 1)
         zero, values = np.float32(0), view_read_only(np.zeros(2), np.float32)
         add_rounded_levels(words, values, np.zeros(2, np.uint16), zero, zero)
     draws = np.zeros(1, np.uint32)
-    add_samples(draws, draws, gather_words(packed, locate_samples(draws, 0, 1, 1), 12))
+    add_samples(
+        draws, combine_draws(draws, draws, 1), gather_words(packed, locate_samples(draws, 0, 1, 1), 12)
+    )
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
     add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
     for grid in ((), (Segment(0, block.size, quantum=1.0),)):
