@@ -22,7 +22,13 @@ from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.fleet import synthetic_learner, updates
 from fedlap.simulation.fleet.spec import Behaviour
-from fedlap.simulation.history import SpoolSampled, UpdateCreated
+from fedlap.simulation.history import (
+    SHORT_DIGEST_LENGTH,
+    MaskSumServed,
+    ReleaseServed,
+    SpoolSampled,
+    UpdateCreated,
+)
 from fedlap.simulation.history_files import History
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from tests.support.cluster import wait_until
@@ -176,6 +182,33 @@ async def test_second_release_without_one_phone(tmp_path, monkeypatch):
     monkeypatch.setattr(KeyHolderClient, "request_release", request_two_releases)
     monkeypatch.setitem(ENDPOINTS, api.RELEASE_PATH, (message_type, release_any_selection, roles))
     assert list_details(await run_job(tmp_path), "P5")[0] == "round 1 has a second release with other updates"
+
+
+async def test_small_release_and_second_mask_sum_also_in_an_uncommitted_round(tmp_path):
+    assert (await run_job(tmp_path)).findings == []
+
+    def list_findings(*planted_records):
+        history = History(tmp_path / "history")
+        for record in planted_records:
+            history.get_records(type(record)).append(record)
+        return list_details(audit_history(history, tmp_path / "model", 1), "P5")
+
+    history = History(tmp_path / "history")
+    release = replace(history.get_records(ReleaseServed)[0], round=SPEC.rounds + 1)
+    small_release = replace(release, update_digests=release.update_digests[1:])
+    first, second = [item for item in history.get_records(UpdateCreated) if item.client_id == "phone-0"][:2]
+    digests = [item.digest[:SHORT_DIGEST_LENGTH] for item in (first, second)]
+    for planted_release in (small_release, replace(release, update_digests=(*digests, "unknown"))):
+        assert list_findings(planted_release) == ["round 3 released a sum below the minimum sum size"]
+
+    served = max(history.get_records(MaskSumServed), key=lambda reply: len(reply.words))
+    for reply in (served, replace(served, round=release.round)):
+        prefix = replace(reply, words=reply.words[:8])
+        assert list_findings(release, reply, prefix) == []
+        changed = replace(reply, words=reply.words[:-2] + bytes([reply.words[-2] ^ 1, reply.words[-1]]))
+        assert (
+            f"round {reply.round} has two sums of masks" in list_findings(release, reply, prefix, changed)[0]
+        )
 
 
 async def test_updates_without_a_mask(tmp_path, monkeypatch):

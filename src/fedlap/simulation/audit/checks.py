@@ -53,7 +53,11 @@ def audit_history(
         budget.check_budgets(ledger, history),
     ]
     if ledger.job.masking is not None:
-        checks += [privacy.check_releases(ledger, history), privacy.check_masked_bytes(history)]
+        checks += [
+            privacy.check_releases(ledger, history),
+            privacy.check_mask_sums(ledger.job.masking, history),
+            privacy.check_masked_bytes(history),
+        ]
     with Recomputation(ledger, history, initial_blob_directory) as recomputation:
         findings = _limit_findings(chain(*checks, recomputation.check_versions()))
     errors = recomputation.aggregation_errors

@@ -1,11 +1,13 @@
 """P5: one release per round, no sum below the minimum size, and masked bytes that look random."""
 
 from collections.abc import Iterator
+from operator import attrgetter
 
 import numpy as np
 
+from fedlap.simulation.audit.documents import MaskingDocument
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
-from fedlap.simulation.audit.masking import PREFIX_SIZE_BYTES
+from fedlap.simulation.audit.masking import PREFIX_SIZE_BYTES, get_word_dtype
 from fedlap.simulation.history import (
     SHORT_DIGEST_LENGTH,
     MaskSumServed,
@@ -58,5 +60,28 @@ def check_releases(ledger: Ledger, history: History) -> Iterator[Violation]:
             yield Violation(MISSING_EVIDENCE, f"no key holder recorded the release of round {number}")
         elif digests != set(releases[number].update_digests):
             yield Violation("P5", f"version {number} lists other updates than the round's release")
+    assert ledger.job.masking is not None
+    senders = {digest[:SHORT_DIGEST_LENGTH]: client_id for client_id, digest in ledger.updates}
+    for number, release in releases.items():
+        # Other checks report unknown updates. Several updates of one phone count as one.
+        if (
+            len({senders.get(item, item) for item in release.update_digests})
+            < ledger.job.masking.min_sum_size
+        ):
+            yield Violation("P5", f"round {number} released a sum below the minimum sum size")
     for number in {reply.round for reply in history.get_records(MaskSumServed)} - releases.keys():
         yield Violation("P5", f"round {number} has a sum of masks and no release")
+
+
+def check_mask_sums(masking: MaskingDocument, history: History) -> Iterator[Violation]:
+    """Replies of one round, committed or not, must be equal where their index ranges overlap."""
+    word_size_bytes = np.dtype(get_word_dtype(masking)).itemsize
+    # By round: the end offset and the bytes of the reply that ends last. It covers every later overlap.
+    last_replies: dict[int, tuple[int, bytes]] = {}
+    for reply in sorted(history.get_records(MaskSumServed), key=attrgetter("round", "start")):
+        stop, words = last_replies.get(reply.round, (0, b""))
+        start = reply.start * word_size_bytes
+        if start < stop and not reply.words.startswith(words[start - stop :][: len(reply.words)]):
+            yield Violation("P5", f"round {reply.round} has two sums of masks from index {reply.start}")
+        if start + len(reply.words) > stop:
+            last_replies[reply.round] = start + len(reply.words), reply.words

@@ -83,11 +83,7 @@ class Unmasker:
                 first, last = max(start, reply.start), min(stop, reply.start + words.size)
                 if first < last:
                     new = words[first - reply.start : last - reply.start].astype(np.int64)
-                    new %= 2**self._masking.ring_bits
-                    known = part[first - start : last - start]
-                    if ((known >= 0) & (known != new)).any():
-                        return Violation("P5", f"round {number} has two sums of masks from index {first}")
-                    known[:] = new
+                    part[first - start : last - start] = new % 2**self._masking.ring_bits
         served = np.concatenate(parts)
         if served.min() < 0:
             return Violation(MISSING_EVIDENCE, f"no key holder recorded the sum of masks of round {number}")
