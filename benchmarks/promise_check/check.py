@@ -14,6 +14,7 @@ from benchmarks.promise_check.events import (
     read_events,
 )
 from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
+from benchmarks.promise_check.refusals import RefusalChecker
 from fedlap.simulation import history as records
 from fedlap.simulation.audit import budget
 from fedlap.simulation.audit.checks import audit_history
@@ -30,7 +31,7 @@ def check_records(
     events = read_events(history.directory) if events is None else events
     starts = {(item.node_id, item.time) for item in history.get_records(records.ReplicaRestarted)}
     findings = [f"error: {error}" for end in history.get_records(HostFinished) for error in end.errors]
-    histories, rounds, accounts = split_history(history), [], defaultdict(Counter)
+    histories, ledgers, accounts = split_history(history), {}, defaultdict(Counter)
     for job_id, job_history in histories.items():
         blob_directory = history.directory / INITIAL_BLOB_DIRECTORY_NAME
         audit = audit_history(job_history, blob_directory, len(dict(starts)), clock_tolerance_seconds)
@@ -39,7 +40,13 @@ def check_records(
             accounts[guarantee.account].update(budget.compute_client_costs(audit.ledger, job_history))
             overruns = budget.check_costs(accounts[guarantee.account], guarantee.epsilon)
             findings += [f"P6: {finding.detail} (account {guarantee.account})" for finding in overruns]
-        rounds += audit.ledger.list_rounds() if audit.ledger else []
+        if audit.ledger:
+            ledgers[job_id] = audit.ledger
+    rounds = [item for ledger in ledgers.values() for item in ledger.list_rounds()]
+    checker = RefusalChecker(ledgers, histories, events)
+    refusals = checker.check_refusals(len(dict(starts)), clock_tolerance_seconds)
+    findings += [f"refusal: {detail}" for detail in refusals]
+    findings += [f"P2: {detail}" for detail in checker.check_replays()]
     findings += [f"P1: {detail}" for detail in _check_backups(events)]
     findings += [f"P3: {detail}" for detail in _check_job_order(history, list(histories))]
     findings += [f"P5: {detail}" for detail in _check_spools(history, events)]
@@ -54,6 +61,7 @@ def check_records(
         "answers": Counter(answer.status for answer in history.get_records(records.UploadAnswered)),
         "commands": len(commands),
         "answered_commands": Counter(command.action for command in commands if command.phase),
+        "budget_refusals": sum(command.is_budget_refusal for command in commands),
         "backups": sum(isinstance(event, BackupCreated) for event in events),
         "restores": sum(isinstance(event, BackupRestored) for event in events),
         "faults": Counter(fault.step for fault in history.get_records(FaultStarted)),

@@ -19,8 +19,12 @@ def check_commands(
     All times must come from one host.
     """
     for command in commands:
-        is_budget_spent = command.action == "submit" and "also covers" in command.message
-        if command.phase is None and command.status not in _UNANSWERED_STATUSES and not is_budget_spent:
+        # RefusalChecker verifies the budget refusals.
+        if (
+            command.phase is None
+            and command.status not in _UNANSWERED_STATUSES
+            and not command.is_budget_refusal
+        ):
             yield f"{command.action} of {command.job_id} was refused with {command.status}: {command.message}"
     for entry in state.audit_log:
         if entry["actor"]["role"] == "service":

@@ -30,6 +30,12 @@ class CommandEnded(_Event, frozen=True):
     version: int = -1
     digest: str = ""
     message: str = ""
+    origin_id: str = ""
+    """The job that a submission continues."""
+
+    @property
+    def is_budget_refusal(self) -> bool:
+        return self.action == "submit" and self.status == 400 and "also covers" in self.message
 
 
 class BackupCreated(_Event, frozen=True):

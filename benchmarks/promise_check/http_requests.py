@@ -96,15 +96,17 @@ class Requester:
         )
         if status in (0, 503):
             return {}
-        if status == 403 and b"ended" in reply_bytes:
-            return {"status": "job_ended"}
-        if status == 403 and b"not in the cohort" in reply_bytes:
-            return {"status": "replaced"}
-        if status != 200:
+        # RefusalChecker verifies the first kind of 403, and RawClient the second.
+        if status == 403 and b"has ended" in reply_bytes:
+            reply = {"status": "job_ended"}
+        elif status == 403 and b"not in the cohort" in reply_bytes:
+            reply = {"status": "replaced"}
+        elif status == 200:
+            reply = json.loads(reply_bytes)
+        else:
             raise CheckError(
                 f"{method} of a round {upload.round} update at {url}: {status} {reply_bytes[:200]!r}"
             )
-        reply = json.loads(reply_bytes)
         if reply["status"] == "received" and reply.get("message"):
             return {"status": "other_received"}  # The aggregator holds another payload of this client.
         identity = (self.client_id, start_time, upload.round, upload.digest)

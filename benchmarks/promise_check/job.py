@@ -1,5 +1,6 @@
 """The operator's side of a run: profiles, the first submission, and the evidence after the last job."""
 
+import functools
 import itertools
 import json
 import random
@@ -7,6 +8,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from benchmarks.promise_check.events import ENDED_PHASES, StateCollected, write_event
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload
@@ -36,6 +38,16 @@ STALL_LIMIT_SECONDS = 120.0
 # Below a factor of 2.2 every client can pay for every round, and no check of a budget could fail.
 _POPULATION_FACTOR = 4
 _FINAL_STATUSES = ("job_ended", "counted", "stale", "round_closed")
+
+
+class _Replay(NamedTuple):
+    round: int
+    client_id: str
+    digest: str
+
+    @property
+    def is_synthetic(self) -> bool:
+        return self.client_id not in DEVICE_IDS + RAW_CLIENT_IDS
 
 
 def _count_population(clients_per_round: int) -> int:
@@ -98,6 +110,7 @@ class JobCollector:
         self._operator = Operator(cluster_directory, record_directory)
         self._urls = list(self._requester.coordinator_urls)
         self._blobs: dict[str, bytes] = {}
+        self._get_requester = functools.cache(lambda name: Requester(cluster_directory / f"{name}.toml"))
 
     def collect_evidence(self, should_replay: bool = True) -> None:
         """Wait until all jobs have ended, record them and the audit log, and send every update again."""
@@ -169,23 +182,19 @@ class JobCollector:
         if ledger is None:
             return
         final_version = len(ledger.versions) - 1
-        requesters = {
-            name: Requester(self._cluster_directory / f"{name}.toml") for name in DEVICE_IDS + RAW_CLIENT_IDS
-        }
 
-        def replay_update(update: records.UpdateCreated, url: str, may_be_behind: bool = False) -> None:
-            data = (records.get_payload_directory(self._record_directory) / update.digest).read_bytes()
+        def replay_update(update: _Replay, url: str, may_be_behind: bool = False) -> None:
+            path = records.get_payload_directory(self._record_directory) / update.digest
+            # Synthetic clients store no payload. A GET has the same final answers as a PUT.
+            data, extent = (b"", None) if update.is_synthetic else (path.read_bytes(), slice(0, None))
             upload = Upload(
                 update.round, Ticket(job_id, update.round, update.client_id).encode(), update.digest, data
             )
+            requester = self._get_requester(update.client_id)
             is_stale = final_version > ledger.job.get_base_version(update.round) + 1
             end_time = time.monotonic() + STALL_LIMIT_SECONDS
             while time.monotonic() < end_time:
-                status = (
-                    requesters[update.client_id]
-                    .send_upload(self._writer, url, upload, slice(0, None))
-                    .get("status")
-                )
+                status = requester.send_upload(self._writer, url, upload, extent).get("status")
                 if status in _FINAL_STATUSES[: 3 if is_stale else 4]:
                     return
                 if status and not may_be_behind:
@@ -193,10 +202,14 @@ class JobCollector:
                 time.sleep(0.2)
             raise CheckError(f"after the job, {url} answered {status!r} to an update of round {update.round}")
 
-        updates = sorted(
-            (item for item in ledger.updates.values() if not item.defect and item.seed is None),
-            key=lambda update: -update.round,
-        )
+        # The records of synthetic clients are buffered, so their updates come from the contributor lists.
+        identities = {(item.round, *key) for key, item in ledger.updates.items() if not item.defect}
+        identities |= {
+            (number, item.client_id, item.digest)
+            for number, listed in ledger.list_rounds()
+            for item in listed.contributions
+        }
+        updates = sorted(itertools.starmap(_Replay, identities), reverse=True)
         for update, url in itertools.product(updates[:1], urls):
             replay_update(update, url, may_be_behind=True)
         with ThreadPoolExecutor(4) as executor:

@@ -77,6 +77,8 @@ class Operator:
             outcome = {"phase": match[1]}
         else:
             outcome = {"message": reply.get("message", "")}
+        if body and "origin" in body:
+            outcome["origin_id"] = body["origin"]["job_id"]
         event = CommandEnded(time.time(), start_time, subject, url, action, job_id, status, **outcome)
         write_event(self._record_directory, event)
         return status

@@ -28,6 +28,8 @@ from fedlap.transport.config import load_access_profile
 
 _BEHAVIOURS = ("plain", "duplicate", "two_payloads", "interrupt", "unread_reply", "delay", "invalid", "skip")
 _EXTREME_SECONDS = (5e-324, 1e-9, 1e7)
+# A replaced client can rejoin the cohort between two requests, so a contradiction must repeat.
+_CONTRADICTION_COUNT = 3
 
 
 class _Task(NamedTuple):
@@ -175,8 +177,21 @@ class RawClient:
         return upload
 
     def _send_update(self, update: Upload, extent=slice(0, None), url=None, is_reply_read=True) -> dict:
+        """Raise CheckError if the aggregator refuses a ticket that its check-in replies assign."""
         url = url or self._random.choice(self._aggregator_urls)
-        return self._requester.send_upload(self._writer, url, update, extent, is_reply_read)
+        for _ in range(_CONTRADICTION_COUNT):
+            reply = self._requester.send_upload(self._writer, url, update, extent, is_reply_read)
+            if reply.get("status") != "replaced" or update.ticket not in self._list_tickets(url):
+                return reply
+        raise CheckError(f"{url} assigns the ticket {update.ticket}, and refuses it with 'not in the cohort'")
+
+    def _list_tickets(self, url: str) -> list[str]:
+        position = {"job_id": self._job_id, "manifest_version": len(self._manifests) - 1}
+        request = json.dumps(position | {"pending_bytes": 0, "is_invited": True})
+        status, body = self._requester.send_request("POST", url + "/v1/check-in", request)
+        if status not in (0, 200, 503):
+            raise CheckError(f"check-in: {status} {body[:200]!r}")
+        return [item["ticket"] for item in json.loads(body).get("assignments", ())] if status == 200 else []
 
     def _deliver_round(self, task: _Task) -> None:
         behaviour = self._random.choice(_BEHAVIOURS)
@@ -198,6 +213,7 @@ class RawClient:
         else:
             reply = self._send_update(update, is_reply_read=behaviour != "unread_reply")
             # A credential whose update failed the range check has no second try in that round.
+            # RefusalChecker verifies each "budget" answer.
             expected_reasons = ("budget", "repeated") if behaviour == "invalid" else ("budget",)
             if reply.get("status") == "invalid" and reply["reason"] not in expected_reasons:
                 raise CheckError(f"the valid update {update.digest} was answered {reply}")

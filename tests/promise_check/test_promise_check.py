@@ -9,7 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.promise_check.check import check_records
-from benchmarks.promise_check.events import BackupCreated, BackupRestored, read_events
+from benchmarks.promise_check.events import (
+    BackupCreated,
+    BackupRestored,
+    CommandEnded,
+    StateCollected,
+    read_events,
+)
 from benchmarks.promise_check.job import JOB_ID
 from benchmarks.promise_check.job_histories import split_history
 from fedlap.simulation import history as records
@@ -112,6 +118,30 @@ def return_to_the_first_job(history):
     history.get_records(records.JobOpened).extend(openings)
 
 
+def refuse_first_update(history, status):
+    """The first update of the run belongs to a running job, and its client has spent nothing."""
+    update = history.get_records(records.UpdateCreated)[0]
+    identity = update.client_id, update.time, update.round, update.digest
+    history.get_records(records.UploadAnswered).append(
+        records.UploadAnswered(update.time, *identity, "aggregator-1", status, 0)
+    )
+
+
+def refuse_running_job_as_ended(history):
+    refuse_first_update(history, "job_ended")
+
+
+def refuse_client_with_budget(history):
+    refuse_first_update(history, "over_budget")
+
+
+def omit_one_replay(history):
+    _, listed = load_ledger(split_history(history)[JOB_ID]).list_rounds()[0]
+    state = next(event for event in read_events(history.directory) if isinstance(event, StateCollected))
+    answers, digest = history.get_records(records.UploadAnswered), listed.contributions[0].digest
+    answers[:] = [item for item in answers if item.digest != digest or item.start_time < state.time]
+
+
 def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_directory):
     findings, statistics = check_records(History(record_directory))
     assert findings == []
@@ -132,6 +162,9 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
         (return_to_the_first_job, "returned to the earlier job"),
         (keep_update_after_the_job, "holds an update after"),
         (lose_release_records, "evidence: no key holder recorded"),
+        (refuse_running_job_as_ended, "before the job ended"),
+        (refuse_client_with_budget, "but the client can pay for it"),
+        (omit_one_replay, "1 counted updates of promises@1 have no replay"),
     ]:
         falsify_history(history := History(record_directory))
         assert any(expected_text in finding for finding in check_records(history)[0]), falsify_history
@@ -141,3 +174,9 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
         next(event for event in events if isinstance(event, event_type)).chains[0].append("0" * 64)
         findings, _ = check_records(History(record_directory), events=events)
         assert any("differs from a backup" in finding for finding in findings), event_type
+
+    refusal = CommandEnded(
+        1.0, 0.0, "subject", "url", "submit", "next", 400, None, -1, "", "also covers", JOB_ID
+    )
+    findings, _ = check_records(History(record_directory), events=[refusal, *read_events(record_directory)])
+    assert findings == [f"refusal: the continuation of {JOB_ID} was refused, but its account has budget left"]
