@@ -104,6 +104,15 @@ def test_loss_under_the_default_noise_is_the_mean_and_has_its_stated_error(losse
     assert np.std(scores) == pytest.approx(1, abs=0.2)
 
 
+@pytest.mark.parametrize("loss_count", [1, 2])
+@pytest.mark.parametrize(("loss", "max_relative_error"), [(1.0, 0.16), (2.3, 0.06), (5.0, 0.06)])
+def test_default_noise_leaves_a_small_relative_error(loss, max_relative_error, loss_count):
+    levels = sum_words(PRIVATE_JOB.masking, [(loss,) * loss_count] * 2000)
+    values = [result.value for result in decode_with_noise(PRIVATE_JOB.masking, levels, 2000, loss_count)]
+    assert np.mean(values) == pytest.approx(loss, rel=0.02)
+    assert np.std(values) < max_relative_error * loss
+
+
 def test_error_of_the_job_is_that_of_a_typical_training_loss():
     masking = PRIVATE_JOB.masking
     results = decode_with_noise(masking, sum_words(masking, [(2.5,)] * 2000), 2000, 1)
@@ -121,10 +130,21 @@ def test_noise_shows_a_diverged_majority_and_rarely_a_loss_that_nobody_sent():
     assert sum(result != MeasuredLoss() for result in decode_with_noise(masking, 0 * levels, 2000, 1)) <= 3
 
 
-def test_words_that_cancel_in_the_range_check_give_no_loss():
+def decode_with_cancelling_words():
     levels = sum_words(PRIVATE_JOB.masking, [(2.3,)] * 2000)
     levels[[0, 1]] -= 2 ** (PRIVATE_JOB.masking.ring_bits - 1)
-    assert decode_losses(PRIVATE_JOB.masking, levels, 2000, 1)[0] == MeasuredLoss()
+    return decode_losses(PRIVATE_JOB.masking, levels, 2000, 1)[0]
+
+
+def test_words_that_cancel_in_the_range_check_give_no_loss():
+    assert decode_with_cancelling_words() == MeasuredLoss()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="one client can remove a round's losses, and so prevent the self-pause"
+)
+def test_words_that_cancel_in_the_range_check_leave_the_loss_of_the_others():
+    assert decode_with_cancelling_words().value == pytest.approx(2.3, abs=0.2)
 
 
 def test_forged_digits_give_no_loss():

@@ -9,14 +9,17 @@ from msgspec.structs import replace
 
 from benchmarks.privacy import self_pause
 from fedlap.aggregation.loss_decoding import decode_losses, estimate_loss_error
+from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
+from fedlap.aggregation.noise import generate_noise
 from fedlap.aggregation.range_check import compute_max_statistics_norm
-from fedlap.aggregation.statistics import compute_statistics_deviation, encode_losses
+from fedlap.aggregation.statistics import compute_statistics_deviation, count_losses, encode_losses
 from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.feedback.losses import LossReportStore
 from fedlap.protocol.device_messages import LossReport
 from fedlap.protocol.log import Log
-from fedlap.protocol.losses import LossDetail
+from fedlap.protocol.losses import LossDetail, MeasuredLoss
 from fedlap.protocol.privacy import PrivacyPolicy
+from tests.aggregation.test_losses import sum_words
 from tests.coordinator.jobs import create_job, create_summary
 from tests.support.masking import MaskedJob
 
@@ -140,6 +143,36 @@ def test_the_default_noise_pauses_no_healthy_job(name, cohort_size):
 def test_the_default_noise_hides_no_diverged_job(name, cohort_size):
     for seed in range(6):
         assert 0 < self_pause.find_pause_round(name, cohort_size, True, seed) - self_pause.CHANGE_ROUND < 30
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_the_noise_of_a_small_private_cohort_pauses_no_healthy_job_and_hides_no_diverged_one(seed):
+    settings = {"clients_per_round": 100, "rounds": 300, "block_count": 30, "fleet_size": 1000}
+    job = MaskedJob(10**6, PrivacyPolicy(), **settings).descriptor
+
+    def find_pause(losses):
+        store, history = LossReportStore(job), []
+        for number, loss in enumerate(losses, start=1):
+            noise = generate_noise(job, b"%d" % seed, number, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM)
+            loss_count = count_losses(job, number)
+            levels = sum_words(job.masking, [(loss,) * loss_count] * 110) + noise
+            train, held_out = decode_losses(job.masking, levels, 110, loss_count)
+            summary = create_summary(
+                number,
+                assigned_count=110,
+                counted_count=110,
+                train_loss=train.value,
+                train_detail=train.detail,
+                diverged_count=train.detail.diverged_count,
+            )
+            released_losses = {} if held_out == MeasuredLoss() else {job.get_base_version(number): held_out}
+            history[-2:] = store.merge_into_summaries([*history[-2:], summary], released_losses)
+            if find_divergence(create_record(history, loss_error=estimate_loss_error(job))):
+                return number
+
+    assert find_pause([2.5] * 150) is None
+    assert 20 < find_pause([2.5] * 20 + [8.0] * 20) < 35
+    assert find_pause([math.inf] * 20) is not None
 
 
 def test_first_held_out_losses_together_stand_for_a_noisy_version_0():

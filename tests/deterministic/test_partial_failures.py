@@ -53,7 +53,7 @@ AGGREGATOR_CODES = {"aggregator_evicted", "aggregator_unreachable"}
         (faults.cut_from_clients, find_leader, set()),
         (faults.cut_from_peer, find_leader, {"replica_cut_off"}),
         (faults.cut_from_peer, find_aggregator, set()),
-        (faults.cut_outgoing, find_aggregator, {*AGGREGATOR_CODES, "aggregator_cut_off"}),
+        (faults.cut_outgoing, find_aggregator, {"aggregator_cut_off"}),
         (faults.slow_link, find_aggregator, AGGREGATOR_CODES),
     ],
     ids=lambda value: getattr(value, "__name__", ""),

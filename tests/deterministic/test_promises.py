@@ -120,6 +120,12 @@ async def send_clients_to_a_deposed_leader(cluster):
     await cluster.wait_until(lambda: cluster.checker.get_announced_version("next") >= 2, 60.0)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_clients_ignore_the_job_of_a_deposed_leader_with_the_default_lease(seed):
+    checker = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker
+    assert not checker.violations and checker.get_announced_version("next") >= 2
+
+
 def test_clients_ignore_the_job_of_a_deposed_leader_and_would_follow_it_without_the_check(monkeypatch):
     """A client meets the deposed leader before it withdraws in about five of six executions."""
     # Once its lease has ended, the deposed leader's aggregator answers no client, which would hide the check.

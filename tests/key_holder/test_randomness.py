@@ -81,7 +81,7 @@ async def test_round_that_an_old_copy_of_the_record_releases_again_has_independe
             holders.record.payload, holders.record.blobs = payload, dict(blobs)
             await holders.restart()
             noises.append(await release_noise(holders, 1))
-    assert abs(np.corrcoef(noises)[0, 1]) < 0.12
+    assert abs(np.corrcoef(noises)[0, 1]) < 0.1
 
 
 async def test_two_jobs_of_one_term_have_independent_noise():
@@ -89,7 +89,7 @@ async def test_two_jobs_of_one_term_have_independent_noise():
         first_noise = await release_noise(holders, 1)
         await holders.leader.end_jobs(api.EndRequest((holders.job.masking.envelope_key,)))
         await holders.start_job()
-        assert abs(np.corrcoef(first_noise, await release_noise(holders, 1))[0, 1]) < 0.12
+        assert abs(np.corrcoef(first_noise, await release_noise(holders, 1))[0, 1]) < 0.1
 
 
 @pytest.mark.parametrize("block_count", [1, 2])

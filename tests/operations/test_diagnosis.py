@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedlap.coordinator.dashboard.job_view import apply_cluster_problems, create_job_view
 from fedlap.operations.diagnosis import diagnose_cluster, format_report
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import (
@@ -11,7 +12,7 @@ from fedlap.protocol.operator_messages import (
     ReplicaStatus,
 )
 from fedlap.protocol.privacy import PLAIN_PRIVACY
-from tests.coordinator.test_job_view import create_job
+from tests.coordinator.test_job_view import START_UNIX_SECONDS, create_job
 
 UNREACHABLE = UnavailableError("connection refused")
 
@@ -154,6 +155,21 @@ def test_key_holders_halt_only_a_masked_job(privacy, halted_job_id):
         job=replace(create_job([6]), privacy=privacy, progress=JobProgress(1, 23)),
     )
     assert diagnose_statuses(status).halted_job_id == halted_job_id
+
+
+@pytest.mark.parametrize(
+    ("has_aggregator", "privacy", "is_halted"),
+    [(True, "", True), (True, PLAIN_PRIVACY, False), (False, PLAIN_PRIVACY, True)],
+)
+def test_a_halted_job_has_no_end_time(has_aggregator, privacy, is_halted):
+    job = replace(create_job([6] * 10), privacy=privacy, progress=JobProgress(1, 23))
+    status = replace(
+        create_status(1, "leader", [create_health(1, is_live=has_aggregator)]),
+        key_holders=(ReplicaReport("key-holder-1", "", None, "refused"),),
+        job=job,
+    )
+    view = apply_cluster_problems(create_job_view(job, START_UNIX_SECONDS + 60), diagnose_statuses(status))
+    assert (view.is_halted, view.answers["end"].unix_seconds is None) == (is_halted, is_halted)
 
 
 @pytest.mark.parametrize(
