@@ -3,9 +3,14 @@
 import errno
 import importlib.util
 import sys
+import tomllib
+from pathlib import Path
 
+import numba
 import pytest
 from numba.core.caching import IndexDataCacheFile
+from packaging.requirements import Requirement
+from packaging.version import Version
 
 from fedlap.codec.kernels import compile_kernel
 
@@ -59,3 +64,13 @@ def test_cached_kernel_is_loaded_without_the_compiler(run_kernel, monkeypatch):
     run_kernel()
     monkeypatch.setattr("numba.core.cpu.CPUContext.load_additional_registries", None)
     assert run_kernel() == 1
+
+
+def test_requirement_excludes_untested_minor_releases_of_numba():
+    """Its private interfaces may change with any of them."""
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    (specifier,) = (
+        item.specifier for item in map(Requirement, project["dependencies"]) if item.name == "numba"
+    )
+    major, minor, *_ = Version(numba.__version__).release
+    assert numba.__version__ in specifier and f"{major}.{minor + 1}.0" not in specifier
