@@ -17,7 +17,7 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
-from fedlap.runtime.logs import configure_logging
+from fedlap.runtime.logs import configure_logging, flush_logs
 from fedlap.security.authority import NodeCredentials
 from fedlap.security.certificates import get_expiry_unix_seconds
 from fedlap.security.files import load_node_credentials
@@ -90,7 +90,10 @@ def run_until_signalled(coroutine: Coroutine[Any, Any, object]) -> None:
     configure_logging()
     raise_open_file_limit()
     gc.freeze()  # Full collections, which stop the event loop, then skip the imported modules.
-    uvloop.run(run_main_task())
+    try:
+        uvloop.run(run_main_task())
+    finally:
+        flush_logs()  # The caller's error message is then the last line.
 
 
 def raise_open_file_limit() -> None:
