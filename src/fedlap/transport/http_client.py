@@ -14,6 +14,7 @@ from fedlap.protocol import errors
 from fedlap.protocol.encoding import MessageT, decode_message, encode_message
 from fedlap.protocol.errors import ErrorReply, FedlapError, InvalidInputError, UnavailableError
 from fedlap.storage.blobs import BlobStore, BlobWriter
+from fedlap.transport.resolver import SHARED_RESOLVER
 from fedlap.transport.streams import copy_to_blob, read_limited
 
 # Below the servers' idle timeout, so that a pooled connection is not reused while it is being closed.
@@ -96,6 +97,8 @@ class HttpClient:
             connector = aiohttp.TCPConnector(
                 ssl=self._ssl_context,
                 limit=0,
+                resolver=SHARED_RESOLVER,
+                use_dns_cache=False,
                 keepalive_timeout=_KEEPALIVE_SECONDS,
                 local_addr=(self._local_address, 0) if self._local_address else None,
                 socket_factory=self._socket_factory,
@@ -146,6 +149,7 @@ class HttpClient:
         reply_type: None = None,
         *,
         timeout_seconds: float,
+        connect_timeout_seconds: float | None = None,
     ) -> None: ...
 
     @overload
@@ -157,6 +161,7 @@ class HttpClient:
         reply_type: type[MessageT] = ...,
         *,
         timeout_seconds: float,
+        connect_timeout_seconds: float | None = None,
     ) -> MessageT: ...
 
     async def request_json(
@@ -167,11 +172,14 @@ class HttpClient:
         reply_type: type[MessageT] | None = None,
         *,
         timeout_seconds: float,
+        connect_timeout_seconds: float | None = None,
     ) -> MessageT | None:
         """Send `message` as JSON and decode the reply, all within `timeout_seconds`."""
         options = {} if message is None else {"data": encode_message(message), "headers": JSON_HEADERS}
         # aiohttp treats a total of 0 as unlimited, and by default rounds long timeouts up to a second.
-        timeout = aiohttp.ClientTimeout(total=max(timeout_seconds, 1e-3), ceil_threshold=float("inf"))
+        timeout = aiohttp.ClientTimeout(
+            total=max(timeout_seconds, 1e-3), connect=connect_timeout_seconds, ceil_threshold=float("inf")
+        )
         async with self.request(method, url, timeout=timeout, auto_decompress=True, **options) as response:
             body = await read_limited(response.content, _MAX_REPLY_SIZE_BYTES)
         return None if reply_type is None else decode_message(body, reply_type)

@@ -13,6 +13,7 @@ import msgspec
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError, UnavailableError
 from fedlap.runtime.config import NodeConfig
+from fedlap.transport.resolver import SHARED_RESOLVER
 
 LEASE_SECONDS = 3
 RENEWAL_SECONDS = 1.0
@@ -109,7 +110,10 @@ class EtcdElection:
         self, path: str, request: dict[str, Any], timeout_seconds: float = CALL_TIMEOUT_SECONDS
     ) -> _Reply:
         if self._session is None:
-            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._ssl_context))
+            connector = aiohttp.TCPConnector(
+                ssl=self._ssl_context, resolver=SHARED_RESOLVER, use_dns_cache=False
+            )
+            self._session = aiohttp.ClientSession(connector=connector)
         url = f"{self._endpoints[0]}/v3/{path}"
         try:
             async with (
