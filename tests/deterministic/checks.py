@@ -75,8 +75,10 @@ class Checker:
             jobs = decode_state(self._cluster.replicas[host].get_payload()).jobs
             for job_id, job in jobs.items():
                 self._draw_secrets[job_id] = self._draw_secrets.get(job_id, {}) | job.draw_secrets
-        if step != "commit.locally_durable" or not host.name.startswith("coordinator"):
-            return
+        if step == "commit.locally_durable" and host.name.startswith("coordinator"):
+            self._copy_blobs(host)
+
+    def _copy_blobs(self, host):
         blob_directory = self._cluster.get_data_directory(host) / "blobs"
         digests = list(self._list_recorded_blobs(host) - self._blobs.keys())
         for digest in digests:
@@ -124,6 +126,9 @@ class Checker:
             return
         self.announcements[job_id, version] = digest, asyncio.get_running_loop().time()
         hosts = self._cluster.list_hosts("coordinator")
+        # A leader that resigns during a write reaches no step, but its successor can commit that record.
+        for host in hosts if digest not in self._manifests else ():
+            self._copy_blobs(host)
         holders = [
             host for host in hosts if host in self.damaged_hosts or digest in self._list_recorded_blobs(host)
         ]

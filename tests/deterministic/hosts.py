@@ -40,6 +40,7 @@ class Host:
         self.uplink, self.downlink = Link(), Link()
         self.is_fsync_hung = self.is_disk_full = False
         self.fsync_count = 0
+        self.fsync_seconds = 0.0
         self.process = None
         self.generator = generator
         self._run_program = run_program
@@ -96,6 +97,7 @@ class _Work(concurrent.futures.Future):
         self._process = process
         self._queue = queue
         self._has_run = self._has_synced = False
+        self._sync_seconds = 0.0
         self._outcome = None
 
     def result(self, timeout=None):
@@ -119,7 +121,8 @@ class _Work(concurrent.futures.Future):
             self.cancel()
         self._run_function()
         max_seconds = 5e-3 if self._has_synced else 1e-3
-        self._process.call_later(self._process.host.generator.uniform(1e-5, max_seconds), self._finish)
+        seconds = self._sync_seconds + self._process.host.generator.uniform(1e-5, max_seconds)
+        self._process.call_later(seconds, self._finish)
 
     def _run_function(self):
         if self._has_run:
@@ -132,6 +135,9 @@ class _Work(concurrent.futures.Future):
             except Exception as error:
                 self._outcome = self.set_exception, error
             self._has_synced = self._process.host.fsync_count > fsync_count
+            self._sync_seconds = (
+                self._process.host.fsync_count - fsync_count
+            ) * self._process.host.fsync_seconds
 
     def _finish(self):
         if self._has_synced and self._process.host.is_fsync_hung and self._process.is_alive:

@@ -1,4 +1,7 @@
+import asyncio
 import random
+
+import pytest
 
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.log import SEGMENT_LENGTH, Log, LogLoader, LogSet
@@ -38,6 +41,23 @@ async def test_loader_reads_only_the_segments_that_are_new():
         loaded_logs.append(await loader.load_log(log.reference, str))
         assert list(loaded_logs[-1]) == list(log)
     assert len(read_digests) == 1 and len(encode_message(log.reference)) < 1000
+
+
+async def test_cancelled_load_resumes_from_the_segments_that_it_has_read():
+    log, read_digests = Log(map(str, range(11 * SEGMENT_LENGTH))), []
+    blobs = {compute_digest(data): data for data in log.encode_new_segments(lambda digest: False)}
+
+    async def read_blob(digest):
+        read_digests.append(digest)
+        if len(read_digests) % 4 == 0:
+            raise asyncio.CancelledError
+        return blobs[digest]
+
+    loader = LogLoader(read_blob)
+    for _ in range(3):
+        with pytest.raises(asyncio.CancelledError):
+            await loader.load_log(log.reference, str)
+    assert list(await loader.load_log(log.reference, str)) == list(log)
 
 
 def test_set_follows_a_log_that_grows_or_is_replaced():

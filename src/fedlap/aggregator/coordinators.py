@@ -31,14 +31,15 @@ logger = logging.getLogger(__name__)
 class CoordinatorClient:
     def __init__(self, node: NodeContext) -> None:
         self._http = node.http
-        self._peers = list(node.config.coordinators)
+        self._urls = {peer.node_id: peer.url for peer in node.config.coordinators}
+        """In the order in which they are asked."""
         self._offered_blobs: dict[str, bytes] = {}
         self._registration_errors: dict[str, str] = {}
         self._fetch_failure: tuple[str, float] | None = None
 
     def find_problem(self) -> str | None:
         """Return why this node's requests fail at every coordinator, if they do."""
-        if len(self._registration_errors) == len(self._peers):
+        if len(self._registration_errors) == len(self._urls):
             return f"it cannot register with any coordinator ({min(self._registration_errors.values())})"
         message, failed_at = self._fetch_failure or (None, 0.0)
         return message if time.monotonic() < failed_at + _FETCH_FAILURE_SECONDS else None
@@ -49,10 +50,17 @@ class CoordinatorClient:
 
     def prefer_coordinator(self, node_id: str) -> None:
         """Ask `node_id` first from now on."""
-        self._peers.sort(key=lambda peer: peer.node_id != node_id)
+        self._urls = dict(sorted(self._urls.items(), key=lambda item: item[0] != node_id))
+
+    def update_address(self, node_id: str, url: str) -> None:
+        if (known_url := self._urls.get(node_id, url)) != url:
+            logger.warning(
+                "%s has moved from %s to %s; deploy this node's new directory", node_id, known_url, url
+            )
+            self._urls[node_id] = url
 
     async def register_continuously(self, address: AggregatorAddress) -> None:
-        await asyncio.gather(*(self._register_with(peer.url, address) for peer in self._peers))
+        await asyncio.gather(*(self._register_with(node_id, address) for node_id in self._urls))
 
     async def read_blob(self, digest: str) -> bytes:
         """Return a small blob without using the disk."""
@@ -76,30 +84,33 @@ class CoordinatorClient:
     ) -> ResultT:
         for stall_seconds in _STALL_TIMEOUTS_SECONDS:
             timeout = aiohttp.ClientTimeout(connect=stall_seconds, sock_read=stall_seconds)
-            for peer in self._peers.copy():
+            for node_id in list(self._urls):
                 try:
-                    result = await fetch(peer.url + NODE_BLOB_PATH.format(digest=digest), timeout)
+                    result = await fetch(self._urls[node_id] + NODE_BLOB_PATH.format(digest=digest), timeout)
                 except FedlapError as error:
-                    logger.info("blob fetch failed", extra={"peer": peer.node_id, "error": str(error)})
+                    logger.info("blob fetch failed", extra={"peer": node_id, "error": str(error)})
                 else:
-                    self.prefer_coordinator(peer.node_id)
+                    self.prefer_coordinator(node_id)
                     self._fetch_failure = None
                     return result
         message = f"no coordinator delivered blob {digest}"
         self._fetch_failure = message, time.monotonic()
         raise UnavailableError(message)
 
-    async def _register_with(self, url: str, address: AggregatorAddress) -> None:
+    async def _register_with(self, node_id: str, address: AggregatorAddress) -> None:
         # Short delays at first, because the nodes of a cluster often start together.
         backoff = Backoff(max_seconds=_REGISTRATION_INTERVAL_SECONDS)
         while True:
             try:
                 await self._http.request_json(
-                    "POST", url + REGISTER_PATH, address, timeout_seconds=_REGISTRATION_TIMEOUT_SECONDS
+                    "POST",
+                    self._urls[node_id] + REGISTER_PATH,
+                    address,
+                    timeout_seconds=_REGISTRATION_TIMEOUT_SECONDS,
                 )
             except FedlapError as error:
-                self._registration_errors[url] = str(error)
+                self._registration_errors[node_id] = str(error)
                 await backoff.sleep()
             else:
-                self._registration_errors.pop(url, None)
+                self._registration_errors.pop(node_id, None)
                 await asyncio.sleep(_REGISTRATION_INTERVAL_SECONDS)

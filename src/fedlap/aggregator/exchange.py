@@ -11,7 +11,13 @@ from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.disk_probe import DiskProbe
 from fedlap.aggregator.state import AggregatorState
 from fedlap.protocol.errors import FencedError, UnavailableError
-from fedlap.protocol.node_messages import EXCHANGE_PATH, ExchangeReply, ExchangeRequest
+from fedlap.protocol.node_messages import (
+    ADDRESS_NOTICE_PATH,
+    EXCHANGE_PATH,
+    AddressNotice,
+    ExchangeReply,
+    ExchangeRequest,
+)
 from fedlap.transport.server import create_response, get_identity, read_message
 
 _MAX_REQUEST_SIZE_BYTES = 64 * 2**20
@@ -34,11 +40,19 @@ class ExchangeService:
         self._highest = (0, 0)
         self._lock = asyncio.Lock()
         self._lineage_changed = asyncio.Event()
-        self.routes = [web.post(EXCHANGE_PATH, self._handle_exchange)]
+        self.routes = [
+            web.post(EXCHANGE_PATH, self._handle_exchange),
+            web.post(ADDRESS_NOTICE_PATH, self._handle_address_notice),
+        ]
 
     async def wait_for_other_lineage(self) -> None:
         """Return when a leader of another lineage calls. Nothing that this aggregator knows applies to it."""
         await self._lineage_changed.wait()
+
+    async def _handle_address_notice(self, request: web.Request) -> web.Response:
+        notice = await read_message(request, AddressNotice)
+        self._coordinators.update_address(get_identity(request).subject, notice.url)
+        return create_response()
 
     async def _handle_exchange(self, request: web.Request) -> web.Response:
         message = await read_message(request, ExchangeRequest, _MAX_REQUEST_SIZE_BYTES)

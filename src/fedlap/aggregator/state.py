@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 import secrets
 import time
 from collections.abc import Mapping
@@ -30,6 +31,13 @@ VIEW_WAIT_SECONDS = 2.0
 _ENDED_JOB_SECONDS = 3600.0
 # Each concurrent request of a node that has just started costs the leader a TLS handshake.
 _MANIFEST_BATCH_SIZE = 4
+
+logger = logging.getLogger(__name__)
+
+
+def _log_load_failure(task: asyncio.Task[None]) -> None:
+    if not task.cancelled() and (error := task.exception()) is not None:
+        logger.warning("loading the leader's view failed: %s", error)
 
 
 class AggregatorState:
@@ -60,6 +68,7 @@ class AggregatorState:
         self._round_tasks: dict[int, asyncio.Task[None]] = {}
         self._ended_tasks: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
         self._loading_catalog: JobCatalog | None = None
+        self._view_task: asyncio.Task[None] | None = None
 
     def get_round(self, job_id: str, round_number: int) -> OpenRound | None:
         open_round = self.rounds.get(round_number)
@@ -92,7 +101,22 @@ class AggregatorState:
         )
 
     async def apply_view(self, view: ClusterView) -> None:
-        """Fetch what `view` names, then adopt it in one step. Calls must not overlap."""
+        """Adopt `view`, even if the caller is cancelled meanwhile. Calls must not overlap.
+
+        The leader abandons an exchange after a timeout, and a first load can take many times as long.
+        """
+        if self._view_task is not None and not self._view_task.done():
+            await asyncio.wait([self._view_task])
+        self._view_task = asyncio.create_task(self._load_view(view))
+        try:
+            await asyncio.shield(self._view_task)
+        except asyncio.CancelledError:
+            logger.info("the leader's request has ended, and the load of its view continues")
+            self._view_task.add_done_callback(_log_load_failure)
+            raise
+
+    async def _load_view(self, view: ClusterView) -> None:
+        """Fetch what `view` names, then adopt it in one step."""
         self.revocations.follow_log(
             await self._logs.load_log(view.revocations, str), view.revocations_signature
         )
@@ -115,6 +139,8 @@ class AggregatorState:
         (await self._ended_tasks.get()).result()
 
     def close(self) -> None:
+        if self._view_task is not None:
+            self._view_task.cancel()
         self._update_rounds(None, ())
 
     def _renew_incarnation(self) -> None:
@@ -124,7 +150,7 @@ class AggregatorState:
         self.changed.notify()
 
     async def _load_catalog(self, job: JobView) -> JobCatalog:
-        # A cancelled request leaves its progress in _loading_catalog.
+        # A failed load leaves its progress in _loading_catalog.
         catalog = self._loading_catalog
         if catalog is None or catalog.chain.descriptor_digest != job.descriptor_digest:
             catalog = JobCatalog(await self._coordinators.read_blob(job.descriptor_digest))

@@ -108,7 +108,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     write_cluster(directory, topology, authority.increment_generation(node_id))
     steps = [f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`."]
     if role == "coordinator" and new_peer != old_peer:
-        # The replacement can become the leader at once, and aggregators register only at known addresses.
+        # The replacement can lead at once, and aggregators would need seconds to learn its address.
         steps = [
             "Copy the aggregators' directories, which name the new address, and restart them one at a time.",
             *steps,

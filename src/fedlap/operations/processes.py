@@ -113,6 +113,15 @@ class NodeProcesses:
                 await asyncio.sleep(_POLL_SECONDS)
 
 
+async def _wait_without_timeout(nodes: NodeProcesses, report: Callable[[str], None]) -> None:
+    """Stopping slow nodes would not help: their next start repeats the same work."""
+    while True:
+        try:
+            return await nodes.wait_until_ready()
+        except UnavailableError as error:
+            report(f"Not ready yet, and still waiting; see `fedlap cluster status`: {error}")
+
+
 async def run_local_cluster(directory: Path, report: Callable[[str], None]) -> None:
     """Run all nodes until cancelled, and restart any that exits once the cluster has been ready."""
     peers = [peer for topology in list_topologies(directory) for peer in topology.peers]
@@ -127,7 +136,7 @@ async def run_local_cluster(directory: Path, report: Callable[[str], None]) -> N
         for peer in peers:
             nodes.start_node(peer.node_id)
             report(f"{peer.node_id}  {peer.url}  log: {nodes.get_log_path(peer.node_id)}")
-        await nodes.wait_until_ready()
+        await _wait_without_timeout(nodes, report)
         report("The cluster is ready. Stop it with Ctrl-C.")
         while True:
             await asyncio.sleep(1.0)

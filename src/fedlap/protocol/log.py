@@ -157,6 +157,8 @@ class LogLoader:
     def __init__(self, read_blob: Callable[[str], Awaitable[bytes]]) -> None:
         self._read_blob = read_blob
         self._segments: weakref.WeakValueDictionary[str, Segment[Any]] = weakref.WeakValueDictionary()
+        self._unlinked: dict[str, IndexBlob[tuple[Any, ...]]] = {}
+        """Segments whose predecessors are unread. A load that failed or was cancelled resumes from them."""
 
     async def load_log(self, reference: LogReference[EntryT], entry_type: type[EntryT]) -> Log[EntryT]:
         return Log(reference.tail, await self.load_segments(reference.head, entry_type))
@@ -165,11 +167,14 @@ class LogLoader:
         unlinked: list[tuple[str, tuple[Any, ...]]] = []
         digest, segment = head_digest, None
         while digest is not None and (segment := self._segments.get(digest)) is None:
-            index = decode_message(await self._read_blob(digest), IndexBlob[tuple[entry_type, ...]])
+            if (index := self._unlinked.get(digest)) is None:
+                data = await self._read_blob(digest)
+                index = self._unlinked[digest] = decode_message(data, IndexBlob[tuple[entry_type, ...]])
             unlinked.append((digest, index.blobs or index.content))
             digest = index.indexes[0] if index.indexes else None
         for digest, entries in reversed(unlinked):
             segment = self._segments[digest] = Segment(digest, segment, entries)
+            self._unlinked.pop(digest, None)
         return segment
 
 

@@ -11,6 +11,7 @@ from fedlap.protocol.log import LogReference
 REGISTER_PATH = "/node/v1/aggregators"  # POST AggregatorAddress, once a second; GET -> Registrations
 NODE_BLOB_PATH = "/node/v1/blobs/{digest}"  # GET, with Range
 
+ADDRESS_NOTICE_PATH = "/node/v1/address-notice"  # POST AddressNotice -> empty
 EXCHANGE_PATH = "/node/v1/exchange"  # Served by aggregators: POST ExchangeRequest -> ExchangeReply
 
 
@@ -84,6 +85,12 @@ class AggregatorStatus(Message, frozen=True):
     """The failure of a probe of its disk."""
     coordinator_problem: str | None = None
     """Why its own requests get through to no coordinator."""
+
+
+class AddressNotice(Message, frozen=True):
+    """The sender's address, which replaces the one in the aggregator's settings until it restarts."""
+
+    url: str
 
 
 class ExchangeRequest(Message, frozen=True, kw_only=True):

@@ -40,3 +40,5 @@ class HandoverRequest(Message, frozen=True):
     """`leader_id` is to resign if it still leads. Any other replica passes the request on to it."""
 
     leader_id: Identifier
+    successor_id: Identifier | None = None
+    """The replica with better links, which campaigns first."""

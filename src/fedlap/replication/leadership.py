@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -32,6 +32,9 @@ MAX_SILENT_HEARTBEATS = 15
 MIN_DISK_STALL_SECONDS = 2.0
 """A leader resigns if its disk stalls for this long, and for DISK_STALL_TIMEOUTS of its `timeout_seconds`."""
 DISK_STALL_TIMEOUTS = 4
+MIN_DISK_STALL_RATIO = 4
+"""The stall must be this multiple of the followers' latency. A probe takes one fsync, and a record two."""
+MAX_EXTENDED_TIMEOUT_SECONDS = 64.0
 MAX_UNREACHABLE_HEARTBEATS = 5
 """Intervals for which too few followers may be able to download from the leader."""
 MAX_SKEWED_HEARTBEATS = 15
@@ -74,7 +77,10 @@ class Leadership:
         """The takeover is committed and the epoch has not ended."""
         self.timeout_seconds = 0.0
         """Silence that followers should tolerate. A needless failover repeats a seal, which can be long."""
+        self.resignation_counts: Mapping[str, int] = {}
+        """This node's recent resignations, by code."""
         self.resignation: Resignation | None = None
+        self.successor_id: str | None = None
         self.followers = FollowerWatch()
         self._replica = replica
         self._broadcaster = broadcaster
@@ -164,11 +170,22 @@ class Leadership:
     async def wait_until_lost(self) -> None:
         await self._lost.wait()
 
-    async def resign(self, cause: Resignation | None = None) -> None:
-        """End the epoch. With a `cause`, this node reports it and lets the others campaign first."""
+    async def resign(self, cause: Resignation | None = None, successor_id: str | None = None) -> None:
+        """End the epoch. With a `cause`, this node reports it and lets the others campaign first.
+
+        `successor_id` campaigns before all others.
+        """
         if not self._lost.is_set():
-            self.resignation = cause
+            self.resignation, self.successor_id = cause, successor_id
         self._end_epoch("resigned" if cause is None else f"resigned because {cause.message}")
+
+    def extend_timeout(self, code: str, timeout_seconds: float) -> float:
+        """Double `timeout_seconds` for each recent resignation with `code`.
+
+        A leader's own work may be what slows its disk or link. Every successor would then resign too.
+        """
+        factor: int = 2 ** self.resignation_counts.get(code, 0)
+        return timeout_seconds * max(min(factor, MAX_EXTENDED_TIMEOUT_SECONDS / timeout_seconds), 1)
 
     async def report_disk_failure(self, error: OSError) -> None:
         await self.resign(Resignation("disk_failed", f"its disk failed: {error}"))
@@ -294,6 +311,12 @@ class Leadership:
         while True:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             stall_limit_seconds = max(MIN_DISK_STALL_SECONDS, DISK_STALL_TIMEOUTS * self.timeout_seconds)
+            stall_seconds = self._replica.disk_stall_seconds
+            is_stalled = stall_seconds > self.extend_timeout("disk_stalled", stall_limit_seconds)
+            if is_stalled and self._have_followers_faster_disks(stall_seconds):
+                await self.resign(
+                    Resignation("disk_stalled", f"a write to its disk hung for {stall_seconds:.1f} s")
+                )
             working_replies = {
                 peer_id: reply
                 for peer_id, reply in self._heartbeat_replies.items()
@@ -309,16 +332,20 @@ class Leadership:
             is_skewed = self.followers.is_clock_outvoted(working_replies, self._required_peer_count + 1)
             skewed_count = skewed_count + 1 if is_skewed else 0
             unreachable_count = unreachable_count + 1 if is_unreachable else 0
-            if (stall_seconds := self._replica.disk_stall_seconds) > stall_limit_seconds:
-                await self.resign(
-                    Resignation("disk_stalled", f"a write to its disk hung for {stall_seconds:.1f} s")
-                )
-            elif unreachable_count > MAX_UNREACHABLE_HEARTBEATS:
+            if unreachable_count > MAX_UNREACHABLE_HEARTBEATS:
                 await self.resign(
                     Resignation("unreachable_from_followers", "the followers could not download from it")
                 )
             elif skewed_count > MAX_SKEWED_HEARTBEATS:
                 await self.resign(Resignation("clock_skewed", "its clock was far from those of a majority"))
+
+    def _have_followers_faster_disks(self, stall_seconds: float) -> bool:
+        faster_count = sum(
+            MIN_DISK_STALL_RATIO * max(reply.disk_stall_seconds, reply.disk_latency_seconds) < stall_seconds
+            for peer_id, reply in self._heartbeat_replies.items()
+            if peer_id not in self.list_unresponsive_peers()
+        )
+        return faster_count > self._required_peer_count
 
     async def _watch_majority(self) -> None:
         while len(self._silent_counts) - len(self.list_unresponsive_peers()) >= self._required_peer_count:

@@ -103,6 +103,8 @@ class Resign(Message, frozen=True, tag="resign"):
     """The leader of `epoch` has stopped, so an election need not wait for a timeout."""
 
     epoch: Count
+    successor_id: str | None = None
+    """This replica campaigns at once, and the others after a delay."""
 
 
 class VerifyBlob(Message, frozen=True, tag="verify_blob"):
@@ -144,6 +146,8 @@ class ReplicaState(Message, frozen=True):
     """One of the Query's `blobs` is not live in the replica's record."""
     unix_seconds: int | None = None
     """The replica's clock. Only the choice of a leader depends on it."""
+    disk_latency_seconds: Seconds = 0.0
+    """The highest `disk_stall_seconds` during the latest probes."""
 
 
 class EtcdGeneration(Message, frozen=True):

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -57,6 +58,7 @@ class Participant:
         self._leadership: Leadership | None = None
         self._broadcaster: Broadcaster | None = None
         self._resignation: tuple[Resignation, float] | None = None
+        self._resignation_counts: Counter[str] = Counter()
 
     async def run(self) -> None:
         await self.replica.load_state()
@@ -75,9 +77,9 @@ class Participant:
         if self._leadership is not None:
             await self._leadership.report_disk_failure(error)
 
-    async def resign(self, cause: Resignation) -> None:
+    async def resign(self, cause: Resignation, successor_id: str | None = None) -> None:
         if self._leadership is not None:
-            await self._leadership.resign(cause)
+            await self._leadership.resign(cause, successor_id)
 
     def get_leader_id(self) -> str | None:
         if self._leadership is not None and self._leadership.is_active:
@@ -205,7 +207,7 @@ class Participant:
     async def _repeat_campaigns(self) -> None:
         while self.replica.is_recovered:
             await self.replica.changes.wait_until(lambda: self.replica.leader_epoch is None)
-            if self._membership.peer_ids and self._get_recent_resignation() is not None:
+            if self._should_defer_campaign():
                 await asyncio.sleep(CAMPAIGN_DELAY_SECONDS)
             while self.replica.disk_stall_seconds > DISK_PROBE_SECONDS:
                 await asyncio.sleep(TICK_SECONDS)
@@ -215,6 +217,11 @@ class Participant:
             await asyncio.sleep(
                 CAMPAIGN_DELAY_SECONDS if has_led and self._membership.peer_ids else TICK_SECONDS
             )
+
+    def _should_defer_campaign(self) -> bool:
+        if self.replica.successor_id is not None:
+            return self.replica.successor_id != self._membership.own_id
+        return bool(self._membership.peer_ids) and self._get_recent_resignation() is not None
 
     async def _run_campaign(self, broadcaster: Broadcaster) -> bool:
         """Start an epoch if a majority has no leader and the lease is free. Return whether one started."""
@@ -271,22 +278,28 @@ class Participant:
             except UnavailableError as error:
                 logger.warning("campaigning for epoch %d without a lease: %s", epoch, error)
         # Candidates that start together waste an epoch, so they start in the order of the membership.
-        await asyncio.sleep(self._membership.own_index * TICK_SECONDS)
+        if self.replica.successor_id != self._membership.own_id:
+            await asyncio.sleep(self._membership.own_index * TICK_SECONDS)
         return True
 
     async def _lead_epoch(self, broadcaster: Broadcaster, epoch: int) -> None:
         self.epoch_count += 1
         self._leadership = Leadership(self.replica, broadcaster, epoch, self._observe_commit)
+        if self._get_recent_resignation() is None:
+            self._resignation_counts.clear()
+        self._leadership.resignation_counts = self._resignation_counts
         renewals = [] if self._election is None else [self._election.renew_lease(epoch)]
         try:
             await run_until_first_exit(self._leadership.run(), *renewals)
         finally:
             if self._leadership.resignation is not None:
                 self._resignation = self._leadership.resignation, asyncio.get_running_loop().time()
+                self._resignation_counts[self._leadership.resignation.code] += 1
             self.replica.clear_leader_epoch(epoch)
+            request = Resign(epoch, self._leadership.successor_id)
             await asyncio.gather(
                 *(
-                    try_request(self.replica.network, peer_id, Resign(epoch), SHORT_TIMEOUT_SECONDS)
+                    try_request(self.replica.network, peer_id, request, SHORT_TIMEOUT_SECONDS)
                     for peer_id in self._membership.peer_ids
                 )
             )

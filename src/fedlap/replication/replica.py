@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager
 
@@ -28,6 +29,7 @@ from fedlap.replication.storage.fetcher import BlobFetcher
 from fedlap.runtime.signals import ChangeSignal
 
 PREFETCH_RETENTION_SECONDS = 120.0
+_RECENT_STALL_COUNT = 8
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +49,9 @@ class Replica:
         """The latest record that this process has stored and knows to be committed."""
         self._inherited_commit = EMPTY_RECORD
         self.disk_stall_seconds = 0.0
+        """For this long a probe has waited, and no exclusive disk operation has ended."""
+        self._recent_stalls: deque[float] = deque([0.0], _RECENT_STALL_COUNT)
+        """For each of the latest probes, the highest `disk_stall_seconds`."""
         self.write_error: str | None = None
         """Of a promise or a record, until a later record is stored."""
         self.probe_error: str | None = None
@@ -59,6 +64,8 @@ class Replica:
         self.change_observers: list[Callable[[GraphChange], None]] = []
         self.commit_savers: list[Callable[[], Coroutine[None, None, None]]] = []
         self.leader_epoch: int | None = None
+        self.successor_id: str | None = None
+        """The replica that the latest leader named when it resigned."""
         self.unreachable_epoch: int | None = None
         """The epoch whose leader did not answer this replica's latest request."""
         self.heartbeat_count = 0
@@ -122,7 +129,9 @@ class Replica:
                     self.observe_commit(lineage_id, (epoch, committed_index))
                     self._observe_leader(epoch)
                     self.leader_timeout_seconds = timeout_seconds
-                case Resign(epoch):
+                case Resign(epoch, successor_id):
+                    if epoch == self.leader_epoch:
+                        self.successor_id = successor_id
                     self.clear_leader_epoch(epoch)
                 case VerifyBlob(digest):
                     await asyncio.shield(self.verify_blob(digest))
@@ -144,6 +153,7 @@ class Replica:
             self.salvaged_record if includes_record else EMPTY_RECORD,
             any(digest not in self.live_blobs for digest in queried_blobs),
             int(time.time()),
+            max(self._recent_stalls),
         )
 
     def _require_lineage(self, lineage_id: str) -> None:
@@ -165,6 +175,7 @@ class Replica:
 
     async def probe_disk(self) -> None:
         """Wait until all earlier disk operations, and one more write, have ended."""
+        self._recent_stalls.append(0.0)
         try:
             await self.run_exclusively(self._disk.write_probe)
         except OSError as error:
@@ -184,7 +195,7 @@ class Replica:
         if epoch >= max(self.promised_epoch, self.leader_epoch or 0):
             if epoch != self.leader_epoch:
                 self.fetcher.failed_peer_ids.clear()
-            self.leader_epoch = epoch
+            self.leader_epoch, self.successor_id = epoch, None
             self.heartbeat_count += 1
 
     def clear_leader_epoch(self, epoch: int) -> None:
@@ -197,7 +208,11 @@ class Replica:
 
         async def run_locked() -> None:
             async with self._lock:
-                await operation()
+                try:
+                    await operation()
+                finally:
+                    self._recent_stalls[-1] = max(self._recent_stalls[-1], self.disk_stall_seconds)
+                    self.disk_stall_seconds = 0.0
 
         await asyncio.shield(run_locked())
 

@@ -155,7 +155,7 @@ class ReplicationService:
         message = await read_message(request, HandoverRequest)
         if message.leader_id == self._node.config.node_id:
             cause = "a link to it was down or slow, unlike that to another replica"
-            await self._participant.resign(Resignation("handover_requested", cause))
+            await self._participant.resign(Resignation("handover_requested", cause), message.successor_id)
         elif message.leader_id == self._participant.get_leader_id() and (url := self.get_leader_url()):
             await self._node.http.request_json(
                 "POST", url + HANDOVER_PATH, message, timeout_seconds=_HANDOVER_TIMEOUT_SECONDS

@@ -17,6 +17,7 @@ from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatu
 from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
 from fedlap.runtime.leader_finder import LeaderFinder
+from fedlap.runtime.retry import AdaptiveTimeout
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.transport.config import AccessProfile
 from fedlap.transport.http_client import HttpClient, create_client_context
@@ -41,12 +42,15 @@ class KeyHolderClient:
     """Calls retry through a failover, and then raise UnavailableError.
 
     A slow leader is not a failed one. A request moves on as soon as another key holder leads, and otherwise
-    gets twice `timeout_seconds`, which doubles with each retry.
+    gets twice `timeout_seconds`, which doubles with each retry. A round's next call continues from there.
     """
 
     def __init__(self, profile: AccessProfile | None, sample_key: str | None = None) -> None:
         self._http: HttpClient | None = None
         self._start_times: list[float] = []
+        self._round_timeouts = {
+            path: AdaptiveTimeout() for path in (api.CHECK_PATH, api.RELEASE_PATH, api.MASK_SUM_PATH)
+        }
         urls = profile.coordinator_urls if profile else ()
         self.urls = {f"key-holder-{number}": url for number, url in enumerate(urls, start=1)}
         self.grant_refusal: str | None = None
@@ -104,12 +108,16 @@ class KeyHolderClient:
         leaders = [(item.promised_epoch, item.leader_id) for item in replicas if item and item.leader_id]
         return max(leaders)[1] if leaders else None
 
-    async def request_handover(self, leader_id: str, follower_id: str, timeout_seconds: float) -> None:
-        """Ask `leader_id` to resign, through a follower because the direct link may be what has failed."""
-        logger.warning("%s is asked to hand over, because links to it fail", leader_id)
-        url, request = self.urls[follower_id] + HANDOVER_PATH, HandoverRequest(leader_id)
-        with contextlib.suppress(FedlapError):
-            await self.get_http_client().request_json("POST", url, request, timeout_seconds=timeout_seconds)
+    async def request_handover(self, leader_id: str, successor_id: str, timeout_seconds: float) -> None:
+        """Ask `leader_id` to resign, through every key holder because any link to it may have failed."""
+        logger.warning("%s is asked to hand over to %s, because links to it fail", leader_id, successor_id)
+        http, request = self.get_http_client(), HandoverRequest(leader_id, successor_id)
+
+        async def send_request(url: str) -> None:
+            with contextlib.suppress(FedlapError):
+                await http.request_json("POST", url + HANDOVER_PATH, request, timeout_seconds=timeout_seconds)
+
+        await asyncio.gather(*map(send_request, self.urls.values()))
 
     async def get_policy(self, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS) -> api.PolicyReply:
         return await self._call(api.POLICY_PATH, None, api.PolicyReply, timeout_seconds)
@@ -169,18 +177,25 @@ class KeyHolderClient:
     ) -> bytes:
         http, body = self.get_http_client(), encode_message(message)
         poll_seconds = min(timeout_seconds, _MAX_LEADER_POLL_SECONDS)
+        timeout = self._round_timeouts.get(path) or AdaptiveTimeout()
+        limit_seconds = timeout.get_seconds(2 * timeout_seconds)
 
         async def send_request(url: str) -> bytes:
-            nonlocal timeout_seconds
+            nonlocal limit_seconds
+            sent_time = time.monotonic()
             try:
                 async with (
-                    asyncio.timeout(2 * timeout_seconds),
+                    asyncio.timeout(limit_seconds),
                     http.request("POST", url + path, data=body) as reply,
                 ):
-                    return await reply.read()
+                    data = await reply.read()
             except TimeoutError:
-                timeout_seconds *= 2
-                raise UnavailableError(f"{url} did not answer within {timeout_seconds:g} s") from None
+                timeout.record_duration(limit_seconds)
+                message = f"{url} did not answer within {limit_seconds:g} s"
+                limit_seconds = timeout.get_seconds(limit_seconds)
+                raise UnavailableError(message) from None
+            timeout.record_duration(time.monotonic() - sent_time)
+            return data
 
         async def raise_when_replaced(url: str) -> bytes:
             while True:

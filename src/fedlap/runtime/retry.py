@@ -1,7 +1,9 @@
-"""Delays between retries."""
+"""Delays between retries, and their timeouts."""
 
 import asyncio
 import random
+
+MAX_ADAPTIVE_TIMEOUT_SECONDS = 600.0
 
 
 class Backoff:
@@ -23,3 +25,20 @@ class Backoff:
 
     async def sleep(self, retry_after_seconds: float | None = None) -> None:
         await asyncio.sleep(self.compute_delay(retry_after_seconds))
+
+
+class AdaptiveTimeout:
+    """The timeout of work that a retry starts from the beginning, and that a fixed timeout may never fit.
+
+    It is at least twice the latest duration, so it doubles with each expiry and falls once the work is fast.
+    """
+
+    def __init__(self) -> None:
+        self._min_seconds = 0.0
+
+    def get_seconds(self, base_seconds: float) -> float:
+        return max(base_seconds, self._min_seconds)
+
+    def record_duration(self, duration_seconds: float) -> None:
+        """`duration_seconds` is the time until the work ended or timed out."""
+        self._min_seconds = min(2 * duration_seconds, MAX_ADAPTIVE_TIMEOUT_SECONDS)

@@ -168,6 +168,7 @@ class SealService:
                 f"[{message.start}, {message.stop}) is not a range of at most {api.MAX_RANGE_SUM_COUNT} "
                 f"of the {sum_count} sums"
             )
+        self._get_round(message.label).frozen_at = time.monotonic()  # A seal that advances keeps its updates.
         assert self._part is not None
         return self._part
 

@@ -5,8 +5,10 @@ import dataclasses
 import itertools
 import time
 
+import aiohttp
 from msgspec.structs import replace
 
+from fedlap.coordinator.aggregators.address_notices import send_address_notices
 from fedlap.coordinator.aggregators.leases import LeaseKeeper
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.job_supervisor import JobSupervisor
@@ -18,6 +20,7 @@ from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import EXCHANGE_PATH, ClusterView, ExchangeReply, ExchangeRequest, JobView
 from fedlap.runtime.node import NodeContext
+from fedlap.runtime.retry import AdaptiveTimeout
 
 _IDLE_INTERVAL_SECONDS = 0.25
 # The interval while clients await a decision.
@@ -70,6 +73,7 @@ class AggregatorChannels:
         registry, tasks = self._pool.registry, dict[str, asyncio.Task[None]]()
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._record_aggregators())
+            task_group.create_task(send_address_notices(self._node, self._pool))
             while True:
                 for node_id in (address.node_id for address in registry.list_addresses()):
                     if node_id not in tasks or tasks[node_id].done():
@@ -106,17 +110,24 @@ class AggregatorChannels:
             await registry.changed.wait_until(lambda: add_aggregators(store.state) != store.state)
 
     async def _serve_aggregator(self, node_id: str) -> None:
-        pool, failure_count = self._pool, 0
+        pool, failure_count, slow_timeout = self._pool, 0, AdaptiveTimeout()
         self._sessions[node_id] = _Session()
         while address := pool.registry.get_address(node_id):
             start_time = time.monotonic()
             timeout_seconds = max(pool.timeout_seconds, _MIN_TIMEOUT_SECONDS) / (2 if failure_count else 1)
             try:
-                wait_seconds = await self._exchange_messages(address, timeout_seconds)
+                wait_seconds = await self._exchange_messages(
+                    address, slow_timeout.get_seconds(timeout_seconds), timeout_seconds
+                )
             except FedlapError as error:
                 failure_count += 1
                 is_timeout = isinstance(error.__cause__, TimeoutError)
-                if is_aggregator_lost(failure_count, is_timeout, pool.answered_at > start_time):
+                has_other_answered = pool.answered_at > start_time
+                # If it accepts connections and no other is faster, the message may need more time.
+                is_connected = not isinstance(error.__cause__, aiohttp.ConnectionTimeoutError)
+                is_slow = is_timeout and is_connected and not has_other_answered
+                slow_timeout.record_duration(time.monotonic() - start_time if is_slow else 0.0)
+                if is_aggregator_lost(failure_count, is_timeout, has_other_answered):
                     pool.drop_aggregator(node_id, error)
                     self._leases.forget_incarnation(node_id)
                     self._sessions[node_id] = _Session(has_failed=True)
@@ -126,11 +137,13 @@ class AggregatorChannels:
                 self._supervisor.interrupt_runner(error)
                 await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             else:
-                failure_count = 0
+                failure_count, slow_timeout = 0, AdaptiveTimeout()
                 await pool.changed.wait_for_change(wait_seconds)
         pool.drop_aggregator(node_id, "its registration has expired, or its token is revoked")
 
-    async def _exchange_messages(self, address: AggregatorAddress, timeout_seconds: float) -> float:
+    async def _exchange_messages(
+        self, address: AggregatorAddress, timeout_seconds: float, connect_timeout_seconds: float
+    ) -> float:
         """Return the time until the next exchange is due."""
         pool, session, runner = self._pool, self._sessions[address.node_id], self._supervisor.runner
         view, revocation_count = self._create_view(), len(self._store.state.revocations)
@@ -155,7 +168,14 @@ class AggregatorChannels:
             duplicate_ids=pool.list_duplicate_ids(address.node_id),
         )
         reply = await self._node.http.request_json(
-            "POST", address.url + EXCHANGE_PATH, request, ExchangeReply, timeout_seconds=timeout_seconds
+            "POST",
+            address.url + EXCHANGE_PATH,
+            request,
+            ExchangeReply,
+            timeout_seconds=timeout_seconds,
+            connect_timeout_seconds=connect_timeout_seconds
+            if connect_timeout_seconds < timeout_seconds
+            else None,
         )
         known = pool.connected.get(address.node_id)
         if known is not None and known.address.incarnation != reply.status.incarnation:

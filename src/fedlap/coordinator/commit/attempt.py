@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from typing import TypeVar
 
+import aiohttp
 import numpy as np
 from msgspec.structs import replace
 
@@ -14,6 +16,7 @@ from fedlap.coordinator.aggregators.pool import LiveAggregator
 from fedlap.protocol import seal_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, UnavailableError
+from fedlap.runtime.retry import AdaptiveTimeout
 from fedlap.runtime.tasks import run_all, run_until_first_exit
 from fedlap.transport.http_client import HttpClient
 
@@ -21,8 +24,11 @@ ResultT = TypeVar("ResultT")
 
 # In stall timeouts. A failed or evicted aggregator ends the attempt sooner, through its `lost` event.
 _SLOW_REQUEST_TIMEOUTS = 0.5
-_PEER_REQUEST_TIMEOUTS = 3
 _REQUEST_TIMEOUTS = 4
+# A reducer's requests to its peers expire first, so that the error names the peer.
+_PEER_TIMEOUT_SHARE = 3 / 4
+# A reducer sends nothing until it has its peers' sums, so only the attempt's timeout limits the silence.
+_REDUCE_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0)
 
 
 class AggregatorError(UnavailableError):
@@ -34,7 +40,10 @@ class AggregatorError(UnavailableError):
 
 
 class SealAttempt:
-    """The methods raise AggregatorError. `on_slow_request` is called for each request that is overdue."""
+    """The methods raise AggregatorError. `on_slow_request` is called for each request that is overdue.
+
+    `request_timeout` carries the duration of the longest request to the next attempt.
+    """
 
     def __init__(
         self,
@@ -42,13 +51,16 @@ class SealAttempt:
         aggregators: Mapping[str, LiveAggregator],
         label: api.SealLabel,
         stall_timeout_seconds: float,
+        request_timeout: AdaptiveTimeout,
         on_slow_request: Callable[[], None],
     ) -> None:
         self._http = http
         self._aggregators = dict(aggregators)
         self._label = label
         self._stall_timeout_seconds = stall_timeout_seconds
-        self._request_timeout_seconds = _REQUEST_TIMEOUTS * stall_timeout_seconds
+        self._request_timeout_seconds = request_timeout.get_seconds(_REQUEST_TIMEOUTS * stall_timeout_seconds)
+        self._request_timeout = request_timeout
+        self._longest_request_seconds = 0.0
         self._on_slow_request = on_slow_request
         self._source_aggregator_ids: list[str] = []
         self._pad_seeds: list[bytes] = []
@@ -71,7 +83,7 @@ class SealAttempt:
         self._source_aggregator_ids = [node_id for node_id, part in parts.items() if part]
         self._selection_size = sum(map(len, parts.values()))
         urls = {node_id: self._aggregators[node_id].address.url for node_id in self._source_aggregator_ids}
-        timeout_seconds = _PEER_REQUEST_TIMEOUTS * self._stall_timeout_seconds
+        timeout_seconds = _PEER_TIMEOUT_SHARE * self._request_timeout_seconds
         requests = {
             node_id: api.SelectRequest(self._label, tuple(part), urls, self._selection_size, timeout_seconds)
             for node_id, part in parts.items()
@@ -88,7 +100,9 @@ class SealAttempt:
         request = api.RangeRequest(self._label, start, start + sums.size)
 
         async def fetch_sums() -> bytes:
-            async with self._http.request("POST", url, data=encode_message(request)) as response:
+            async with self._http.request(
+                "POST", url, data=encode_message(request), timeout=_REDUCE_TIMEOUT
+            ) as response:
                 body = await response.read()
             if response.content_type == "application/json":
                 failure = decode_message(body, api.PeerFailure)
@@ -140,6 +154,7 @@ class SealAttempt:
 
         slow_seconds = _SLOW_REQUEST_TIMEOUTS * self._stall_timeout_seconds
         timer = asyncio.get_running_loop().call_later(slow_seconds, self._on_slow_request)
+        start_time = time.monotonic()
         try:
             async with asyncio.timeout(self._request_timeout_seconds):
                 return await run_until_first_exit(request, *map(raise_when_lost, needed_ids))
@@ -149,3 +164,5 @@ class SealAttempt:
             raise AggregatorError(node_id, str(error) or "the request timed out") from error
         finally:
             timer.cancel()
+            self._longest_request_seconds = max(self._longest_request_seconds, time.monotonic() - start_time)
+            self._request_timeout.record_duration(self._longest_request_seconds)

@@ -36,6 +36,7 @@ from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.protocol.manifest import Contribution, ContributorList, ManifestChain
 from fedlap.protocol.seal_messages import SealLabel
 from fedlap.runtime.node import NodeContext
+from fedlap.runtime.retry import AdaptiveTimeout
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +56,7 @@ class Sealer:
         self._pool = pool
         self._monitor = monitor
         self._attempt_numbers = itertools.count(1)
+        self._request_timeout = AdaptiveTimeout()
 
     async def prepare_version(self, chain: ManifestChain) -> PreparedVersion | SealFailed:
         """Make one attempt to seal the round after `chain.latest_version`, and to write its blobs."""
@@ -67,7 +69,12 @@ class Sealer:
             lineage_id=self._store.lineage_id,
         )
         attempt = SealAttempt(
-            self._node.http, self._pool.live, label, self._pool.timeout_seconds, self._monitor.request_probe
+            self._node.http,
+            self._pool.live,
+            label,
+            self._pool.timeout_seconds,
+            self._request_timeout,
+            self._monitor.request_probe,
         )
         try:
             await reach_step("seal.started")

@@ -9,6 +9,8 @@ import asyncio
 import time
 from collections.abc import Collection, Mapping
 
+from msgspec.structs import replace
+
 from fedlap.coordinator.aggregators.load import BUSY_SHARE_RANGE
 from fedlap.coordinator.aggregators.pool import AggregatorPool, LiveAggregator
 from fedlap.coordinator.links.prober import Prober
@@ -206,7 +208,13 @@ class LinkMonitor:
         if not probe.has_leader_failed():
             return probe
         if follower_id := await self._prober.find_better_follower(own_request):
-            await self._leadership.resign(self._explain_resignation(own_request, follower_id))
+            cause = self._explain_resignation(own_request, follower_id)
+            timeout_seconds = self._leadership.extend_timeout(cause.code, own_request.timeout_seconds)
+            if timeout_seconds > own_request.timeout_seconds:
+                longer_request = replace(own_request, timeout_seconds=timeout_seconds)
+                probe = await self._prober.probe_links(longer_request, {}, {})
+            if probe.has_leader_failed():
+                await self._leadership.resign(cause, follower_id)
         return Probe({}, own_request.timeout_seconds)
 
     def _explain_resignation(self, own_request: ProbeRequest, follower_id: str) -> Resignation:

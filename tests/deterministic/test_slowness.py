@@ -1,0 +1,162 @@
+"""Slow disks and links cost time, and nothing else. Leaders hand over to the replica with better links."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.operations.provisioning import get_node_directory
+from fedlap.runtime.config import load_node_config, update_node_settings
+from tests.deterministic import faults
+from tests.deterministic.cluster import Settings, run_simulation
+from tests.deterministic.hosts import Link
+
+SHORT_ROUNDS = Settings(rounds=6, train_seconds=2.0)
+MASKED_ROUNDS = Settings(is_masked=True, rounds=40, train_seconds=2.0, aggregator_count=1)
+
+
+def check_schedule(run_schedule, settings, seed=0):
+    assert not run_simulation(run_schedule, seed, settings).checker.violations
+
+
+def count_log_lines(cluster, text):
+    return sum(text in line for line in cluster.log_lines)
+
+
+async def wait_for_more_versions(cluster, version_count, timeout_seconds):
+    await cluster.wait_for_version(cluster.checker.get_announced_version() + version_count, timeout_seconds)
+
+
+@pytest.mark.parametrize(
+    ("role", "fsync_seconds"), [("coordinator", 1.1), ("coordinator", 4.0), ("key-holder", 1.1)]
+)
+def test_equally_slow_disks_depose_no_leader(role, fsync_seconds):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        for host in cluster.list_hosts(role):
+            host.fsync_seconds = fsync_seconds
+        await wait_for_more_versions(cluster, 3, 150 * fsync_seconds)
+        assert not count_log_lines(cluster, "resigned")
+
+    check_schedule(run_schedule, MASKED_ROUNDS)
+
+
+def test_hung_leader_resigns_in_favour_of_slow_followers():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        for host in cluster.list_hosts("coordinator"):
+            host.fsync_seconds = 1.5
+        await asyncio.sleep(10.0)
+        leader = cluster.find_leader()
+        async with faults.hang_fsync(cluster, leader):
+            assert await cluster.wait_until(lambda: cluster.find_leader() not in (None, leader), 40.0)
+            await wait_for_more_versions(cluster, 2, 120.0)
+
+    check_schedule(run_schedule, SHORT_ROUNDS)
+
+
+def test_job_continues_if_leading_is_what_slows_a_disk():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        while cluster.checker.get_announced_version() < 5 and not cluster.checker.violations:
+            assert asyncio.get_running_loop().time() < 400.0
+            for host in cluster.list_hosts("coordinator"):
+                host.fsync_seconds = 2.5 if host is cluster.find_leader() else 0.0
+            await asyncio.sleep(0.05)
+
+    check_schedule(run_schedule, SHORT_ROUNDS)
+
+
+def limit_rate(cluster, sender_role, receiver_role, bytes_per_second):
+    for sender in cluster.list_hosts(sender_role):
+        for receiver in cluster.list_hosts(receiver_role):
+            cluster.network.paths[sender, receiver] = link = Link()
+            link.set_rate(bytes_per_second)
+
+
+@pytest.mark.parametrize(("is_masked", "aggregator_count"), [(False, 1), (True, 1), (False, 2)])
+def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        limit_rate(cluster, "aggregator", "coordinator", 5000)
+        await wait_for_more_versions(cluster, 3, 400.0)
+
+    settings = Settings(
+        is_masked=is_masked,
+        rounds=9,
+        train_seconds=2.0,
+        aggregator_count=aggregator_count,
+        parameter_count=2**16,
+    )
+    check_schedule(run_schedule, settings)
+
+
+def test_sum_of_masks_that_needs_many_stall_timeouts_arrives():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        limit_rate(cluster, "key-holder", "coordinator", 5000)
+        await wait_for_more_versions(cluster, 2, 400.0)
+
+    check_schedule(run_schedule, Settings(is_masked=True, train_seconds=2.0, parameter_count=2**16))
+
+
+def test_only_aggregator_stays_although_an_exchange_needs_several_timeouts():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        limit_rate(cluster, "coordinator", "aggregator", 1000)
+        await wait_for_more_versions(cluster, 3, 600.0)
+
+    check_schedule(run_schedule, Settings(train_seconds=2.0, aggregator_count=1))
+
+
+@pytest.mark.parametrize("follower_index", [0, 1])
+def test_key_holder_hands_over_although_one_follower_cannot_reach_it(follower_index):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        leader = cluster.find_leader("key-holder")
+        follower = [host for host in cluster.list_hosts("key-holder") if host is not leader][follower_index]
+        async with faults.cut(
+            cluster, [leader], [follower, *cluster.list_hosts("coordinator")], is_mutual=True
+        ):
+            await wait_for_more_versions(cluster, 4, 40.0)
+
+    check_schedule(run_schedule, MASKED_ROUNDS)
+
+
+def test_only_reachable_key_holder_takes_over_although_it_has_resigned_recently():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        coordinators, key_holders = cluster.list_hosts("coordinator"), cluster.list_hosts("key-holder")
+        for unreachable in (key_holders[:2], key_holders[2:], key_holders[:2]):
+            async with faults.cut(cluster, coordinators, unreachable, is_mutual=True):
+                await wait_for_more_versions(cluster, 4, 40.0)
+            assert cluster.find_leader("key-holder") not in unreachable
+
+    check_schedule(run_schedule, MASKED_ROUNDS)
+
+
+@pytest.mark.parametrize("aggregator_count", [1, 3])
+def test_aggregators_follow_a_leader_whose_address_their_settings_lack(aggregator_count):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        leader = cluster.find_leader()
+        for host in cluster.list_hosts("aggregator")[:aggregator_count]:
+            directory = get_node_directory(cluster.directory, host.name)
+            peers = load_node_config(directory).coordinators
+            peers = tuple(replace(peer, port=1) for peer in peers)
+            async with faults.kill(cluster, host):
+                update_node_settings(directory, coordinators=peers)
+        await wait_for_more_versions(cluster, 6, 60.0)
+        assert cluster.find_leader() is leader
+        assert not (await cluster.diagnose()).problems
+
+    check_schedule(run_schedule, Settings(rounds=40, train_seconds=2.0))
