@@ -1,5 +1,7 @@
 """Run scenarios with `fedlap simulate`, print their main figures and compare them with goals.toml.
 
+The exit code is 1 if a run fails or misses a goal.
+
 python benchmarks/run_scenarios.py uniform realistic --seeds 1 2 3 --jobs 3
 """
 
@@ -18,7 +20,7 @@ COMMON_KEYS = ("effective_ratio", "time_ratio", "counted_work")
 
 
 def run_scenario(name, seed, arguments):
-    """Return one line of figures, in which ! marks a missed goal, and whether the run was valid."""
+    """Return one line of figures, and whether the run was valid and met its goals."""
     label = name if seed is None else f"{name}-{seed}"
     output_directory = arguments.output_dir / label
     settings = arguments.set + ([] if seed is None else [f"seed={seed}"])
@@ -28,18 +30,25 @@ def run_scenario(name, seed, arguments):
     report_path = output_directory / "report.json"
     if process.returncode:
         return f"{label}: FAILED {process.stderr[-400:]}", False
+    figures, are_goals_met = compare_with_goals(name, json.loads(report_path.read_text()), arguments.key)
+    return f"{label}: {' '.join(figures)}", are_goals_met
 
-    report = json.loads(report_path.read_text())
+
+def compare_with_goals(name, report, further_keys=()):
+    """Return the figures, in which ! marks a missed goal, and whether every goal is met."""
     maxima = {"max_selection_factor": 1.3, **GOALS.get(name, {}).get("max", {})}
     if report["eval_loss_initial"] is None:
         maxima["privacy_epsilon"] = 8.0
     minima = GOALS.get(name, {}).get("min", {})
     figures = [f"{key}={report[key]}" for key in ("shaping", "secure_aggregation")]
-    for key in dict.fromkeys([*COMMON_KEYS, *maxima, *minima, *arguments.key]):
+    for key in dict.fromkeys([*COMMON_KEYS, *maxima, *minima, *further_keys]):
         value = functools.reduce(dict.get, key.split("."), report)
-        is_met = value is not None and minima.get(key, value) <= value <= maxima.get(key, value)
+        if value is None:
+            is_met = key not in minima and key not in maxima
+        else:
+            is_met = minima.get(key, value) <= value <= maxima.get(key, value)
         figures.append(f"{key}={'null' if value is None else format(value, '.4g')}{'' if is_met else '!'}")
-    return f"{label}: {' '.join(figures)}", True
+    return figures, not any(figure.endswith("!") for figure in figures)
 
 
 def main():

@@ -108,6 +108,18 @@ async def test_error_of_a_mean_without_noise_is_that_of_the_rounding(tmp_path):
     assert audit.aggregation_error == pytest.approx((1 / 6 / 3) ** 0.5 / level_rms, rel=0.2)
 
 
+@pytest.mark.parametrize("level_factor", [1.0, 0.01])
+async def test_errors_exclude_the_noise_and_show_a_coarse_rounding(tmp_path, monkeypatch, level_factor):
+    set_norm = masked_encoder.MaskedEncoder.set_norm
+    monkeypatch.setattr(
+        masked_encoder.MaskedEncoder, "set_norm", lambda encoder, norm: set_norm(encoder, norm / level_factor)
+    )
+    audit = await run_job(tmp_path)
+    assert audit.findings == [] and audit.ledger.job.guarantee
+    assert audit.rescaled_aggregation_error <= audit.aggregation_error
+    assert (audit.rescaled_aggregation_error < 0.06) == (level_factor == 1)
+
+
 async def test_wrong_divisor(tmp_path, monkeypatch):
     unmask_round = masked.MaskedScheme.unmask_round
     monkeypatch.setattr(

@@ -21,6 +21,7 @@ class AuditResult:
     findings: list[Violation]
     """The first ones of each promise."""
     aggregation_error: float | None = None
+    rescaled_aggregation_error: float | None = None
 
 
 def audit_history(
@@ -60,8 +61,8 @@ def audit_history(
         ]
     with Recomputation(ledger, history, initial_blob_directory) as recomputation:
         findings = _limit_findings(chain(*checks, recomputation.check_versions()))
-    errors = recomputation.aggregation_errors
-    return AuditResult(ledger, findings, statistics.fmean(errors) if errors else None)
+    errors = (recomputation.aggregation_errors, recomputation.rescaled_errors)
+    return AuditResult(ledger, findings, *(statistics.fmean(items) if items else None for items in errors))
 
 
 def _limit_findings(findings: Iterable[Violation]) -> list[Violation]:

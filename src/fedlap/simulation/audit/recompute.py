@@ -36,6 +36,8 @@ class Recomputation(AbstractContextManager["Recomputation"]):
     def __init__(self, ledger: Ledger, history: History, initial_blob_directory: Path) -> None:
         self.aggregation_errors: list[float] = []
         """Per checked round: the RMS error of its mean without noise, over the RMS of one update."""
+        self.rescaled_errors: list[float] = []
+        """The same, with the best factor for each range of stripes that has one set of senders."""
         self._ledger, self._initial_blob_directory = ledger, initial_blob_directory
         self._sample_digests = {
             item.digest: item.sample_digest for item in history.get_records(RevisionSampled)
@@ -90,8 +92,16 @@ class Recomputation(AbstractContextManager["Recomputation"]):
     def _record_error(self, source: RoundInput, result: RoundSums, mean: NDArray[np.float32]) -> None:
         order, words = source.order, source.order.list_words(source.order.error_chunks)
         words = words[order.find_indices(words) < source.parameter_count]
-        errors = mean[order.list_words(source.chunks).searchsorted(words)] - result.exact_mean
-        self.aggregation_errors.append(math.sqrt(np.mean(errors**2) / (result.mean_square or 1)))
+        mean, exact_mean = mean[order.list_words(source.chunks).searchsorted(words)], result.exact_mean
+        stops = np.unique([order.stripe_stops[item.width - 1] for item in source.updates if item.masking])
+        groups = stops.searchsorted(words, "right")
+        products, squares = np.bincount(groups, mean * exact_mean), np.bincount(groups, mean * mean)
+        factors = np.maximum(products, 0) / np.where(squares > 0, squares, 1)
+        for errors, values in (
+            (self.aggregation_errors, mean),
+            (self.rescaled_errors, factors[groups] * mean),
+        ):
+            errors.append(math.sqrt(np.mean((values - exact_mean) ** 2) / (result.mean_square or 1)))
 
     def _check_version(
         self, number: int, block: int, source: RoundInput, mean: NDArray[np.float32]

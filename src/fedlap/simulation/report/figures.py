@@ -64,6 +64,7 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     secure_aggregation: bool
     privacy_epsilon: float | None
     aggregation_error: float | None
+    rescaled_aggregation_error: float | None
     mean_upload_bits: float | None
     mean_patch_bits: float | None
     upload_bytes_per_update: float | None
@@ -149,6 +150,7 @@ def create_report(
         if (guarantee := audit.ledger and audit.ledger.job.guarantee)
         else None,
         aggregation_error=audit.aggregation_error,
+        rescaled_aggregation_error=audit.rescaled_aggregation_error,
         mean_upload_bits=compute_ratio(sum(upload_bits), len(upload_bits)),
         mean_patch_bits=16.0
         if job.spec.download == "raw"
