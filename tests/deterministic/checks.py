@@ -14,6 +14,7 @@ from fedlap.aggregation.noise import generate_noise
 from fedlap.client import events
 from fedlap.client.compute.payload import encode_payload
 from fedlap.codec.master import create_first_master
+from fedlap.codec.ring import get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as key_holder_api
@@ -24,6 +25,7 @@ from fedlap.transport.access import protect_route
 from fedlap.transport.server import read_message
 from tests.deterministic.clients import UPDATE_RMS, create_update
 from tests.deterministic.environment import replace_everywhere
+from tests.deterministic.hosts import get_current_host
 
 # The largest error in one client's part of a version, relative to a whole part.
 _PART_TOLERANCE = 0.2
@@ -72,9 +74,7 @@ class Checker:
     def observe_step(self, host, step):
         """Copy each version when its leader stores it, before garbage collection takes its master copy."""
         if step == "key_holder.release_recorded":
-            jobs = decode_state(self._cluster.replicas[host].get_payload()).jobs
-            for job_id, job in jobs.items():
-                self._draw_secrets[job_id] = self._draw_secrets.get(job_id, {}) | job.draw_secrets
+            self._copy_draw_secrets(host)
         if step == "commit.locally_durable" and host.name.startswith("coordinator"):
             self._copy_blobs(host)
 
@@ -88,6 +88,10 @@ class Checker:
                     self._manifests[digest] = manifest = json.loads(data)
                     # The last version's record no longer references its master copy.
                     digests += [manifest["change"]["master"]] if manifest["version"] else []
+
+    def _copy_draw_secrets(self, host):
+        for job_id, job in decode_state(self._cluster.replicas[host].get_payload()).jobs.items():
+            self._draw_secrets[job_id] = self._draw_secrets.get(job_id, {}) | job.draw_secrets
 
     def observe_client_event(self, client_id, event):
         if self.violations:
@@ -300,13 +304,16 @@ class Checker:
                 self.report("P5", f"round {message.round.round} has two different sums of masks")
 
     def _check_sum_sizes(self, request, body):
-        """The masks of a stripe with too few updates must stay secret. Without noise its words are 0."""
+        """The masks of a stripe with too few updates must stay secret: its words hold only the noise."""
         job, number = self.get_descriptor(request.round.descriptor_digest), request.round.round
-        start = FIRST_VALUE_SUM + self._count_released_words(job, number, self.releases[request.round])
-        words = np.frombuffer(body, np.uint8).reshape(request.stop - request.start, -1)
-        if start < request.stop and job.guarantee is None:
+        released_count = self._count_released_words(job, number, self.releases[request.round])
+        if (start := max(FIRST_VALUE_SUM + released_count, request.start)) < request.stop:
             self._cluster.event_counts["withheld_stripe"] += 1
-            if words[max(start - request.start, 0) :].any():
+            # The leader that recorded the release may have stopped before its step.
+            self._copy_draw_secrets(get_current_host())
+            noise = generate_noise(job, self._draw_secrets[job.job_id], number, start, request.stop)
+            words = np.frombuffer(body, get_word_dtype(job.masking.ring_bits))[start - request.start :]
+            if ((words + noise) % 2**job.masking.ring_bits).any():
                 self.report("P5", f"a stripe of round {number} was unmasked for too few updates")
 
     def _check_release(self, reference, release):

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from fedlap.protocol.privacy import PrivacyPolicy
 from tests.deterministic import faults
 from tests.deterministic.cluster import JOB_ID, PRODUCTION_SETTINGS, Settings, run_simulation
 from tests.deterministic.mutations import MUTATIONS
@@ -15,6 +16,7 @@ from tests.replication.simulation.mutations import apply_mutation
 
 MASKED = Settings(is_masked=True, rounds=2)
 PARTIAL = Settings(is_masked=True, rounds=4, client_count=4)
+NOISY_PARTIAL = replace(PARTIAL, policy=PrivacyPolicy(min_sum_size=2))
 PLAIN = Settings(rounds=5)
 
 
@@ -78,8 +80,9 @@ async def slow_all_clients_but_one(cluster):
     await cluster.finish_job()
 
 
-def test_stripes_below_the_minimum_sum_size_stay_masked():
-    cluster = run_simulation(slow_all_clients_but_one, 0, PARTIAL)
+@pytest.mark.parametrize("settings", [PARTIAL, NOISY_PARTIAL], ids=["exact", "noisy"])
+def test_stripes_below_the_minimum_sum_size_stay_masked(settings):
+    cluster = run_simulation(slow_all_clients_but_one, 0, settings)
     assert not cluster.checker.violations and cluster.event_counts["withheld_stripe"] > 0
 
 
@@ -188,6 +191,7 @@ def test_round_has_one_release_when_all_who_know_of_it_fail(fault):
         ("second_release", "P5", run_without_faults, MASKED),
         ("release_below_the_minimum", "P5", run_without_faults, MASKED),
         ("stripe_below_the_minimum", "P5", slow_all_clients_but_one, PARTIAL),
+        ("stripe_below_the_minimum", "P5", slow_all_clients_but_one, NOISY_PARTIAL),
         ("release_is_not_durable", "P5", create_release_schedule(faults.empty_disk), MASKED),
         ("unconfirmed_reads", "current reads", read_from_a_deposed_leader, PLAIN),
         (
