@@ -115,15 +115,16 @@ def test_continued_job_shares_the_budget_of_its_origin():
         MaskedJob(**MAIN_JOB, privacy_epsilon=1, origin=Origin(first, 1))
     spent = MaskedJob(**MAIN_JOB | {"fleet_size": None}).descriptor
     with pytest.raises(InvalidInputError, match="also covers"):
-        MaskedJob(**MAIN_JOB, origin=Origin(spent, 300))
+        MaskedJob(**MAIN_JOB | {"fleet_size": None}, origin=Origin(spent, 300))
 
 
 @pytest.mark.parametrize("phase", ["queued", "running", "paused"])
 def test_continuation_is_planned_with_all_rounds_of_an_origin_that_has_not_ended(phase):
-    first = MaskedJob(**MAIN_JOB | {"fleet_size": None}, job_id="first").descriptor
-    MaskedJob(**MAIN_JOB, origin=create_origin("first", [(first, "cancelled", 10)]))
+    settings = MAIN_JOB | {"fleet_size": None}
+    first = MaskedJob(**settings, job_id="first").descriptor
+    MaskedJob(**settings, origin=create_origin("first", [(first, "cancelled", 10)]))
     with pytest.raises(InvalidInputError, match="also covers"):
-        MaskedJob(**MAIN_JOB, origin=create_origin("first", [(first, phase, 10)]))
+        MaskedJob(**settings, origin=create_origin("first", [(first, phase, 10)]))
 
 
 def test_no_epsilon_is_claimed_for_a_model_that_was_trained_without_one():

@@ -27,11 +27,8 @@ def test_an_uneven_fleet_hides_its_transfers():
     assert figures["mean_upload_bits"] > 3
 
 
-@pytest.mark.parametrize(
-    ("share", "job"), [(0.2, {}), (0.6, {"fleet_size": 160}), (0.6, {"privacy_epsilon": "inf"})]
-)
+@pytest.mark.parametrize(("share", "job"), [(0.2, {}), (0.6, {}), (0.6, {"privacy_epsilon": "inf"})])
 def test_clients_that_never_load_do_not_stop_the_job(share, job):
-    """Under a guarantee, far fewer clients than fleet_size would run out of budget."""
     figures = run_fleet(Assumptions(never_loading_share=share), job=job)
     assert figures["effective_ratio"] < 1.05
 

@@ -75,7 +75,7 @@ class KeyHolders:
             revocations,
             IDENTITY_KEY,
             policy,
-            int,
+            lambda: api.EnrolledCount(0),
             lambda: True,
         )
         await self.leader.store.start_term()

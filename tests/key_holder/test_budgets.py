@@ -15,7 +15,7 @@ from tests.key_holder.service import MemoryRecord, run_key_holders
 from tests.support.masking import MaskedJob
 
 POLICY = PrivacyPolicy(min_sum_size=2)
-SETTINGS = {"rounds": 12, "fleet_size": 48}
+SETTINGS = {"rounds": 12, "fleet_size": 60}
 
 
 def count_affordable_rounds(job):

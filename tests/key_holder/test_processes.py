@@ -143,7 +143,7 @@ def sent_counts(monkeypatch):
     """Replaces the request to key holders off loopback, whose hosts do not exist."""
     counts = []
 
-    async def send_enrolled_count(client, count):
+    async def send_enrolled_count(client, count, summary):
         counts.append(count)
         raise UnavailableError("no key holder answered")
 

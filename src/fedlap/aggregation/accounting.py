@@ -66,6 +66,15 @@ def compute_round_cost(job: JobDescriptor, charged: RoundRanges, round_number: i
     return (1 + 2 * overlap) / job.get_masking().noise_multiplier ** 2
 
 
+def compute_stay_cost(job: JobDescriptor, round_count: int, correlation: float) -> float:
+    """Return the cost of `round_count` consecutive rounds, at a noise multiplier of 1."""
+    block_count = len(job.layout.blocks)
+    overlaps = (
+        compute_overlap(((1, last),), last, block_count, correlation) for last in range(1, round_count + 1)
+    )
+    return round_count + 2 * sum(overlaps)
+
+
 def add_round(charged: RoundRanges, round_number: int) -> RoundRanges:
     merged: list[tuple[int, int]] = []
     for first, last in sorted((*charged, (round_number, round_number))):

@@ -28,7 +28,7 @@ def plan_job(job: JobDescriptor, reply: PolicyReply | None, origin: Origin | Non
         return job
     if job.spec.secure_aggregation:
         job = add_masking(
-            job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys
+            job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys, reply.costs
         )
         _require_decodable(job)
         return job

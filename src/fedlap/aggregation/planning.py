@@ -11,6 +11,7 @@ from fedlap.aggregation.policy import MAX_DEVIATION
 from fedlap.aggregation.range_check import compute_min_half_ring
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
 from fedlap.protocol.privacy import (
     DEFAULT_EPSILON,
     DEFAULT_MIN_SUM_SIZE,
@@ -28,6 +29,7 @@ from fedlap.protocol.privacy import (
 
 BLANK_KEY = EnvelopeKey("0" * 64, "0" * 128)
 """For a preview of a job that is not submitted."""
+_NO_COSTS = FleetCosts()
 # The limit on one value over that on the RMS.
 _VALUE_LIMIT = 4
 # A slow client may send this share of the job's stripes.
@@ -55,6 +57,7 @@ def add_masking(
     enrolled_count: int = 0,
     origin: Origin | None = None,
     operator_holds_keys: bool = False,
+    costs: FleetCosts = _NO_COSTS,
 ) -> JobDescriptor:
     """Return `job` with secure aggregation. Raise InvalidInputError, with the fix, if none meets `policy`."""
     spec = job.spec
@@ -69,9 +72,8 @@ def add_masking(
             f"privacy_epsilon = {epsilon:g} is weaker than the key holders' policy: use at most "
             f"{max_epsilon:g}, or ask them for a higher --max-epsilon"
         )
-    guarantee, noise = (
-        plan_guarantee(job, epsilon, enrolled_count, origin) if epsilon < math.inf else (None, 0.0)
-    )
+    reply = PolicyReply(policy, (), enrolled_count, costs=costs)
+    guarantee, noise = plan_guarantee(job, epsilon, reply, origin) if epsilon < math.inf else (None, 0.0)
     if guarantee and origin and origin.has_operator_held_keys() and not operator_holds_keys:
         # The statement would otherwise lose the warning that limits the earlier rounds' guarantee.
         guarantee = replace(guarantee, covers_origin=False)

@@ -153,12 +153,15 @@ def revoke_credential(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Refuse a client's credential, or a token of the key holders, permanently."""
+    from fedlap.operations.enrolment_registry import record_revocation
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
 
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
     )
     typer.echo(f"Revoked {entry}.")
+    record_revocation(directory, entry)
+    send_enrolled_count(directory)
 
 
 @app.command("jobs")

@@ -89,14 +89,11 @@ def run_operator_call(
 
 def send_enrolled_count(directory: Path) -> None:
     """Tell the key holders of `directory`, if it exists, how many clients they have enrolled."""
-    from fedlap.operations import key_holders
+    from fedlap.operations import provisioning
+    from fedlap.operations.enrolment_report import UNSENT_COUNT_WARNING
 
-    if directory.exists() and not key_holders.send_enrolled_count(directory):
-        typer.echo(
-            "The key holders did not answer. They learn the number of enrolled clients when their "
-            "directories are copied, or from `fedlap key-holder status`.",
-            err=True,
-        )
+    if not provisioning.send_enrolled_count(directory):
+        typer.echo(UNSENT_COUNT_WARNING, err=True)
 
 
 def print_result(result: ResultT, format_result: Callable[[ResultT], str], as_json: bool) -> None:

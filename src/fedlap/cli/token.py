@@ -52,7 +52,7 @@ def issue_token(
         token_ids = write_device_profiles(cluster, read_client_ids(devices), output, days * 86_400)
         typer.echo("\n".join(map(",".join, [("client_id", "token_id"), *token_ids.items()])))
         typer.echo(f"Wrote {len(token_ids)} profiles to {output}.", err=True)
-        return send_enrolled_count(cluster / KEY_HOLDER_DIRECTORY_NAME)
+        return
     if subject is None:
         raise typer.BadParameter("give a SUBJECT or --devices FILE")
     profile = create_access_profile(cluster, role, subject, days * 86_400)

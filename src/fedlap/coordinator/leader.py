@@ -15,6 +15,7 @@ from fedlap.coordinator.key_registration import RegistrationKeeper
 from fedlap.coordinator.links.monitor import LinkMonitor
 from fedlap.coordinator.progress import ProgressWatch
 from fedlap.coordinator.scheduling.round_machine import Reason
+from fedlap.coordinator.scheduling.scheduler import BUDGET_REMEDY
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.coordinator.state.store import StateStore
@@ -83,6 +84,12 @@ class Leader:
         refusals = runner.feedback.summarise_refusals() if runner else ()
         if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
             reason += f"; {sum(item.client_count for item in refusals)} clients cannot take part"
+        is_unexplained = reason_code == "below_min_updates" and BUDGET_REMEDY not in reason
+        # A client that has lost its ledger may still report a full budget.
+        if is_unexplained and (
+            count := self.pool.count_refusals(job.job_id, job.latest_version + 1).get("budget")
+        ):
+            reason += f"; the key holders refused {count} updates for lack of privacy budget; {BUDGET_REMEDY}"
         now = get_time()
         return JobStatus(
             job_id=job.job_id,
@@ -116,6 +123,7 @@ class Leader:
             plan_reasons=runner.scheduler.list_reasons() if runner else (),
             client_refusals=refusals,
             expired_job_ids=job.expired_job_ids,
+            is_cancelled_unassigned=job.is_cancelled_unassigned,
         )
 
     def _find_outage(self) -> Reason | None:

@@ -4,6 +4,7 @@ A chain is a list of index blobs, each of which names the previous one, so one d
 See journal/key-holder-records.md.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
@@ -11,9 +12,11 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fedlap.aggregation.accounting import add_round, compute_round_cost
+from fedlap.aggregation.fleet_costs import summarise_costs
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.log import IndexBlob
+from fedlap.protocol.key_holder_messages import RecordedCosts
+from fedlap.protocol.log import IndexBlob, LogSet
 from fedlap.protocol.privacy import RoundRanges
 from fedlap.replication.blobs import ReplicaBlobs
 
@@ -73,6 +76,17 @@ class JobBudgets:
             self._unsaved_subjects.add(subject)
         return True
 
+    def estimate_open_costs(self, subjects: Iterable[str], released_round: int) -> dict[str, float]:
+        """Return what `subjects` may have paid for the open rounds in their own ledgers, but not here."""
+        job, costs = self._job, dict[str, float]()
+        last_round = min(released_round + job.open_round_count, job.spec.rounds)
+        for subject in subjects:
+            rounds = self._rounds.get(subject, ())
+            for number in range(released_round + 1, last_round + 1):
+                if cost := compute_round_cost(job, rounds, number):
+                    costs[subject], rounds = costs.get(subject, 0.0) + cost, add_round(rounds, number)
+        return costs
+
     async def save_changes(self, blobs: ReplicaBlobs, chains: SpendingChains) -> SpendingChains:
         """Write the changed entries, and as many of the previous chain, which is dropped once it is empty.
 
@@ -90,22 +104,37 @@ class JobBudgets:
         return SpendingChains(previous=head)
 
 
-async def archive_costs(
-    blobs: ReplicaBlobs, head: str | None, account: str, costs: Mapping[str, float]
-) -> str:
+class JobCosts(NamedTuple):
+    """By subject."""
+
+    charged_costs: Mapping[str, float]
+    open_costs: Mapping[str, float]
+    """See JobBudgets.estimate_open_costs. They enter plans, and no verdict."""
+
+
+async def archive_costs(blobs: ReplicaBlobs, head: str | None, account: str, costs: JobCosts) -> str:
     """Append the `costs` of a job that ends to the chain `head`. Its rounds are not kept."""
-    return await _extend_chain(blobs, head, account, await blobs.write_blob(encode_message(costs)))
+    digests = [await blobs.write_blob(encode_message(item)) for item in costs]
+    return await _extend_chain(blobs, head, account, *digests)
 
 
-async def load_archived_costs(
-    blobs: ReplicaBlobs, head: str | None, account: str | None
-) -> Mapping[str, float]:
-    """Return each subject's cost in the ended jobs of `account`, or with None in all of them."""
-    costs: Counter[str] = Counter()
+async def load_archived_costs(blobs: ReplicaBlobs, head: str | None, account: str | None) -> JobCosts:
+    """Return the costs in the ended jobs of `account`, or with None in all of them."""
+    totals = Counter[str](), Counter[str]()
     for link in await _read_chain(blobs, head, str):
         if account in (None, link.content):
-            costs.update(decode_message(await blobs.read_blob(link.blobs[0]), dict[str, float]))
-    return costs
+            # A link from before release 0.4.0 has no open_costs.
+            for total, digest in zip(totals, link.blobs, strict=False):
+                total.update(decode_message(await blobs.read_blob(digest), dict[str, float]))
+    return JobCosts(*totals)
+
+
+def summarise_client_costs(jobs: Iterable[JobCosts], revocations: LogSet) -> RecordedCosts:
+    totals = Counter[str]()
+    for costs in itertools.chain.from_iterable(jobs):
+        totals.update(costs)
+    kept_costs = [cost for subject, cost in totals.items() if f"subject:{subject}" not in revocations]
+    return RecordedCosts(summarise_costs(kept_costs), len(totals) - len(kept_costs))
 
 
 class CostLimit(NamedTuple):

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import islice
@@ -15,6 +16,7 @@ from fedlap.aggregation.envelope import certify_envelope_key
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.codec.ring import Words
+from fedlap.key_holder.budgets import summarise_client_costs
 from fedlap.key_holder.claims import KeyClaims
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.ledger import CheckedEnvelope
@@ -66,7 +68,7 @@ class KeyHolderLeader:
         revocations: Revocations,
         identity_key: Ed25519PrivateKey,
         policy: api.PolicyReply,
-        load_enrolled_count: Callable[[], int],
+        load_enrolments: Callable[[], api.EnrolledCount],
         is_clock_confirmed: Callable[[], bool],
     ) -> None:
         """Await `store.start_term` before any request."""
@@ -78,7 +80,7 @@ class KeyHolderLeader:
         self._revocations = revocations
         self._identity_key = identity_key
         self._policy = policy
-        self._load_enrolled_count = load_enrolled_count
+        self._load_enrolments = load_enrolments
         self._lock = asyncio.Lock()
         self._check_lock = asyncio.Lock()
         self._pending_checks: list[_PendingCheck] = []
@@ -126,13 +128,22 @@ class KeyHolderLeader:
 
     async def get_policy(self, request: None) -> api.PolicyReply:
         """The count reaches the leader in its directory or through record_enrolled_count."""
-        count = max(self._load_enrolled_count(), self.store.state.enrolled_count)
-        return replace(self._policy, enrolled_count=max(count - self._revocations.count_subjects(), 0))
+        enrolments = max(self.store.state.enrolments, self._load_enrolments(), key=lambda item: item.position)
+        count = enrolments.count_valid_clients(time.time(), self._revocations.count_subjects())
+        return replace(self._policy, enrolled_count=count)
+
+    async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
+        async with self._lock:
+            await self._leadership.confirm()
+            parts = await self.store.list_client_costs(request.account)
+        return await asyncio.to_thread(summarise_client_costs, parts, self._revocations.entries)
 
     async def record_enrolled_count(self, request: api.EnrolledCount) -> None:
         async with self._lock:
-            count = max(request.count, self.store.state.enrolled_count)
-            await self.store.write_state(replace(self.store.state, enrolled_count=count))
+            state = self.store.state
+            if request.position >= state.enrolments.position:
+                state = replace(state, enrolled_count=request.count, credentials_summary=request.summary)
+            await self.store.write_state(state)
 
     async def create_key(self, request: api.KeyRequest) -> EnvelopeKey:
         async with self._lock:

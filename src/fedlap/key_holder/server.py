@@ -49,6 +49,7 @@ logger = logging.getLogger(__name__)
 _Method = Callable[[KeyHolderLeader, Any], Awaitable[object]]
 ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.POLICY_PATH: (NoneType, KeyHolderLeader.get_policy, ["coordinator"]),
+    api.COSTS_PATH: (api.CostRequest, KeyHolderLeader.get_costs, ["coordinator"]),
     api.KEY_PATH: (api.KeyRequest, KeyHolderLeader.create_key, ["coordinator"]),
     api.REGISTRATION_PATH: (api.JobRegistration, KeyHolderLeader.register_job, ["coordinator"]),
     api.END_PATH: (api.EndRequest, KeyHolderLeader.end_jobs, ["coordinator", "operator"]),
@@ -131,12 +132,18 @@ class KeyHolder:
             self._revocations,
             identity_key,
             self._policy,
-            lambda: load_node_config(self._node.config.directory).enrolled_count or 0,
+            self._load_enrolments,
             lambda: leadership.followers.is_clock_confirmed(len(self._node.config.coordinators) // 2),
         )
         await leader.store.start_term()
         self._terms.set_leader(leader)
         await run_until_first_exit(leader.run(), leadership.wait_until_lost())
+
+    def _load_enrolments(self) -> api.EnrolledCount:
+        config = load_node_config(self._node.config.directory)
+        return api.EnrolledCount(
+            config.enrolled_count or 0, config.credentials_summary or api.CredentialSummary()
+        )
 
     async def _follow_records(self) -> None:
         while True:

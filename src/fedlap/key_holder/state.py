@@ -12,6 +12,7 @@ from fedlap.key_holder.budgets import SpendingChains
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.privacy import EnvelopeKey
 
@@ -98,6 +99,11 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     """The chain of what each client spent in the jobs that have ended."""
     revocation_log: LogReference[str] = LogReference()
     enrolled_count: int = 0
+    credentials_summary: CredentialSummary = CredentialSummary()
+
+    @property
+    def enrolments(self) -> EnrolledCount:
+        return EnrolledCount(self.enrolled_count, self.credentials_summary)
 
     def find_job(self, descriptor_digest: str) -> JobKeyRecord | None:
         return next((job for job in self.jobs.values() if job.descriptor_digest == descriptor_digest), None)

@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.failpoints import reach_step
-from fedlap.key_holder.budgets import CostLimit, JobBudgets, archive_costs, load_archived_costs
+from fedlap.key_holder.budgets import CostLimit, JobBudgets, JobCosts, archive_costs, load_archived_costs
 from fedlap.key_holder.ledger import CheckedEnvelope, RoundLedger, list_masks
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.revocations import Revocations
@@ -54,7 +54,7 @@ class KeyHolderStore:
         self._ledgers: dict[bytes, RoundLedger] = {}
         self._released_rounds: dict[bytes, ReleasedRound] = {}
         self._budgets: dict[EnvelopeKey, JobBudgets] = {}
-        self._archived_costs: dict[str | None, Mapping[str, float]] = {}
+        self._archived_costs: dict[str | None, JobCosts] = {}
 
     async def start_term(self) -> None:
         """Load the revocations, and store a record of format 1 in the current one."""
@@ -92,10 +92,14 @@ class KeyHolderStore:
         for job in [job for job in jobs.values() if job.envelope_key in keys]:
             del jobs[job.job_id]
             if job.rounds and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
-                costs = (await self._load_budgets(job)).costs
-                head = await archive_costs(self._blobs, head, guarantee.account, costs)
+                head = await archive_costs(self._blobs, head, guarantee.account, await self._copy_costs(job))
                 self._archived_costs.clear()
         await self.write_state(replace(self.state, jobs=jobs, archived_costs=head))
+
+    async def list_client_costs(self, account: str | None) -> list[JobCosts]:
+        """Return the costs in the jobs of `account`, or with None in all. No later call changes them."""
+        live_costs = [await self._copy_costs(job) for job in await self._list_charged_jobs(account)]
+        return [await self._load_archived_costs(account), *live_costs]
 
     async def open_round(self, job: JobKeyRecord, round_number: int) -> JobKeyRecord:
         """Return `job` with a durable record of the round."""
@@ -179,17 +183,34 @@ class KeyHolderStore:
             self._budgets[job.envelope_key] = budgets
         return self._budgets[job.envelope_key]
 
-    async def _load_limit(self, job: JobKeyRecord, epsilon: float, account: str | None) -> CostLimit:
-        """Return the limit that `job` shares with the other jobs of `account`, or with None of any."""
+    async def _copy_costs(self, job: JobKeyRecord) -> JobCosts:
+        budgets, ledgers = (
+            await self._load_budgets(job),
+            [await self._load_ledger(job, key) for key in job.rounds],
+        )
+        subjects = {subject for ledger in ledgers for subject in ledger.envelope_counts}
+        return JobCosts(dict(budgets.costs), budgets.estimate_open_costs(subjects, job.released_round))
+
+    async def _load_archived_costs(self, account: str | None) -> JobCosts:
         if account not in self._archived_costs:
             head = self.state.archived_costs
             self._archived_costs[account] = await load_archived_costs(self._blobs, head, account)
-        other_costs = [self._archived_costs[account]]
-        for other in self.state.jobs.values():
-            if other.rounds and other.job_id != job.job_id:
-                guarantee = (await self._cache.load_descriptor(other)).guarantee
-                if guarantee and account in (None, guarantee.account):
-                    other_costs.append((await self._load_budgets(other)).costs)
+        return self._archived_costs[account]
+
+    async def _list_charged_jobs(self, account: str | None) -> list[JobKeyRecord]:
+        jobs = []
+        for job in self.state.jobs.values():
+            guarantee = (await self._cache.load_descriptor(job)).guarantee if job.rounds else None
+            if guarantee and account in (None, guarantee.account):
+                jobs.append(job)
+        return jobs
+
+    async def _load_limit(self, job: JobKeyRecord, epsilon: float, account: str | None) -> CostLimit:
+        """Return the limit that `job` shares with the other jobs of `account`, or with None of any."""
+        other_costs = [(await self._load_archived_costs(account)).charged_costs]
+        for other in await self._list_charged_jobs(account):
+            if other.job_id != job.job_id:
+                other_costs.append((await self._load_budgets(other)).costs)
         return CostLimit(compute_max_cost(epsilon), other_costs)
 
     async def _create_charge(self, job: JobKeyRecord, round_number: int) -> Callable[[str], bool]:

@@ -1,40 +1,100 @@
-"""The clients that the key holders have enrolled. Their number is a job's default fleet_size."""
+"""The key holders' enrolled clients. Those with a valid credential are the default fleet_size."""
 
 import contextlib
+import math
 import sqlite3
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
+from fedlap.security.tokens import TokenClaims
 from fedlap.storage.durable import SECRET_FILE_MODE
 from fedlap.storage.locks import wait_for_directory_lock
 
 _REGISTRY_FILE_NAME = "enrolled.sqlite"
 _LOCK_TIMEOUT_SECONDS = 60.0
+_TABLES = (
+    "clients_v1 (id TEXT PRIMARY KEY)",
+    "credentials_v1 (client_id TEXT, token_id TEXT, expiry REAL, PRIMARY KEY (client_id, token_id))",
+    "revocations_v1 (entry TEXT PRIMARY KEY)",
+)
+# The last expiry is NULL for a client from before release 0.4.0, which recorded no credentials.
+_EXPIRY_QUERY = """
+    SELECT last_expiry, count(*) FROM (
+        SELECT CASE WHEN 'subject:' || id IN revocations_v1 THEN 0 ELSE (
+            SELECT max(CASE WHEN 'token:' || token_id IN revocations_v1 THEN 0 ELSE expiry END)
+            FROM credentials_v1 WHERE client_id = id
+        ) END AS last_expiry FROM clients_v1
+    ) WHERE last_expiry IS NOT NULL GROUP BY last_expiry ORDER BY last_expiry
+"""
+# Expiries are merged into the earliest if their distances from now differ by less than this factor.
+_EXPIRY_GROUP_FACTOR = 1.1
 
 
 def _open_registry(directory: Path) -> contextlib.closing[sqlite3.Connection]:
     connection = sqlite3.connect(directory / _REGISTRY_FILE_NAME, timeout=_LOCK_TIMEOUT_SECONDS)
     connection.execute("PRAGMA synchronous = EXTRA")  # Also syncs the journal's deletion, which commits.
-    connection.execute("CREATE TABLE IF NOT EXISTS clients_v1 (id TEXT PRIMARY KEY) WITHOUT ROWID")
+    for table in _TABLES:
+        connection.execute(f"CREATE TABLE IF NOT EXISTS {table} WITHOUT ROWID")
     return contextlib.closing(connection)
 
 
-def count_enrolments(directory: Path) -> int:
+def load_enrolments(directory: Path) -> EnrolledCount:
     if not (directory / _REGISTRY_FILE_NAME).exists():
-        return 0
+        return EnrolledCount(0)
     with _open_registry(directory) as connection:
-        return _count_clients(connection)
+        return _summarise_registry(connection)
 
 
-def _count_clients(connection: sqlite3.Connection) -> int:
-    return int(connection.execute("SELECT count(*) FROM clients_v1").fetchone()[0])
+def count_enrolments(directory: Path) -> int:
+    """Return the number of clients with a valid credential."""
+    return load_enrolments(directory).count_valid_clients(time.time())
 
 
-def record_enrolments(directory: Path, client_ids: Iterable[str]) -> None:
-    """Add `client_ids` in the key holders' `directory`, and write the total to each node.toml."""
+def _summarise_registry(connection: sqlite3.Connection) -> EnrolledCount:
+    def count_rows(source: str) -> int:
+        return int(connection.execute(f"SELECT count(*) FROM {source}").fetchone()[0])
+
+    now, groups = time.time(), dict[int, tuple[float, int]]()
+    for expiry, count in connection.execute(_EXPIRY_QUERY):
+        key = math.ceil(math.log(1 + max(expiry - now, 0), _EXPIRY_GROUP_FACTOR))
+        first_expiry, earlier_count = groups.get(key, (expiry, 0))
+        groups[key] = (first_expiry, earlier_count + count)
+    summary = CredentialSummary(
+        revision=count_rows("credentials_v1") + count_rows("revocations_v1"),
+        subject_revocation_count=count_rows("revocations_v1 WHERE entry LIKE 'subject:%'"),
+        expiry_counts=tuple(groups.values()),
+    )
+    return EnrolledCount(count_rows("clients_v1"), summary)
+
+
+@contextlib.contextmanager
+def _change_registry(directory: Path) -> Iterator[sqlite3.Connection]:
+    """Afterwards, write the summary to each node.toml."""
     (directory / _REGISTRY_FILE_NAME).touch(SECRET_FILE_MODE)
     with wait_for_directory_lock(directory), _open_registry(directory) as connection, connection:
-        connection.executemany("INSERT OR IGNORE INTO clients_v1 VALUES (?)", zip(client_ids))
+        yield connection
+        enrolled = _summarise_registry(connection)
         for path in directory.glob(f"nodes/*/{NODE_FILE_NAME}"):
-            update_node_settings(path.parent, enrolled_count=_count_clients(connection))
+            update_node_settings(
+                path.parent, enrolled_count=enrolled.count, credentials_summary=enrolled.summary
+            )
+
+
+def record_enrolments(
+    directory: Path, client_ids: Iterable[str], credentials: Iterable[TokenClaims] = ()
+) -> None:
+    """Add `client_ids` and their new `credentials` in the key holders' `directory`."""
+    with _change_registry(directory) as connection:
+        connection.executemany("INSERT OR IGNORE INTO clients_v1 VALUES (?)", zip(client_ids))
+        rows = ((claims.sub, claims.jti, claims.exp) for claims in credentials)
+        connection.executemany("INSERT OR IGNORE INTO credentials_v1 VALUES (?, ?, ?)", rows)
+
+
+def record_revocation(directory: Path, entry: str) -> None:
+    """Add `entry`, which the key holders have accepted."""
+    if any(directory.glob("nodes/key-holder-*")):
+        with _change_registry(directory) as connection:
+            connection.execute("INSERT OR IGNORE INTO revocations_v1 VALUES (?)", (entry,))

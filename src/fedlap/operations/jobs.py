@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedlap.aggregation.budget import create_origin
+from fedlap.aggregation.fleet_costs import JobRun
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
@@ -56,9 +57,9 @@ async def _resolve_version(client: OperatorClient, reference: str) -> tuple[JobS
     return status, status.latest_version if version is None else version
 
 
-async def _get_cluster_policy(client: OperatorClient) -> PolicyReply | None:
+async def _get_cluster_policy(client: OperatorClient, account: str | None) -> PolicyReply | None:
     try:
-        return await client.get_policy()
+        return await client.get_policy(account)
     except InvalidInputError:
         return None  # The cluster has no key holders.
 
@@ -78,11 +79,11 @@ async def validate_continuation(client: OperatorClient, path: Path, origin: str)
                 if item.job_id == status.job_id:
                     raise
             else:
-                jobs.append((descriptor, item.phase, item.latest_version))
+                jobs.append(JobRun(descriptor, item.phase, item.latest_version, item.is_cancelled_unassigned))
     earlier = create_origin(status.job_id, jobs)
     spec, _ = load_job_file(path)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.job.layout, f"{status.job_id}@{version}")
-    return plan_job(job, await _get_cluster_policy(client), earlier)
+    return plan_job(job, await _get_cluster_policy(client, earlier.account), earlier)
 
 
 async def submit_job_file(

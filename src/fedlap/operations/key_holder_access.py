@@ -1,16 +1,20 @@
 """What key holders hand out: access for the operator's nodes, and enrolments for clients."""
 
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from fedlap.operations.demo_policy import DemoTerm
+from fedlap.operations.enrolment_registry import record_enrolments
 from fedlap.protocol.privacy import Enrolment, PrivacyPolicy
 from fedlap.security.authority import Authority
 from fedlap.security.certificates import NODE_LIFETIME
 from fedlap.security.roles import Role
 from fedlap.security.signing_keys import encode_raw_public_key
-from fedlap.security.tokens import GRANT_SUBJECTS
+from fedlap.security.tokens import GRANT_SUBJECTS, TokenClaims, read_unverified_claims
 from fedlap.transport.config import AccessProfile, HttpsUrl
 
 
@@ -53,6 +57,7 @@ def create_grant(
 class Enroller:
     def __init__(self, policy: PrivacyPolicy, authority: Authority) -> None:
         self._issuer = authority.create_token_issuer()
+        self._unrecorded_claims: defaultdict[str, list[TokenClaims]] = defaultdict(list)
         self._enrolment = Enrolment(
             **msgspec.structs.asdict(policy),
             identity_keys=tuple(
@@ -62,4 +67,12 @@ class Enroller:
 
     def enrol_client(self, client_id: str, lifetime_seconds: float) -> Enrolment:
         credential = self._issuer.issue_token("device", client_id, lifetime_seconds)
+        self._unrecorded_claims[client_id].append(read_unverified_claims(credential))
         return msgspec.structs.replace(self._enrolment, credential=credential)
+
+    def record_clients(self, directory: Path, client_ids: Sequence[str]) -> None:
+        """Add `client_ids`, which have received their enrolments, to the registry in `directory`."""
+        claims = [item for client_id in client_ids for item in self._unrecorded_claims.get(client_id, ())]
+        record_enrolments(directory, client_ids, claims)
+        for client_id in client_ids:
+            self._unrecorded_claims.pop(client_id, None)

@@ -13,13 +13,12 @@ from msgspec.structs import replace
 
 from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host, parse_peers
 from fedlap.operations.demo_policy import DemoTerm, find_demo_terms, refuse_demo_terms
-from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
+from fedlap.operations.enrolment_registry import count_enrolments
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
-    OPERATOR_PROFILE_NAME,
     ProfileIssuer,
     create_cluster_directory,
     has_topology,
@@ -135,7 +134,12 @@ def load_policy(directory: Path) -> PrivacyPolicy:
 
 @serialise_changes
 def change_policy(directory: Path, options: PolicyOptions) -> PrivacyPolicy:
-    policy, topology = options.apply_to(load_policy(directory)), load_topology(directory)
+    previous, topology = load_policy(directory), load_topology(directory)
+    policy = options.apply_to(previous)
+    is_raised = float(policy.max_epsilon or 0) > previous.job_epsilon
+    if is_raised and options.max_total_epsilon is None and policy.total_epsilon < previous.total_epsilon:
+        # A first stated max_epsilon also limits all jobs together, and would make the policy stricter.
+        policy = PolicyOptions(max_total_epsilon=previous.total_epsilon).apply_to(policy)
     demo_terms = options.list_unstated_terms(topology.list_demo_terms(), policy)
     topology = replace(topology, key_holder_policy=policy, demo_terms=demo_terms)
     write_cluster(directory, topology, load_authority(directory))
@@ -160,7 +164,7 @@ def enrol_profiles(directory: Path, profile_paths: Iterable[Path]) -> int:
         enrolment = enroller.enrol_client(claims.sub, claims.exp - time.time())
         write_access_profile(path, replace(profile, privacy=enrolment))
         client_ids.append(claims.sub)
-    record_enrolments(directory, client_ids)
+    enroller.record_clients(directory, client_ids)
     return len(client_ids)
 
 
@@ -171,23 +175,7 @@ def write_enrolments(
     enroller = Enroller(load_policy(directory), load_authority(directory))
     enrolments = {name: EnrolmentFile(enroller.enrol_client(name, lifetime_seconds)) for name in client_ids}
     write_toml_files(output_directory, enrolments)
-    record_enrolments(directory, client_ids)
-
-
-def send_enrolled_count(directory: Path) -> bool:
-    """Return whether the key holders have the count. On loopback they read it from `directory`."""
-
-    async def send_count(count: int) -> None:
-        profile = load_access_profile(directory / OPERATOR_PROFILE_NAME)
-        async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
-            await client.send_enrolled_count(count)
-
-    try:
-        if (count := count_enrolments(directory)) and not load_topology(directory).is_loopback:
-            asyncio.run(send_count(count))
-    except (FedlapError, TimeoutError):
-        return False
-    return True
+    enroller.record_clients(directory, client_ids)
 
 
 async def find_policy(profile_path: Path) -> tuple[PolicyReply, str] | None:

@@ -100,13 +100,15 @@ class OperatorClient:
                     "POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry), api.RevocationReply
                 )
 
-    async def get_policy(self) -> PolicyReply:
-        """Return the policy of the cluster's key holders."""
-        return await self._call_leader("GET", api.POLICY_PATH, None, PolicyReply)
+    async def get_policy(self, account: str | None = None) -> PolicyReply:
+        """Return the policy of the cluster's key holders, and what clients have spent in `account`."""
+        query = "" if account is None else f"?account={quote(account, safe='')}"
+        return await self._call_leader("GET", api.POLICY_PATH + query, None, PolicyReply)
 
-    async def send_enrolled_count(self, count: int) -> None:
+    async def send_enrolled_count(self, count: int, summary: key_api.CredentialSummary | None = None) -> None:
         """The profile must be that of the key holders."""
-        await self._call_leader("POST", ENROLLED_COUNT_PATH, EnrolledCount(count))
+        request = EnrolledCount(count, summary or key_api.CredentialSummary())
+        await self._call_leader("POST", ENROLLED_COUNT_PATH, request)
 
     async def list_job_keys(self) -> tuple[key_api.HeldKey, ...]:
         """The profile must be that of the key holders."""

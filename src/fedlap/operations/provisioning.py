@@ -1,6 +1,7 @@
 """The cluster directory: the topology, the authority, and the files generated from both."""
 
 import functools
+import logging
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -10,7 +11,8 @@ import msgspec
 
 from fedlap.operations.addresses import choose_listen_host
 from fedlap.operations.demo_policy import find_demo_terms, refuse_demo_terms
-from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
+from fedlap.operations.enrolment_registry import load_enrolments
+from fedlap.operations.enrolment_report import UNSENT_COUNT_WARNING, send_enrolments
 from fedlap.operations.inherited_credentials import find_sample_key, read_operator_subject
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.node_certificates import (
@@ -38,6 +40,8 @@ from fedlap.storage.durable import write_file_durably
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 from fedlap.transport.config import AccessProfile, write_access_profile
+
+logger = logging.getLogger(__name__)
 
 OPERATOR_PROFILE_NAME = "operator.toml"
 KEY_HOLDER_DIRECTORY_NAME = "key-holders"
@@ -214,10 +218,17 @@ class ProfileIssuer:
             else None,
         )
 
-    def record_enrolments(self, client_ids: Sequence[str]) -> None:
+    def store_enrolments(self, client_ids: Sequence[str]) -> None:
         """Count the clients whose profiles were created, if those hold an enrolment."""
         if self._enroller:
-            record_enrolments(self._key_holder_directory, client_ids)
+            self._enroller.record_clients(self._key_holder_directory, client_ids)
+
+    def record_enrolments(self, client_ids: Sequence[str]) -> bool:
+        """Store the count and send it. Return False, with a warning, if the key holders did not answer."""
+        self.store_enrolments(client_ids)
+        if not (is_sent := send_enrolled_count(self._key_holder_directory)):
+            logger.warning(UNSENT_COUNT_WARNING)
+        return is_sent
 
     def create_grant(self, token_id: str | None = None) -> KeyHolderGrant:
         """The directory must be that of key holders. A grant for one node has that node's `token_id`."""
@@ -227,13 +238,20 @@ class ProfileIssuer:
         return create_grant(urls, self._trust_bundle, self._authority, terms, token_id)
 
 
+def send_enrolled_count(directory: Path) -> bool:
+    """Return whether the key holders have the count. On loopback they read it from `directory`."""
+    if not has_topology(directory) or load_topology(directory).is_loopback:
+        return True
+    return send_enrolments(directory, directory / OPERATOR_PROFILE_NAME)
+
+
 def create_access_profile(
     directory: Path, role: Role, subject: str, lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS
 ) -> AccessProfile:
     issuer = ProfileIssuer(directory)
     profile = issuer.create_profile(role, subject, lifetime_seconds)
     if role == "device":
-        issuer.record_enrolments([subject])
+        issuer.store_enrolments([subject])
     return profile
 
 
@@ -276,6 +294,7 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
             operator_holds_keys=operator_holds_keys,
         )
     else:
+        enrolled = load_enrolments(directory)
         settings = NodeSettings(
             node_id=peer.node_id,
             role=topology.get_role(peer),
@@ -286,7 +305,8 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
             coordinators=topology.coordinators,
             key_holder_policy=topology.key_holder_policy,
             operator_holds_keys=operator_holds_keys,
-            enrolled_count=count_enrolments(directory) or None,
+            enrolled_count=enrolled.count or None,
+            credentials_summary=enrolled.summary if enrolled.count else None,
         )
         write_toml_file(node_directory / NODE_FILE_NAME, settings)
     return load_node_config(node_directory)

@@ -1,6 +1,6 @@
 """Messages that the key holders' leader serves. Every request is a POST, and safe to repeat."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -10,6 +10,7 @@ from fedlap.protocol.privacy import EnvelopeKey, Key, PrivacyPolicy
 
 # For coordinators.
 POLICY_PATH = "/key-holder/v1/policy"  # empty -> PolicyReply
+COSTS_PATH = "/key-holder/v1/costs"  # CostRequest -> RecordedCosts
 KEY_PATH = "/key-holder/v1/keys"  # KeyRequest -> EnvelopeKey
 REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> empty
 KEY_LIST_PATH = "/key-holder/v1/keys/list"  # KeyListRequest -> KeyList
@@ -32,19 +33,73 @@ Verdict = Literal["accepted", "envelope", "values", "repeated", "budget"]
 was checked with another update, or the credential has too many; the client's budget is spent."""
 
 
+class CostQuantile(NamedTuple):
+    """The clients after the previous quantile, up to `last_rank`, have each spent at most `cost`."""
+
+    last_rank: int
+    cost: float
+
+
+CostQuantiles = tuple[CostQuantile, ...]
+"""From the highest cost, at rank 1. Further clients have spent nothing."""
+
+
+class CostRequest(Message, frozen=True):
+    account: Annotated[str, msgspec.Meta(max_length=64)] | None = None
+    """None is all jobs together."""
+
+
+class RecordedCosts(Message, frozen=True):
+    """They follow from the clients' participation alone, which the coordinators see anyway."""
+
+    quantiles: CostQuantiles = ()
+    revoked_count: Count = 0
+    """Subjects with a cost that `quantiles` omits, because they are revoked."""
+
+
+class FleetCosts(Message, frozen=True):
+    account_costs: RecordedCosts = RecordedCosts()
+    """Of the account that the request named."""
+    total_costs: CostQuantiles = ()
+    """In all jobs, with what those that have not ended reserve. Empty without a limit."""
+
+
 class PolicyReply(Message, frozen=True):
     policy: PrivacyPolicy
     identity_keys: tuple[Key, ...]
     enrolled_count: Count = 0
-    """Distinct clients with a credential, less the revoked subjects. 0 if unknown."""
+    """Distinct clients with a credential that is neither expired nor revoked. 0 if unknown."""
     operator_holds_keys: bool = False
     """The key holders' directory is inside the cluster's, or was written before this was recorded."""
+    costs: FleetCosts = FleetCosts()
+    """The coordinators add them."""
+
+
+class CredentialSummary(Message, frozen=True):
+    revision: Count = 0
+    """Grows with each credential and each revocation."""
+    subject_revocation_count: Count = 0
+    """The revocations of subjects that `expiry_counts` reflects."""
+    expiry_counts: tuple[tuple[float, Count], ...] = ()
+    """Each Unix time, with the number of clients whose last unrevoked credential expires then."""
 
 
 class EnrolledCount(Message, frozen=True):
-    """The key holders keep the largest."""
+    """The key holders keep the one with the highest `position`."""
 
     count: Count
+    """Every client that was ever enrolled."""
+    summary: CredentialSummary = CredentialSummary()
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.count, self.summary.revision
+
+    def count_valid_clients(self, unix_seconds: float, subject_revocation_count: int = 0) -> int:
+        """Of `subject_revocation_count`, each one that `summary` lacks counts as one client."""
+        expired_count = sum(count for expiry, count in self.summary.expiry_counts if expiry <= unix_seconds)
+        revoked_count = max(subject_revocation_count - self.summary.subject_revocation_count, 0)
+        return max(self.count - expired_count - revoked_count, 0)
 
 
 class KeyRequest(Message, frozen=True):

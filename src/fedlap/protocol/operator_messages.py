@@ -14,7 +14,7 @@ JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
 JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or cancel -> JobStatus
 SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> empty; it has no effect
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
-POLICY_PATH = "/operator/v1/policy"  # GET -> the key holders' PolicyReply
+POLICY_PATH = "/operator/v1/policy"  # GET [?account=ID] -> the key holders' PolicyReply
 REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> RevocationReply
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
 NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers
@@ -154,6 +154,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The last round that was open when the job was resumed after a divergence."""
     expired_job_ids: tuple[str, ...] = ()
     """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
+    is_cancelled_unassigned: bool = False
+    """It was cancelled before any client had a round, so it has cost no privacy budget."""
 
 
 class JobList(Message, frozen=True):

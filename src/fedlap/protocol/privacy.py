@@ -104,7 +104,7 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     fleet_size: Count = 0
     inherited_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
-    """The plan's estimates: clients, their mean cost before this job, and its growth per round."""
+    """The plan's estimates: clients, their cost before this job, and its mean growth per round."""
 
 
 class BudgetReport(Message, frozen=True):

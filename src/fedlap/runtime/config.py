@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from fedlap.protocol.encoding import Count, Identifier
+from fedlap.protocol.key_holder_messages import CredentialSummary
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.security.roles import NodeRole
 from fedlap.storage.toml_files import convert_document, read_toml_file, write_toml_file
@@ -84,7 +85,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     operator_holds_keys: bool | None = None
     """For a key holder: its directory was written inside the cluster's. None counts as true."""
     enrolled_count: Count | None = None
-    """For a key holder, which reads it again at each submission."""
+    credentials_summary: CredentialSummary | None = None
+    """Both for a key holder, which reads them again at each submission."""
 
 
 class NodeConfig(NodeSettings, frozen=True, kw_only=True):

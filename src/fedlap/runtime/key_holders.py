@@ -129,6 +129,9 @@ class KeyHolderClient:
         request = api.KeyListRequest(tuple(claimed_digests))
         return (await self._call(api.KEY_LIST_PATH, request, api.KeyList)).keys
 
+    async def get_costs(self, account: str | None) -> api.RecordedCosts:
+        return await self._call(api.COSTS_PATH, api.CostRequest(account), api.RecordedCosts)
+
     async def register_job(self, descriptor_bytes: bytes) -> None:
         await self._post(api.REGISTRATION_PATH, api.JobRegistration(descriptor_bytes))
 

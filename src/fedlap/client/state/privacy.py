@@ -88,6 +88,10 @@ class PrivacyAccount:
         jobs = self.ledger.jobs | {self._descriptor_digest: self._charges}
         self.ledger = PrivacyLedger(self.ledger.spent_cost + cost, jobs)
 
+    def record_budget_refusal(self) -> None:
+        """The key holders have counted more than the ledger, which a reinstallation may have deleted."""
+        self._remaining_cost, self._limit_name = 0.0, "the privacy budget, by the key holders' count"
+
     def create_report(self) -> BudgetReport | None:
         if self._charges is None:
             return None

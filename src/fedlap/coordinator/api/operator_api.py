@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.planning_inputs import fetch_policy
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.api.submission import Submission
 from fedlap.coordinator.leader import Leader
@@ -95,7 +96,7 @@ class OperatorApi:
             raise
 
     async def _get_policy(self, request: web.Request) -> web.Response:
-        return create_response(await self._require_leader().key_holders.get_policy())
+        return create_response(await fetch_policy(self._require_leader(), request.query.get("account")))
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()

@@ -15,6 +15,7 @@ from fedlap.aggregation.loss_decoding import estimate_loss_error
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.planning_inputs import fetch_policy, list_runs
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
@@ -114,17 +115,16 @@ class Submission:
         return True
 
     async def _plan_job(self, descriptor: JobDescriptor) -> JobDescriptor:
-        key_holders = self._leader.key_holders
-        policy = await key_holders.get_policy() if key_holders.is_configured else None
-        return await asyncio.to_thread(plan_job, descriptor, policy, await self._load_origin())
+        origin, policy = await self._load_origin(), None
+        if self._leader.key_holders.is_configured:
+            policy = await fetch_policy(self._leader, origin.account if origin else None)
+        return await asyncio.to_thread(plan_job, descriptor, policy, origin)
 
     async def _load_origin(self) -> Origin | None:
         if (origin := self._message.origin) is None:
             return None
-        state = self._store.state
-        await self._blobs.load_descriptor(state.get_job(origin.job_id))
-        jobs = await self._blobs.load_descriptors(state.jobs)
-        return create_origin(origin.job_id, [(item, job.phase, job.latest_version) for job, item in jobs])
+        await self._blobs.load_descriptor(self._store.state.get_job(origin.job_id))
+        return create_origin(origin.job_id, await list_runs(self._leader))
 
     async def _store_model(self, job: _CheckedJob) -> None:
         """Verify each blob. An origin's blocks keep their digests, so clients reuse them."""

@@ -45,7 +45,7 @@ class Invitations:
         self._job = job
         self._member_ids: set[str] = set()
         self._exhausted_ids: set[str] = set()
-        """Clients whose privacy budget has not paid for an invitation since the latest version."""
+        """Clients that have reported too little privacy budget for the oldest open round."""
         self._excluded_until: dict[str, int] = {}
         self._invitation_counts: Counter[str] = Counter()
         """Since the latest version."""
@@ -86,6 +86,12 @@ class Invitations:
     def idle_check_ins_per_second(self) -> float | None:
         return self.period_seconds and _IDLE_CHECK_IN_SHARE * self.cohort_size / self.period_seconds
 
+    @property
+    def lacks_privacy_budget(self) -> bool:
+        """Whether some clients cannot pay for the oldest open round, and too few of the invited ones can."""
+        exhausted_ids = self._exhausted_ids
+        return bool(exhausted_ids) and len(self.clients.keys() - exhausted_ids) < self._job.min_updates
+
     def list_unassigned_ids(self) -> tuple[str, ...]:
         return tuple(self.clients.keys() - self._member_ids)
 
@@ -96,7 +102,7 @@ class Invitations:
             f"model, {len(readiness.stalled)} make no progress and {len(readiness.absent)} are absent"
         ]
         if self._exhausted_ids:
-            parts.append(f"{len(self._exhausted_ids)} others have too little privacy budget left")
+            parts.append(f"{len(self._exhausted_ids)} clients have too little privacy budget left")
         if self.budget.saturation:
             parts.append("busy aggregators limit the catch-up traffic")
         return "; ".join(parts)
@@ -109,6 +115,10 @@ class Invitations:
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
             client = self.clients.get(client_id)
+            if can_afford(self._job, check_in, [min(self.latest_version + 1, self._job.spec.rounds)]):
+                self._exhausted_ids.discard(client_id)
+            else:
+                self._exhausted_ids.add(client_id)
             if not check_in.is_available:
                 if client is not None and not client.has_delivered:
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
@@ -225,11 +235,10 @@ class Invitations:
 
     def _try_invite_client(self, report: ClientReport, required_count: int) -> bool:
         # A round that lacks clients takes even one whose budget ends with it.
-        is_short = self._member_ids and len(self.readiness.ready) < self._job.min_updates
+        is_short = len(self.readiness.ready) < self._job.min_updates
         round_count = 1 if is_short else self._job.open_round_count + 1
         last_round = min(self.latest_version + round_count, self._job.spec.rounds)
         if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
-            self._exhausted_ids.add(report.client_id)
             return False
         # Clients that have failed more often keep no other out, however quickly they ask again.
         failure_count = self._count_failures(report.client_id)

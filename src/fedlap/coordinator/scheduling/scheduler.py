@@ -17,6 +17,10 @@ from fedlap.coordinator.scheduling.selection import replace_members, select_coho
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.job import JobDescriptor
 
+BUDGET_REMEDY = (
+    "budgets never refill, so start clients that have not trained yet, or continue the job with a higher "
+    "privacy_epsilon and the real fleet_size (docs/runbook.md#clients-have-spent-their-budgets)"
+)
 _HISTORY_ROUNDS = 8
 _REFRESHES_PER_ROUND = 8
 # Bounds the leader's time in refreshes to about a tenth.
@@ -46,17 +50,22 @@ class Scheduler:
 
     @property
     def reason(self) -> Reason:
+        invitations = self.invitations
         if self.open_rounds:
             code, message = self.open_rounds[0].reason
-            is_short = code == "below_min_updates"
-            return Reason(
-                code, f"{message}; {self.invitations.describe_readiness()}" if is_short else message
+            # A round whose members cannot pay gets no report of a pace, and so no deadline.
+            if code != "below_min_updates" and not (code == "measuring" and invitations.lacks_privacy_budget):
+                return Reason(code, message)
+            code, message = "below_min_updates", f"{message}; {invitations.describe_readiness()}"
+        elif self._outage:
+            return self._outage
+        else:
+            code = "waiting_for_clients"
+            message = (
+                f"{invitations.describe_readiness()}; round 1 expects {invitations.cohort_size} "
+                f"and needs min_updates = {self.descriptor.min_updates}"
             )
-        return self._outage or Reason(
-            "waiting_for_clients",
-            f"{self.invitations.describe_readiness()}; round 1 expects {self.invitations.cohort_size} "
-            f"and needs min_updates = {self.descriptor.min_updates}",
-        )
+        return Reason(code, f"{message}; {BUDGET_REMEDY}" if invitations.lacks_privacy_budget else message)
 
     def decide_action(self, now: float) -> Literal["wait", "announce", "seal"] | CohortChange:
         """A seal ends with `apply_record`, or with a SealFailed event for the oldest open round."""

@@ -73,6 +73,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     divergence_reason: str | None = None
     controller: str | None = None
     """The subject that last paused, resumed or cancelled the job. Format 2 did not record it."""
+    is_cancelled_unassigned: bool = False
+    """It was cancelled before any client had a round. Releases before 0.4.0 did not record it."""
     is_key_lost: bool = False
     """The job is paused because the key holders no longer have its key, or are past its open round."""
     failure: str | None = None
@@ -206,6 +208,7 @@ def control_job(
         raise ConflictError(f"cannot {action} job {job.job_id}: it is {job.phase}")
     if action == "cancel":
         divergence_reason = job.divergence_reason
+        job = replace(job, is_cancelled_unassigned=not job.latest_version and not job.cohorts)
     if action == "resume":
         version = job.latest_version + len(job.cohorts)
         accepted_version = version if job.divergence_reason else job.get_accepted_version()

@@ -1,0 +1,96 @@
+"""What a fleet's clients have spent of their privacy budgets, ranked from the highest cost."""
+
+from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, RecordedCosts
+from fedlap.protocol.operator_messages import JobPhase
+
+_MAX_QUANTILE_COUNT = 256
+
+
+class JobRun(NamedTuple):
+    """How far a job has come, by the coordinators' record."""
+
+    job: JobDescriptor
+    phase: JobPhase
+    latest_version: int
+    is_cancelled_unassigned: bool = False
+
+
+def summarise_costs(costs: Collection[float]) -> CostQuantiles:
+    """Return quantiles that understate no client's cost."""
+    ranked = np.sort(np.fromiter(costs, float, len(costs)))[::-1]
+    group_size = max(-(-len(ranked) // _MAX_QUANTILE_COUNT), 1)
+    return tuple(
+        CostQuantile(min(start + group_size, len(ranked)), float(ranked[start]))
+        for start in range(0, len(ranked), group_size)
+    )
+
+
+def get_costs(quantiles: CostQuantiles, ranks: NDArray[np.int64]) -> NDArray[np.float64]:
+    """Return the cost of the client at each of `ranks`, which start at 1."""
+    costs = np.array([*(item.cost for item in quantiles), 0.0])
+    return costs[np.searchsorted([item.last_rank for item in quantiles], ranks)]
+
+
+def list_last_ranks(distributions: Iterable[CostQuantiles]) -> NDArray[np.int64]:
+    """Return the ranks after which a cost changes in any of `distributions`."""
+    return np.unique(np.array([item.last_rank for items in distributions for item in items], np.int64))
+
+
+def _combine_costs(operation: np.ufunc, distributions: Sequence[CostQuantiles]) -> CostQuantiles:
+    """Assume that a client has the same rank in all `distributions`."""
+    ranks = list_last_ranks(distributions)
+    costs = np.zeros(len(ranks))
+    for quantiles in distributions:
+        costs = operation(costs, get_costs(quantiles, ranks))
+    return tuple(map(CostQuantile, ranks.tolist(), costs.tolist()))
+
+
+def _count_paid_rounds(run: JobRun) -> int:
+    """Clients have also paid for the rounds that were open when a job was cancelled."""
+    if run.phase != "cancelled":
+        return run.job.spec.rounds
+    open_count = 0 if run.is_cancelled_unassigned else run.job.open_round_count
+    return min(run.latest_version + open_count, run.job.spec.rounds)
+
+
+def _reserve_costs(run: JobRun) -> CostQuantiles:
+    """Return the cost of the rounds that are still to come. One cohort may take part in all of them."""
+    job = run.job
+    if (guarantee := job.guarantee) is None or run.phase in ("cancelled", "finished"):
+        return ()
+    paid_cost, final_cost = (
+        compute_stay_cost(job, count, guarantee.noise_correlation) / job.get_masking().noise_multiplier ** 2
+        for count in (run.latest_version, job.spec.rounds)
+    )
+    max_cost = min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))
+    mean_cost = (job.spec.rounds - run.latest_version) * guarantee.mean_round_cost
+    cohort, fleet = CostQuantile(job.max_cohort_size, max_cost), CostQuantile(guarantee.fleet_size, mean_cost)
+    return _combine_costs(np.maximum, [(cohort,), (fleet,)])
+
+
+def predict_costs(recorded: RecordedCosts, runs: Iterable[JobRun], account: str | None) -> CostQuantiles:
+    """Return the costs in `account`, or with None in all jobs, once `runs` have ended.
+
+    The plans' means are a lower limit: a client also counts updates that the key holders have no record of.
+    """
+    planned, reserved, inherited = [], [], []
+    for run in runs:
+        if (guarantee := run.job.guarantee) and account in (None, guarantee.account):
+            # Revoked clients have taken their costs with them.
+            client_count = max(guarantee.fleet_size - recorded.revoked_count, 0)
+            planned.append((CostQuantile(client_count, _count_paid_rounds(run) * guarantee.mean_round_cost),))
+            inherited.append(CostQuantile(client_count, guarantee.inherited_cost))
+            reserved.append(_reserve_costs(run))
+    if account is not None and inherited:
+        # The oldest job accounts for those that have expired.
+        planned.append((min(inherited, key=lambda item: item.cost),))
+    sums = [_combine_costs(np.add, items) for items in (planned, [recorded.quantiles, *reserved])]
+    return _combine_costs(np.maximum, sums)

@@ -1,0 +1,31 @@
+"""Sends the enrolment registry's summary to running key holders."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fedlap.operations.enrolment_registry import load_enrolments
+from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, open_operator_client
+from fedlap.protocol.errors import FedlapError
+
+UNSENT_COUNT_WARNING = (
+    "The key holders did not answer. They learn the number of enrolled clients when their "
+    "directories are copied, or from `fedlap key-holder status`."
+)
+
+
+def send_enrolments(directory: Path, profile_path: Path) -> bool:
+    """Return whether the key holders of `directory` have its summary. An event loop may be running."""
+    if not (enrolled := load_enrolments(directory)).count:
+        return True
+
+    async def send_summary() -> None:
+        async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), open_operator_client(profile_path) as client:
+            await client.send_enrolled_count(enrolled.count, enrolled.summary)
+
+    try:
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(asyncio.run, send_summary()).result()
+    except (FedlapError, TimeoutError):
+        return False
+    return True
