@@ -93,6 +93,33 @@ def test_budget_leaves_slack_and_an_unknown_fleet_may_take_part_in_every_round()
         MaskedJob(**MAIN_JOB | {"fleet_size": 1999})
 
 
+@pytest.mark.parametrize("enrolled_count", [10_000, 20_000, 100_000])
+def test_two_fifths_of_the_enrolled_clients_can_pay_for_a_job_with_the_default_fleet_size(enrolled_count):
+    job = MaskedJob(**MAIN_JOB | {"fleet_size": None, "block_count": 2}).descriptor
+    job = add_masking(
+        create_descriptor("job", job.spec, job.layout), PrivacyPolicy(), BLANK_KEY, enrolled_count
+    )
+    assert 0.4 * enrolled_count * count_affordable_rounds(job) >= 1.1 * 2000 * 300 - 1
+
+
+@pytest.mark.parametrize("tenure_rounds", [None, 1])
+def test_a_new_client_can_pay_for_an_invitation(tenure_rounds):
+    settings = {"block_count": 2, "fleet_size": 10**7, "tenure_rounds": tenure_rounds}
+    assert count_affordable_rounds(MaskedJob(**MAIN_JOB | settings).descriptor) == 3
+
+
+def test_cohort_of_a_queued_origin_can_pay_for_every_round_of_its_continuation():
+    settings = {
+        "policy": PrivacyPolicy(min_sum_size=10),
+        "rounds": 8,
+        "clients_per_round": 10,
+        "fleet_size": 14,
+    }
+    first = MaskedJob(**settings, job_id="first", privacy_epsilon=4).descriptor
+    second = MaskedJob(**settings, origin=create_origin("first", [(first, "queued", 0)])).descriptor
+    assert second.guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
+
+
 def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_continuation():
     settings = {"policy": PrivacyPolicy(), "rounds": 8, "clients_per_round": 100, "fleet_size": 125}
     first = MaskedJob(**settings, privacy_epsilon=4).descriptor

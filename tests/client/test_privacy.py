@@ -32,7 +32,7 @@ def create_masked_chain(job_id: str = "job", **settings):
 
 
 def create_private_chain(job_id: str = "job", **settings):
-    return create_masked_chain(job_id, **{"privacy_epsilon": 8.0, "fleet_size": 400} | settings)
+    return create_masked_chain(job_id, **{"privacy_epsilon": 8.0, "fleet_size": 540} | settings)
 
 
 def get_request(driver: Driver):
@@ -287,6 +287,16 @@ def test_refusal_by_the_key_holders_starts_no_resync() -> None:
     driver.train_round()
     driver.end(ops.SendUpdate, UploadReply("invalid", "i0", reason="budget"))
     assert not driver.updates and not driver.list_actions(events.ResyncStarted)
+
+
+def test_client_that_the_key_holders_refuse_for_its_budget_reports_none_and_trains_no_more() -> None:
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
+    driver.announce(0, {1: None})
+    driver.train_round()
+    driver.end(ops.SendUpdate, UploadReply("invalid", "i0", reason="budget"))
+    driver.announce(0, {1: None, 2: None})
+    assert not driver.list_running(ops.TrainRound)
+    assert get_request(driver).budget.remaining_cost == 0
 
 
 async def test_record_of_release_0_2_0_opens_and_a_new_one_survives_a_restart(tmp_path: Path) -> None:

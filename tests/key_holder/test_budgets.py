@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.budget import Origin
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.key_holder.budgets import JobBudgets, SpendingChains
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -94,6 +96,38 @@ async def test_jobs_share_a_budget_by_account_or_by_policy(policy, is_continued,
         assert await check_clients(holders, 1) == [expected, "accepted"]
         await holders.restart()
         assert await check_clients(holders, 2) == [expected, "accepted"]
+
+
+@pytest.mark.parametrize("is_ended", [False, True])
+async def test_a_continuation_after_a_restore_fits_the_ledgers_of_its_clients(is_ended):
+    """The backup has version 1. The clients have trained round 7, which never reached the key holders."""
+    settings = {"rounds": 12, "fleet_size": 8}
+    async with run_key_holders(POLICY, **settings) as holders:
+        for number in range(1, 6):
+            await holders.release_round(await holders.accept_updates(8, number), number)
+        await holders.accept_updates(8, 6)
+        first = holders.job.descriptor
+        if is_ended:
+            await holders.leader.end_jobs(api.EndRequest((first.masking.envelope_key,)))
+        await holders.restart()
+        costs = api.FleetCosts(await holders.leader.get_costs(api.CostRequest("job")))
+        job = create_descriptor("second", first.spec, first.layout, "job@1")
+        second = add_masking(job, POLICY, BLANK_KEY, origin=Origin(first, 1), costs=costs)
+        spent_cost = sum(
+            compute_round_cost(item, ((1, number - 1),) if number > 1 else (), number)
+            for item, round_count in ((first, 7), (second, 12))
+            for number in range(1, round_count + 1)
+        )
+        assert 0.999 * compute_max_cost(8.0) < spent_cost <= compute_max_cost(8.0)
+
+
+async def test_recorded_costs_omit_other_accounts_and_revoked_clients():
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await holders.accept_updates(3)
+        await holders.leader.add_revocation(Revocation("subject:client-0"))
+        assert await holders.leader.get_costs(api.CostRequest("other")) == api.RecordedCosts()
+        costs = await holders.leader.get_costs(api.CostRequest())
+        assert (costs.quantiles[-1].last_rank, costs.revoked_count) == (2, 1)
 
 
 async def test_spending_is_written_in_proportion_to_the_cohort_and_loads_whole():

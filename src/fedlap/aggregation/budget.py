@@ -105,7 +105,10 @@ def _choose_budget(
 
 
 def _describe_shared_budget(epsilon: float) -> str:
-    return f"privacy_epsilon = {epsilon:g} also covers the job that this one continues and its continuations"
+    return (
+        f"privacy_epsilon = {epsilon:g} also covers the job that this one continues and its other "
+        "continuations"
+    )
 
 
 def _count_budget_rounds(job: JobDescriptor, client_count: int) -> int:

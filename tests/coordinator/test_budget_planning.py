@@ -1,0 +1,109 @@
+"""A private job is planned with the budget that its clients really have, and says so if they run out."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.job_plan import plan_job
+from fedlap.operations.jobs import validate_continuation
+from fedlap.operations.provisioning import create_access_profile
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.storage.blobs import BlobStore
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
+from tests.support.trainer import TinyTrainer, submit_tiny_job
+
+SPEC = JobSpec(rounds=6, clients_per_round=2, local_steps=2, privacy_epsilon=8.0)
+TOTAL_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon=8.0)
+
+
+def run_client_pair(directory, first_index=0):
+    return run_clients(directory, [TinyTrainer(), TinyTrainer()], first_index)
+
+
+async def load_descriptor(operator, directory, job_id):
+    blobs = BlobStore(directory / "descriptors", is_durable=False)
+    digest = (await operator.get_job(job_id)).descriptor_digest
+    await operator.download_blob(digest, blobs)
+    return decode_message(blobs.read_blob(digest), JobDescriptor)
+
+
+async def test_a_spent_total_limit_refuses_a_job_until_more_clients_are_enrolled(tmp_path):
+    async with run_servers(tmp_path, policy=TOTAL_POLICY) as operator:
+        async with run_client_pair(tmp_path):
+            # The plan expects each client in half of the rounds, and both take part in all.
+            model = await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, fleet_size=4), "first")
+            await wait_for_phase(operator, "first", "finished")
+        with pytest.raises(InvalidInputError, match=r"max_total_epsilon = 8 .* only 0 clients"):
+            await operator.submit_job(JobSubmission("second", SPEC, model))
+        with pytest.raises(InvalidInputError, match="max_total_epsilon"):
+            plan_job(create_descriptor("second", SPEC, model.layout), await operator.get_policy())
+        async with run_client_pair(tmp_path, first_index=2):
+            await operator.submit_job(JobSubmission("second", SPEC, model))
+            await wait_for_phase(operator, "second", "finished")
+
+
+async def test_a_job_reserves_the_total_limit_until_it_is_cancelled(tmp_path):
+    async with run_servers(tmp_path, policy=TOTAL_POLICY) as operator:
+        model = await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        with pytest.raises(InvalidInputError, match="max_total_epsilon"):
+            await operator.submit_job(JobSubmission("second", SPEC, model))
+        await operator.control_job("first", "cancel")
+        await operator.submit_job(JobSubmission("second", SPEC, model))
+        first, second = [await load_descriptor(operator, tmp_path, name) for name in ("first", "second")]
+    assert second.masking.noise_multiplier == first.masking.noise_multiplier
+
+
+async def test_cancelled_jobs_that_never_had_a_cohort_cost_no_budget(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        await operator.control_job("first", "cancel")
+        for job_id in ("second", "third"):
+            await operator.submit_job(JobSubmission(job_id, SPEC, origin=VersionReference("first", 0)))
+            await operator.control_job(job_id, "cancel")
+        assert (await load_descriptor(operator, tmp_path, "third")).guarantee.inherited_cost == 0
+
+
+async def test_a_job_without_budget_says_so_after_a_wipe_and_its_remedy_finishes_the_training(tmp_path):
+    spec = replace(SPEC, rounds=12, privacy_epsilon=4.0)
+    (path := tmp_path / "job.toml").write_text(
+        'model = "model"\nrounds = 6\nclients_per_round = 2\nprivacy_epsilon = 8\nfleet_size = 2\n'
+    )
+
+    async def wait_for_remedy():
+        return await wait_for_status(operator, "first", lambda status: "real fleet_size" in status.reason)
+
+    async with run_servers(tmp_path) as operator:
+        for index in range(2, 40):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+            assert (await wait_for_remedy()).reason_code == "below_min_updates"
+        for index in range(2):
+            shutil.rmtree(tmp_path / f"client-{index}")
+        async with run_client_pair(tmp_path):
+            await wait_for_status(operator, "first", lambda status: "key holders' count" in str(status))
+            await wait_for_remedy()
+            await operator.control_job("first", "cancel")
+            validated = await validate_continuation(operator, path, "first")
+            await operator.submit_job(
+                JobSubmission("second", replace(SPEC, fleet_size=2), origin=VersionReference("first", 1))
+            )
+            await wait_for_phase(operator, "second", "finished")
+        assert validated.guarantee == (await load_descriptor(operator, tmp_path, "second")).guarantee
+
+
+async def test_a_continuation_is_planned_for_clients_that_spent_more_than_the_mean(tmp_path):
+    async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
+        spec = replace(SPEC, privacy_epsilon=4.0, fleet_size=3)
+        await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await wait_for_phase(operator, "first", "finished")
+        await operator.submit_job(JobSubmission("second", SPEC, origin=VersionReference("first", 6)))
+        guarantee = (await load_descriptor(operator, tmp_path, "second")).guarantee
+        assert guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
+        await wait_for_phase(operator, "second", "finished")
