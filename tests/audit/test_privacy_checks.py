@@ -166,8 +166,8 @@ async def test_wrong_noise(tmp_path, monkeypatch, name, replacement, expected_pa
 
 
 async def test_rounds_past_the_budget(tmp_path, monkeypatch):
-    compute_stay_cost = budget._compute_stay_cost
-    monkeypatch.setattr(budget, "_compute_stay_cost", lambda *call: 0.99 * compute_stay_cost(*call))
+    compute_stay_cost = budget.compute_stay_cost
+    monkeypatch.setattr(budget, "compute_stay_cost", lambda *call: 0.99 * compute_stay_cost(*call))
     monkeypatch.setattr(privacy, "compute_round_cost", lambda *_: 0.0)
     monkeypatch.setattr(JobBudgets, "charge_round", lambda *_: True)
     assert "exceeds its budget" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]

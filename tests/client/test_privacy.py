@@ -15,7 +15,7 @@ from fedlap.client.interfaces import ClientRecord, JobCharges, PrivacyLedger
 from fedlap.client.state import operations as ops
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import RecordPosition, UploadReply
-from fedlap.protocol.privacy import Enrolment
+from fedlap.protocol.privacy import BudgetReport, Enrolment
 from tests.client.machine import AGGREGATORS, Driver, create_chain
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
@@ -294,9 +294,11 @@ def test_client_that_the_key_holders_refuse_for_its_budget_reports_none_and_trai
     driver.announce(0, {1: None})
     driver.train_round()
     driver.end(ops.SendUpdate, UploadReply("invalid", "i0", reason="budget"))
+    driver.announce(0, {1: None})
+    request = get_request(driver)
+    assert request.budget == BudgetReport(0.0, ()) and "key holders' count" in request.refusal.message
     driver.announce(0, {1: None, 2: None})
     assert not driver.list_running(ops.TrainRound)
-    assert get_request(driver).budget.remaining_cost == 0
 
 
 async def test_record_of_release_0_2_0_opens_and_a_new_one_survives_a_restart(tmp_path: Path) -> None:

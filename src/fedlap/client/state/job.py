@@ -204,7 +204,7 @@ class JobState:
         elif reply.status == "invalid":
             logger.warning("round %d's update is invalid (%s): %s", update.round, reply.reason, reply.message)
             if reply.reason == "budget":
-                self.privacy.record_budget_refusal()
+                self.privacy.record_budget_refusal(update.round)
             if reply.reason not in _KEY_HOLDER_REASONS:
                 self.assignments.release_round(update.round)
                 self._start_resync("invalid")

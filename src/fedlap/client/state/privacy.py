@@ -46,6 +46,7 @@ class PrivacyAccount:
         """None unless the job has a budget."""
         self._remaining_cost = math.inf
         self._limit_name = ""
+        self._refused_rounds: set[int] = set()
         if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
             return
         self._charges = replace(ledger.jobs.get(digest, JobCharges(guarantee.account)), cluster_id=cluster_id)
@@ -69,7 +70,7 @@ class PrivacyAccount:
         if self._charges is None:
             return True
         cost = compute_round_cost(self._job, self._charges.rounds, round_number)
-        return cost <= max(self._remaining_cost, 0.0)
+        return cost <= max(self._remaining_cost, 0.0) and round_number not in self._refused_rounds
 
     def find_exhaustion(self) -> str | None:
         """Return why the client can afford no further round of this job, not even one of a new block."""
@@ -88,11 +89,14 @@ class PrivacyAccount:
         jobs = self.ledger.jobs | {self._descriptor_digest: self._charges}
         self.ledger = PrivacyLedger(self.ledger.spent_cost + cost, jobs)
 
-    def record_budget_refusal(self) -> None:
+    def record_budget_refusal(self, round_number: int) -> None:
         """The key holders have counted more than the ledger, which a reinstallation may have deleted."""
         self._remaining_cost, self._limit_name = 0.0, "the privacy budget, by the key holders' count"
+        self._refused_rounds.add(round_number)
 
     def create_report(self) -> BudgetReport | None:
         if self._charges is None:
             return None
-        return BudgetReport(max(self._remaining_cost, 0.0), self._charges.rounds[-MAX_REPORTED_RANGES:])
+        # The planner takes a charged round for one that the client can deliver.
+        rounds = () if self._refused_rounds else self._charges.rounds[-MAX_REPORTED_RANGES:]
+        return BudgetReport(max(self._remaining_cost, 0.0), rounds)
