@@ -35,7 +35,7 @@ suspended, endlessly loading or uncountable ones, with losses, outages and failo
 - Cause: loading clients outside the cohort filled the supply, so no replacement was invited. While a round is blocked they now count only for half of that time.
 
 Now the median is 26 periods and the 90th percentile 105. One seed of 300 is still open after 1,000: invitations go to whoever asks
-first, and it keeps drawing the four faulty clients for its one free slot. Remembering who was tried would end that, and was not built.
+first, and it keeps drawing the four faulty clients for its one free slot. Remembering who was tried [ended that](bugs/C8-rounds-stay-open.md).
 
 ## Grace and first cohorts
 
