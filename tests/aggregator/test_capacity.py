@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import shutil
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -84,6 +85,20 @@ async def test_late_upload_does_not_abort_a_seal_for_space(leader):
     seal = await leader.freeze_round(1)
     assert not await is_received(leader, "late", 1, payload)
     await leader.select_updates(seal)
+    np.testing.assert_array_equal(await leader.reduce_mean(seal), leader.compute_expected_mean([payload] * 2))
+
+
+async def test_late_upload_does_not_abort_a_slow_seal_that_advances(leader, monkeypatch):
+    payload = leader.create_payload(1, 0)
+    for round_number in (2, 1):
+        for client_id in ("a", "b"):
+            assert await is_received(leader, client_id, round_number, payload)
+    with monkeypatch.context() as patch:
+        patch.setattr("fedlap.aggregator.seal.service.time", SimpleNamespace(monotonic=lambda: -3600.0))
+        seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    await leader.reduce_mean(seal)
+    assert not await is_received(leader, "late", 1, payload)
     np.testing.assert_array_equal(await leader.reduce_mean(seal), leader.compute_expected_mean([payload] * 2))
 
 

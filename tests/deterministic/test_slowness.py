@@ -115,6 +115,18 @@ def test_only_aggregator_stays_although_an_exchange_needs_several_timeouts():
     check_schedule(run_schedule, Settings(train_seconds=2.0, aggregator_count=1))
 
 
+def test_status_of_a_long_job_arrives_over_a_slow_link():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.finish_job()
+        limit_rate(cluster, "coordinator", "operator", 200)
+        start_time = asyncio.get_running_loop().time()
+        assert len((await cluster.get_status()).history) == 20
+        assert asyncio.get_running_loop().time() > start_time + 10.0
+
+    check_schedule(run_schedule, Settings(rounds=20, train_seconds=1.0, aggregator_count=1))
+
+
 @pytest.mark.parametrize("follower_index", [0, 1])
 def test_key_holder_hands_over_although_one_follower_cannot_reach_it(follower_index):
     async def run_schedule(cluster):
