@@ -9,16 +9,19 @@ The other rows came from reading every timeout.
 | A seal's requests | Four stall timeouts, which follow only successful commits. A reduce also had aiohttp's 60 s | `AdaptiveTimeout`: at least twice the previous attempt's longest request, up to 600 s |
 | A sum of masks, a release, a range check | The timeout doubled within one call, but the next call began again | The same, per kind of request |
 | An exchange | The timeout was halved after a failure | The same, while the aggregator accepts connections and no other answers |
-| A seal on a full spool | Its updates were protected for 60 s from the freeze | From its latest range. This has no test |
+| A seal on a full spool | Its updates were protected for 60 s from the freeze | From its latest range |
+| A long job's status on a slow link | The whole reply had 10 s | 10 s of silence, and 600 s in all |
 | A slow start | `cluster up` stopped all nodes after 120 s | It reports what it awaits, and keeps them |
 
 Doubling per failed attempt of one round was not chosen, because every round would lose its first attempts again.
 Builds of uncached revisions needed no change here: they outlive their requests, and a client's timeout grows.
 
-**Left.** An operator's command has 10 s per attempt, and a staged blob a limit by its size. Both end with an error.
+**Left.** A staged blob has a limit by its size, and is sent again from its start. The submission then ends with an error.
 
-**Tests.** `deterministic/test_slowness.py`, `aggregator/test_view_loading.py`, `protocol/test_log.py` and `operations/test_slow_start.py`.
-Without the fixes, the job stalled for the 400 to 600 simulated seconds observed, blobs were read again, and `cluster up` failed.
+**Tests.** `deterministic/test_slowness.py`, `aggregator/test_view_loading.py`, `aggregator/test_capacity.py`,
+`protocol/test_log.py` and `operations/test_slow_start.py`.
+Without the fixes, the job stalled for the 400 to 600 simulated seconds observed, blobs were read again, a seal was aborted,
+and `job status` and `cluster up` failed.
 They ran against the commit before the fix, because today's simulation cannot run a masked job on 4d3e2e4.
 
 **Original scripts.** Both pass.

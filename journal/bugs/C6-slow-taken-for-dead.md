@@ -17,8 +17,16 @@ Whether the log caused the unexplained stalls of earlier runs is unknown.
 **Tests.** `deterministic/test_slowness.py`, `transport/test_resolver.py` and `transport/test_logs.py`. On the commit before the fix,
 leaders resigned 7 to 35 times, handovers failed, requests timed out, and the process hung on its log.
 
-**Original scripts.** All four pass.
+**Original scripts.** All four pass, also with `--key-holders` and `--ping-pong`. On a busy machine, 4 versions commit in 120 s with the slow `fsync`,
+and 99 in 100 s with the unanswered name.
 
 **Cost.** A hung leader resigns later if its followers' disks need over 0.5 s, or if it has resigned for that cause within five minutes.
 If a named successor fails at that moment, the election takes 1 s more. SIGKILL loses queued log lines. `Resign`, `HandoverRequest`
 and `ReplicaState` have one more field each.
+
+Simulated seconds until another coordinator leads, with rounds of 2 s and one seed:
+
+| | Shutdown | Kill | Pause | Isolation | Hung `fsync` | No aggregator reachable |
+|---|---|---|---|---|---|---|
+| Before | 0.15 | 0.4 | 1.52 | 1.52 | 2.96 | 2.3 |
+| After | 0.13 | 0.4 | 1.52 | 1.52 | 2.96 | 2.2 |

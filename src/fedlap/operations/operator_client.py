@@ -33,6 +33,8 @@ ResultT = TypeVar("ResultT")
 ADVISORY_TIMEOUT_SECONDS = 3.0
 """For a request without whose answer a command continues."""
 _CALL_TIMEOUT_SECONDS = 10.0
+# For a reply that keeps arriving. A long job's status has megabytes, and a retry would start it again.
+_REPLY_TIMEOUT_SECONDS = 600.0
 _LEADER_POLL_SECONDS = 1.0
 # A submission returns once a majority of coordinators holds the whole model.
 _SUBMIT_TIMEOUT_SECONDS = 1800.0
@@ -214,7 +216,13 @@ class OperatorClient:
     ) -> ResultT:
         return await self._run_on_leader(
             lambda url: self.http.request_json(
-                method, url + path, message, reply_type, timeout_seconds=_CALL_TIMEOUT_SECONDS
+                method,
+                url + path,
+                message,
+                reply_type,
+                timeout_seconds=_REPLY_TIMEOUT_SECONDS,
+                connect_timeout_seconds=_CALL_TIMEOUT_SECONDS,
+                read_timeout_seconds=_CALL_TIMEOUT_SECONDS,
             )
         )
 

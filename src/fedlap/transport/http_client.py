@@ -150,6 +150,7 @@ class HttpClient:
         *,
         timeout_seconds: float,
         connect_timeout_seconds: float | None = None,
+        read_timeout_seconds: float | None = None,
     ) -> None: ...
 
     @overload
@@ -162,6 +163,7 @@ class HttpClient:
         *,
         timeout_seconds: float,
         connect_timeout_seconds: float | None = None,
+        read_timeout_seconds: float | None = None,
     ) -> MessageT: ...
 
     async def request_json(
@@ -173,12 +175,19 @@ class HttpClient:
         *,
         timeout_seconds: float,
         connect_timeout_seconds: float | None = None,
+        read_timeout_seconds: float | None = None,
     ) -> MessageT | None:
-        """Send `message` as JSON and decode the reply, all within `timeout_seconds`."""
+        """Send `message` as JSON and decode the reply, all within `timeout_seconds`.
+
+        `read_timeout_seconds` limits each silence of the server.
+        """
         options = {} if message is None else {"data": encode_message(message), "headers": JSON_HEADERS}
         # aiohttp treats a total of 0 as unlimited, and by default rounds long timeouts up to a second.
         timeout = aiohttp.ClientTimeout(
-            total=max(timeout_seconds, 1e-3), connect=connect_timeout_seconds, ceil_threshold=float("inf")
+            total=max(timeout_seconds, 1e-3),
+            connect=connect_timeout_seconds,
+            sock_read=read_timeout_seconds,
+            ceil_threshold=float("inf"),
         )
         async with self.request(method, url, timeout=timeout, auto_decompress=True, **options) as response:
             body = await read_limited(response.content, _MAX_REPLY_SIZE_BYTES)
