@@ -15,7 +15,8 @@ with that reason. "No token" is final only for requests from before that call.
 **Tests.** `tests/client/test_credentials.py`, and in `test_access.py` `earlier_lack_of_a_token_is_not_final` and `refused_credential_is_replaced_through_the_hook`. All fail without the fix,
 the last by a stall. The four original scripts pass. `--rotation` lost its trigger, because running clients now reread their enrolment; a copy that omits the enrolment between the rotation's steps passes.
 
-**Left.** A verdict that takes over 0.5 s follows a `received`, so the client learns of it only when its credential changes.
+**Elsewhere.** A refusal that took over 0.5 s followed a `received`, and the client never learnt of it. Such an answer now has `retry_after_seconds`, and the aggregator keeps the refusal for the next request.
+That costs a `GET` for each half stall timeout without a verdict. Two tests show it, in `test_credentials.py` and `tests/aggregator/test_masked_uploads.py`.
 
 **Cost.** A renewal can cost one round's training. An expired credential is still charged for up to two rounds after each start. After a refusal by key holders with a wrong clock, a client
 whose round closed without it waits for up to its backoff, from 30 s to 1 h.

@@ -96,6 +96,26 @@ async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(
     assert await list_offered_ids(leader) == ["client-0"]
 
 
+async def test_a_refusal_that_follows_the_answer_is_given_to_the_next_query(leader, monkeypatch):
+    is_released, check_updates = asyncio.Event(), KeyHolderClient.check_updates
+
+    async def check_after_release(*arguments):
+        await is_released.wait()
+        return await check_updates(*arguments)
+
+    async def has_empty_spool():
+        return (await leader.get_status(leader.urls[0])).spool_bytes == 0
+
+    monkeypatch.setattr(KeyHolderClient, "check_updates", check_after_release)
+    payload = leader.create_masked_payload("client-0", 1, DELTA, credential="")
+    receipt = await leader.send_upload("client-0", 1, payload)
+    is_released.set()
+    await wait_until(has_empty_spool)
+    replies = [await leader.send_upload("client-0", 1, payload, method="GET") for _ in range(2)]
+    assert [(item.status, item.reason) for item in replies] == [("invalid", "envelope"), ("partial", None)]
+    assert receipt.status == "received" and receipt.retry_after_seconds > 0
+
+
 async def test_the_refusal_of_an_earlier_payload_is_not_the_answer_to_another(leader, monkeypatch):
     monkeypatch.setattr("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 60)
     waiting_uploads, wait_for_verdicts, check_updates = (

@@ -97,3 +97,17 @@ def test_refused_credential_that_has_expired_makes_the_client_refuse_masked_jobs
     driver.feed(ops.EnrolmentLoaded(NEW_ENROLMENT))
     driver.announce(0, {1: None}, position=(4, 0))
     assert driver.train_round() == 1
+
+
+def test_update_that_is_received_without_a_verdict_is_queried_until_it_has_one() -> None:
+    driver = start_upload()
+    for reply, query_count in (
+        (UploadReply("received", "i0", retry_after_seconds=5), 1),
+        (UploadReply("received", "i0"), 0),
+    ):
+        driver.end(ops.SendUpdate, reply)
+        driver.announce(0, {1: None})
+        assert not driver.list_running(ops.SendUpdate)
+        driver.now += 5
+        driver.announce(0, {1: None})
+        assert [item.ranges for item in driver.list_running(ops.SendUpdate)] == [()] * query_count

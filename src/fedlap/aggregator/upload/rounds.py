@@ -71,6 +71,8 @@ class OpenRound:
         """The connections on which each client's body is arriving, with their byte ranges."""
         self.redirections: dict[str, str] = {}
         """The next request of these clients is refused with this reason, so they try another aggregator."""
+        self.refusals: dict[str, tuple[str, InvalidUpdateError]] = {}
+        """By client, the digest and the error of an update whose refusal it has not been told."""
         self.refusal_counts: collections.Counter[str] = collections.Counter()
         self.last_refusal = (0, -math.inf)
         """The size of the latest upload for which the spool had no capacity, and the time."""
@@ -176,6 +178,7 @@ class OpenRound:
                 self.credential_tags[upload.digest] = result.credential_tag
             else:
                 upload.error = InvalidUpdateError(result.verdict, _REFUSAL_MESSAGES[result.verdict])
+                self.refusals[upload.client_id] = upload.digest, upload.error
                 self._discard_upload(upload)
         self._verdicts_recorded.notify()
 

@@ -152,6 +152,8 @@ class UploadService:
             open_round.record_validation(upload)
         if reason := open_round.redirections.pop(ticket.client_id, None):
             raise UnavailableError(reason, RETRY_AFTER_SECONDS)
+        if (refusal := open_round.refusals.pop(ticket.client_id, None)) and refusal[0] == digest:
+            raise refusal[1]
         # A complete upload is never replaced.
         if upload and (upload.is_discarded or (upload.digest != digest and upload.contribution is None)):
             upload = None
@@ -167,8 +169,12 @@ class UploadService:
             await open_round.wait_for_verdicts([upload], _VERDICT_WAIT_SECONDS)
             if upload.error is None and not upload.is_discarded:
                 message = None if upload.digest == digest else "an earlier update of this client is held"
-                return UploadReply("received", incarnation, message=message)
+                retry_seconds = self._check_ins.stall_timeout_seconds / 2 * (upload in open_round.unchecked)
+                return UploadReply(
+                    "received", incarnation, message=message, retry_after_seconds=retry_seconds
+                )
             if upload.digest == digest and isinstance(upload.error, InvalidUpdateError):
+                open_round.refusals.pop(ticket.client_id, None)
                 raise upload.error
         reply = UploadReply("partial", incarnation, retry_after_seconds=is_deferred * RETRY_AFTER_SECONDS)
         if upload is None or upload.is_discarded or upload.error is not None:

@@ -1,6 +1,7 @@
 """The upload path: the life cycle of each update, and its delivery to an aggregator."""
 
 import logging
+import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -141,6 +142,8 @@ class Upload:
     delivery: Delivery | None = None
     receipt: tuple[str, int] | None = None
     """The incarnation that holds the update, and the aggregator_list_version at its answer."""
+    query_at: float = math.inf
+    """When to ask for the key holders' verdict, if the receipt preceded it."""
     was_delivered: bool = False
     was_refused: bool = False
     """The key holders have answered "envelope"."""
@@ -164,7 +167,8 @@ class Upload:
             return
         if self.receipt is not None:
             incarnation, list_version = self.receipt
-            if servers.aggregator_list_version == list_version or servers.has_incarnation(incarnation):
+            is_held = servers.aggregator_list_version == list_version or servers.has_incarnation(incarnation)
+            if is_held and now < self.query_at:
                 return
             self.receipt, self.delivery = None, Delivery(self.delivery.update, is_new=False)
         if may_send or self.delivery.operation is not None:
@@ -181,6 +185,7 @@ class Upload:
         outcome = self.delivery.handle(ended, servers, now)
         if isinstance(outcome, UploadReply) and outcome.status == "received":
             self.receipt = (outcome.incarnation, servers.aggregator_list_version)
+            self.query_at = now + (outcome.retry_after_seconds or math.inf)
         elif isinstance(outcome, UploadReply) and outcome.reason == "envelope":
             # The key holders' clock may be wrong. Training again would cost privacy budget.
             self.delivery.restart_later(servers)
