@@ -24,7 +24,7 @@ The zeros are encoded by the library and not by the `Learner`, so a custom one c
 
 **What is left,** outside epsilon as timing and participation: a step's duration depends on its tokens, which the template also
 controls. A client that has never run a step has no duration to imitate, and uploads at once. A custom trainer can crash on some text.
-Closing these needs steps of constant time.
+Closing these needs steps of constant time, which [0.4.0 added](bugs/E1-template-timing.md).
 
 ## The provisional block
 

@@ -20,7 +20,7 @@ def compute_stop_time(pacer, block, deadline, transfer_seconds):
     width = pacer._find_width(block, (transfer_seconds or 0.0) - download_seconds)
     stop_time = deadline - pacer._finish_seconds - pacer._estimate_delivery_seconds(block, width)
     latest_time = compute_shipped_time(pacer, block, deadline, None)
-    padded_seconds = pacing._add_jitter(pacer.step_seconds, pacer._job.spec.local_steps)
+    padded_seconds = pacing.add_jitter(pacer.step_seconds, pacer._job.spec.local_steps)
     if RULE in ("no_jitter", "both"):
         stop_time += padded_seconds - pacer.step_seconds
     if RULE in ("until_base", "both") and transfer_seconds is not None:

@@ -166,10 +166,10 @@ class Executor:
     async def _train_round(self, operation: ops.TrainRound) -> object:
         loop, progress = asyncio.get_running_loop(), StepProgress()
 
-        def should_continue(step_count: int) -> bool:
+        def should_continue(step_count: int, end_time: float | None = None) -> bool:
             nonlocal progress
             progress = progress.add_step(
-                step_count, time.monotonic(), operation.local_steps, self.training_stop_time
+                step_count, end_time or time.monotonic(), operation.local_steps, self.training_stop_time
             )
             loop.call_soon_threadsafe(self._feed_input, ops.StepFinished(operation, progress))
             return progress.should_continue
@@ -178,6 +178,7 @@ class Executor:
         plan = RoundPlan(
             *(item.round, item.block, item.base_version, item.base_digest),
             *(operation.seed, should_continue, operation.scheme, operation.metadata),
+            get_stop_time=lambda: self.training_stop_time,
         )
         result = await self._learner.train_round(plan)
         step_seconds = progress.step_seconds if progress.step_count else operation.padding_step_seconds

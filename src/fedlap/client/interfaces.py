@@ -4,6 +4,7 @@ DiskStore and TrainerLearner are the shipped implementations. An emulated fleet 
 needs no thread per client.
 """
 
+import math
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence, Set
 from dataclasses import dataclass
@@ -185,12 +186,15 @@ class RoundPlan:
     base_version: int
     base_digest: str
     seed: int
-    should_continue: Callable[[int], bool]
+    should_continue: Callable[..., bool]
     """Takes the number of finished steps. The learner calls it before the first step and after every
-    step, from any thread, and stops when it returns False. It also measures the pace."""
+    step, from any thread, and stops when it returns False. It also measures the pace, from the
+    current time or from an optional second argument, the monotonic time at which the step ended."""
     scheme: AggregationScheme
     metadata: UpdateMetadata
     """As far as it is known before the round. TrainedRound.encode_update gets the final one."""
+    get_stop_time: Callable[[], float] = lambda: math.inf
+    """Returns the monotonic time by which the last step must end. Any thread may call it."""
 
 
 class TrainedRound(Protocol):

@@ -33,6 +33,16 @@ class RoundResult:
     """`delta` holds only the job's trained values, in block order. See codec/stripes.py."""
 
 
+@dataclass(frozen=True)
+class StepTimes:
+    """Measured on synthetic examples."""
+
+    step_seconds: float
+    """Of a typical step. A round lasts local_steps of these, and a reserve."""
+    longest_step_seconds: float
+    """Of start_round, one step on the longest examples, and finish_round. It sets the reserve."""
+
+
 class Trainer(Protocol):
     """Owns the model's tensors and the private data.
 
@@ -44,6 +54,11 @@ class Trainer(Protocol):
 
     A trainer that keeps the arrays of `read_block` should have `unload_model(self)`, which drops them before
     another job is downloaded. They map files, whose disk space is not freed until then.
+
+    A trainer whose speed depends on its data should have `measure_steps(self) -> StepTimes`. Under
+    job.guarantee it is called after load_model, neither may run the job's assets on private data, and every
+    later time that the operator sees follows from its result. If a call can hang, the trainer should also
+    have `interrupt_call(self)`, which another thread calls before the model is unloaded or loaded again.
     """
 
     def load_model(

@@ -8,6 +8,7 @@ import numpy as np
 from fedlap.training.chats import ChatFile
 from fedlap.training.examples import SEGMENT_REPLY_COUNT, Example, ExampleEncoder
 from fedlap.training.history import TrainingHistory
+from fedlap.training.isolated_encoder import IsolatedEncoder
 from fedlap.training.memorisation import MemorisationGuard
 
 # The first usable and untrained chat from this index on is held out, for as long as the file has it.
@@ -24,7 +25,10 @@ class ClientDataset:
     """Draws the least used examples first, and no example twice in a round."""
 
     def __init__(
-        self, chat_file: ChatFile, encoder: ExampleEncoder, history: TrainingHistory | None = None
+        self,
+        chat_file: ChatFile,
+        encoder: ExampleEncoder | IsolatedEncoder,
+        history: TrainingHistory | None = None,
     ) -> None:
         self._history = history or TrainingHistory()
         self.guard = MemorisationGuard(first_relative_losses=self._history.first_relative_losses)

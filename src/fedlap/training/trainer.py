@@ -4,6 +4,7 @@ import contextlib
 import gc
 import logging
 import math
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from fedlap.client.trainer import BlockBits, ModelLoadError, RoundResult
+from fedlap.client.trainer import BlockBits, ModelLoadError, RoundResult, StepTimes
 from fedlap.model.checkpoint import FROZEN_FILE_NAME
 from fedlap.model.tensor_file import list_tensors
 from fedlap.protocol.encoding import compute_digest, encode_message
@@ -20,8 +21,9 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.training.causal_model import choose_compute_dtype, load_encoder
 from fedlap.training.chats import ChatFile
 from fedlap.training.dataset import ClientDataset
-from fedlap.training.examples import Example
+from fedlap.training.examples import Example, ExampleEncoder
 from fedlap.training.history import TrainingHistory, load_history, save_history
+from fedlap.training.isolated_encoder import IsolatedEncoder
 from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 from fedlap.training.working_copy import WorkingCopy
@@ -29,6 +31,8 @@ from fedlap.training.working_copy import WorkingCopy
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
 _MIN_DIVERGENCE_NATS = 2.0
+# The typical example of measure_steps has a quarter of max_length tokens, and at least this many.
+_MIN_TYPICAL_LENGTH = 128
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +66,7 @@ class TransformersTrainer:
         self._history = load_history(history_path) if history_path else TrainingHistory()
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
+        self._isolated_encoder: IsolatedEncoder | None = None
 
     def load_model(
         self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits]
@@ -70,7 +75,9 @@ class TransformersTrainer:
         self._block_dtype: torch.dtype = getattr(torch, job.layout.dtype)
         self.unload_model()
         try:
-            encoder = load_encoder(asset_directory, job.spec.max_length)
+            encoder: ExampleEncoder | IsolatedEncoder = load_encoder(asset_directory, job.spec.max_length)
+            if job.guarantee is not None:
+                encoder = self._isolated_encoder = IsolatedEncoder(asset_directory, encoder.max_length)
             self._build_model(asset_directory, read_block)
         except InvalidInputError as error:  # No chat has been read, so the operator may see the message.
             if error.__cause__ is None:
@@ -81,12 +88,47 @@ class TransformersTrainer:
             raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
         self._history.select_job(compute_digest(encode_message(job)))
         self.dataset = ClientDataset(self._chat_file, encoder, self._history)
-        self.evaluate_held_out()  # The guard's first reference.
+        self._max_length = encoder.max_length
+        if isinstance(encoder, IsolatedEncoder):
+            encoder.wait_until_ready()  # The operator sees the time of the load, so it encodes no chat.
+        else:
+            self.evaluate_held_out()  # The guard's first reference.
         return self.count_examples()
+
+    def measure_steps(self) -> StepTimes:
+        """Time the first block, whose backward pass is the longest. This reads no chat."""
+        typical_length = min(max(self._max_length // 4, _MIN_TYPICAL_LENGTH), self._max_length)
+        # One of two runs may include a warm-up, or a suspension of the process.
+        return StepTimes(
+            min(self._time_synthetic_round(typical_length)[0] for _ in range(2)),
+            min(self._time_synthetic_round(self._max_length)[1] for _ in range(2)),
+        )
+
+    def _time_synthetic_round(self, token_count: int) -> tuple[float, float]:
+        """Return the seconds of a step on random tokens, and those of the whole round of that step."""
+        vocabulary_size = len(self.model.module.get_input_embeddings().weight)
+        shape = (self._job.spec.batch_size, token_count)
+        rows = torch.randint(vocabulary_size, shape, generator=torch.Generator().manual_seed(0))
+        batch = [Example(token_ids, torch.arange(1, token_count)) for token_ids in rows]
+        round_start_time = time.monotonic()
+        current = self._create_round(0)
+        step_start_time = time.monotonic()
+        with self._hide_model_errors():
+            self.model.accumulate_gradients(batch, current.working_copy)
+            current.update_rule.apply_gradient(1.0)
+        step_seconds = time.monotonic() - step_start_time
+        current.update_rule.compute_update()
+        return step_seconds, time.monotonic() - round_start_time
+
+    def interrupt_call(self) -> None:
+        """End a call that waits for the job's chat template. The model must then be loaded again."""
+        if (encoder := self._isolated_encoder) is not None:
+            encoder.close()
 
     def unload_model(self) -> None:
         """Free the model's memory, and the disk space of the files that it maps."""
-        self._round = None
+        self.interrupt_call()
+        self._round = self._isolated_encoder = None
         if vars(self).pop("model", None) is not None:
             gc.collect()  # Its modules have reference cycles.
 
@@ -105,12 +147,12 @@ class TransformersTrainer:
     def count_examples(self) -> int:
         """Return the number of usable examples in the chat file as it is now. Not during a round.
 
-        Under a guarantee it is 0 only without chats, because the job's template decides which are usable.
+        Under a guarantee it is the number of chats, because the job's template decides which are usable.
         """
-        example_count = self.dataset.count_examples()
-        return (
-            max(example_count, min(self._chat_file.index.size, 1)) if self._job.guarantee else example_count
-        )
+        if self._job.guarantee is None:
+            return self.dataset.count_examples()
+        self._chat_file.refresh_index()
+        return self._chat_file.index.size
 
     def write_block(self, block: int, bits: BlockBits) -> None:
         for name, tensor in self._split_bits(block, bits).items():
@@ -125,10 +167,13 @@ class TransformersTrainer:
         self.dataset.start_round(seed)
         if not self.dataset.guard.has_held_out_loss:
             self._evaluate_held_out_example()
+        self._round = self._create_round(block)
+
+    def _create_round(self, block: int) -> _Round:
         element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
         working_copy = WorkingCopy(element_counts, self._job.stripe_count)
         self.model.add_stored_values(working_copy, 1)
-        self._round = _Round(working_copy, create_update_rule(self._job, block, self.model, working_copy))
+        return _Round(working_copy, create_update_rule(self._job, block, self.model, working_copy))
 
     def train_step(self) -> bool:
         current = self._round

@@ -3,9 +3,11 @@
 import asyncio
 import math
 import threading
+import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, Self, TypeVar
 
 import numpy as np
@@ -13,10 +15,17 @@ from numpy.typing import NDArray
 
 from fedlap.aggregation.scheme import UpdateMetadata
 from fedlap.client.compute.payload import MemoryPayload, encode_payload
+from fedlap.client.compute.schedule import (
+    FixedSchedule,
+    add_margin,
+    measure_encoding_seconds,
+    measure_seconds,
+    sleep_until,
+)
 from fedlap.client.compute.tensor_check import ModelCheck, compute_checksums, compute_fingerprint
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.store.disk_store import DiskStore
-from fedlap.client.trainer import BlockBits, Trainer
+from fedlap.client.trainer import BlockBits, StepTimes, Trainer
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
@@ -44,17 +53,24 @@ class _TrainedRound:
     is_finite: bool
     delta: NDArray[np.float32]
     plan: RoundPlan
-    corrupt_blocks: Future[set[int]]
+    corrupt_blocks: Future[set[int]] | None = None
+    encoding_end_time: float = 0.0
+    """find_corrupt_blocks, which follows the encoding, does not return before this monotonic time."""
 
     async def find_corrupt_blocks(self) -> Collection[int]:
-        return await asyncio.wrap_future(self.corrupt_blocks)
+        if self.encoding_end_time:
+            await sleep_until(self.encoding_end_time)
+        return await asyncio.wrap_future(self.corrupt_blocks) if self.corrupt_blocks else ()
 
     async def encode_update(self, metadata: UpdateMetadata) -> MemoryPayload:
         return await encode_payload(self.plan.scheme, metadata, self.delta)
 
 
 class TrainerLearner:
-    """Implements Learner. Leaving the context waits for the trainer's running call."""
+    """Implements Learner. Leaving the context waits for the trainer's running call.
+
+    Under a guarantee, a trainer that has `measure_steps` runs behind a FixedSchedule.
+    """
 
     def __init__(self, trainer: Trainer, store: DiskStore) -> None:
         self._trainer = trainer
@@ -64,28 +80,48 @@ class TrainerLearner:
         self._fingerprints: list[bytes] = []
         self._check: ModelCheck | None = None
         self._job: JobDescriptor
+        self._schedule: FixedSchedule | None = None
+        self._example_count = 0
+        self._queued_blocks: dict[int, tuple[str, BlockBits]] = {}
+        """The latest digest and bits of each block whose scheduled write has not started."""
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
+        self._interrupt_trainer()
         self._trainer_thread.shutdown()
         self._check_thread.shutdown()
 
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
-        return await self._call_trainer(self._load_model, job, block_digests)
+        await self._end_schedule()
+        self._example_count = await self._call_trainer(self._load_model, job, block_digests)
+        if job.guarantee is not None and (measure_steps := getattr(self._trainer, "measure_steps", None)):
+            self._schedule = await self._call_trainer(self._measure_schedule, measure_steps, block_digests)
+        return self._example_count
 
     async def count_examples(self) -> int | None:
-        count_examples = getattr(self._trainer, "count_examples", None)
-        return int(await self._call_trainer(count_examples)) if count_examples else None
+        if self._schedule is not None and self._example_count:
+            return self._example_count  # The thread may be busy. It updates the count after an empty round.
+        return await self._call_trainer(self._count_examples)
 
     async def unload_model(self) -> None:
+        await self._end_schedule()
         await self._call_trainer(self._unload_model)
 
     async def write_block(self, block: int, digest: str) -> str:
-        return await self._call_trainer(self._write_block, block, digest)
+        if self._schedule is None:
+            return await self._call_trainer(lambda: self._write_block(block, self._map_block(block, digest)))
+        # The mapping outlives the blob, which the store may delete before the thread is free.
+        self._queued_blocks[block] = digest, await asyncio.to_thread(self._map_block, block, digest)
+        await self._schedule.write_block(partial(self._write_queued_block, block))
+        return digest
 
     async def train_round(self, plan: RoundPlan) -> _TrainedRound:
+        if (schedule := self._schedule) is not None:
+            result = await schedule.train_round(self._train_scheduled_round, plan, self._job.spec.local_steps)
+            result = result or _TrainedRound(0, 0, None, True, np.empty(0, np.float32), plan)
+            return replace(result, encoding_end_time=time.monotonic() + schedule.encoding_seconds)
         interruption = threading.Event()
         try:
             return await self._call_trainer(self._train_round, plan, interruption)
@@ -93,7 +129,62 @@ class TrainerLearner:
             interruption.set()
 
     async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
-        return await self._call_trainer(self._evaluate_held_out, committed_blocks)
+        def map_blocks() -> dict[int, BlockBits]:
+            return {block: self._map_block(block, digest) for block, digest in committed_blocks.items()}
+
+        if (schedule := self._schedule) is None:
+            return await self._call_trainer(lambda: self._evaluate_held_out(map_blocks()))
+        return await schedule.evaluate_model(
+            partial(self._evaluate_held_out, await asyncio.to_thread(map_blocks))
+        )
+
+    async def _end_schedule(self) -> None:
+        """Free the thread in a fixed time, so that the next load does not show whether it was busy."""
+        if self._schedule is not None:
+            self._queued_blocks.clear()
+            self._interrupt_trainer()
+            await asyncio.sleep(self._schedule.longest_call_seconds)
+            self._schedule = None
+
+    def _interrupt_trainer(self) -> None:
+        if hasattr(self._trainer, "interrupt_call"):
+            self._trainer.interrupt_call()
+
+    def _measure_schedule(
+        self, measure_steps: Callable[[], StepTimes], block_digests: Sequence[str]
+    ) -> FixedSchedule:
+        blocks = self._job.layout.blocks
+        block = max(range(len(blocks)), key=lambda index: blocks[index].parameter_count)
+        digest = block_digests[block]
+        write_seconds = measure_seconds(
+            partial(self._write_verified_block, block, digest, self._map_block(block, digest))
+        )
+        encoding_seconds = measure_encoding_seconds(self._job) + measure_seconds(
+            lambda: ModelCheck(self._trainer.read_block, self._fingerprints).check_all_blocks()
+        )
+        return FixedSchedule(
+            self._trainer_thread, measure_steps(), write_seconds, add_margin(encoding_seconds)
+        )
+
+    def _write_queued_block(self, block: int) -> None:
+        if (queued := self._queued_blocks.pop(block, None)) is not None:
+            self._write_verified_block(block, *queued)
+
+    def _write_verified_block(self, block: int, digest: str, bits: BlockBits) -> None:
+        if (checksum := self._write_block(block, bits)) != digest:
+            raise IntegrityError(f"the trainer's block {block} has checksum {checksum}, not {digest}")
+
+    def _train_scheduled_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
+        result = self._train_round(plan, interruption)
+        if result.step_count == 0:
+            self._count_examples()
+        return result
+
+    def _count_examples(self) -> int | None:
+        if not hasattr(self._trainer, "count_examples"):
+            return None
+        self._example_count = int(self._trainer.count_examples())
+        return self._example_count
 
     async def _call_trainer(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.wrap_future(self._trainer_thread.submit(function, *arguments))
@@ -126,20 +217,20 @@ class TrainerLearner:
             self._fingerprints.append(fingerprint)
         return int(example_count)
 
-    def _write_block(self, block: int, digest: str) -> str:
+    def _write_block(self, block: int, bits: BlockBits) -> str:
         self._check_block(block)
-        self._trainer.write_block(block, self._map_block(block, digest))
+        self._trainer.write_block(block, bits)
         checksum, self._fingerprints[block] = compute_checksums(self._trainer.read_block(block))
         return checksum
 
-    def _evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
+    def _evaluate_held_out(self, committed_blocks: Mapping[int, BlockBits]) -> float | None:
         """The fingerprints stay, so the next check also covers the restored provisional blocks."""
         provisional_blocks = {}
         try:
-            for block, digest in committed_blocks.items():
+            for block, bits in committed_blocks.items():
                 self._check_block(block)
                 provisional_blocks[block] = self._copy_block(block)
-                self._trainer.write_block(block, self._map_block(block, digest))
+                self._trainer.write_block(block, bits)
             loss = self._trainer.evaluate_held_out()
         finally:
             for block, bits in provisional_blocks.items():

@@ -200,13 +200,16 @@ class ComputePath:
     def _finish_round(self, assignment: Assignment, result: TrainedRound) -> None:
         self._backoff.reset()
         self._report_event(TrainingEnded(assignment.round, result.step_count))
+        job = self._chain.descriptor
+        # Under a guarantee the next round's corrections, and so its start, must not depend on the result.
+        is_provisional = job.guarantee is not None or (result.is_finite and result.step_count > 0)
+        if is_provisional and job.spec.overlap and not self.is_tainted(assignment.round):
+            self._provisional_rounds[assignment.block] = assignment.round
         if result.step_count == 0:
             self.operation = CountExamples()
             return
         train_loss = _drop_non_finite(result.train_loss) if result.is_finite else None
         self._add_loss(LossReport(assignment.round, train_loss, is_diverged=not result.is_finite))
-        if result.is_finite and self._chain.descriptor.spec.overlap and not self.is_tainted(assignment.round):
-            self._provisional_rounds[assignment.block] = assignment.round
 
     def _add_loss(self, report: LossReport) -> None:
         """Losses of a masked job travel in the sum, but without noise a round that diverged has no update."""

@@ -74,11 +74,11 @@ class StepProgress(NamedTuple):
             return StepProgress(0, now, 0.0, now, stop_at > -math.inf)
         first_step_seconds = now - self.started_at if step_count == 1 else self.first_step_seconds
         progress = StepProgress(step_count, self.started_at, first_step_seconds, now)
-        fits = now + _add_jitter(progress.step_seconds, local_steps) <= stop_at
+        fits = now + add_jitter(progress.step_seconds, local_steps) <= stop_at
         return progress._replace(should_continue=fits and step_count < local_steps)
 
 
-def _add_jitter(step_seconds: float, local_steps: int) -> float:
+def add_jitter(step_seconds: float, local_steps: int) -> float:
     return step_seconds * (1 + _JITTER_SHARE * local_steps)
 
 
@@ -136,7 +136,7 @@ class Pacer:
         """
         download_seconds = self._patch_size_bytes / (self.download_rate.bytes_per_second or math.inf)
         width = self._find_width(block, (transfer_seconds or 0.0) - download_seconds)
-        jitter_seconds = _add_jitter(self.step_seconds, self._job.spec.local_steps) - self.step_seconds
+        jitter_seconds = add_jitter(self.step_seconds, self._job.spec.local_steps) - self.step_seconds
         reserved_seconds = max(
             self._estimate_delivery_seconds(block, width) - jitter_seconds,
             self._estimate_delivery_seconds(block, self._scheme.widths[-1]),
@@ -144,7 +144,7 @@ class Pacer:
         return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
-        step_seconds = _add_jitter(self.step_seconds, self._job.spec.local_steps)
+        step_seconds = add_jitter(self.step_seconds, self._job.spec.local_steps)
         return step_seconds <= self.compute_stop_time(block, remaining_seconds, None)
 
     def choose_width(

@@ -15,7 +15,7 @@ from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, UpdatePayload
 from fedlap.client.store.disk_store import DiskStore
-from fedlap.client.trainer import Trainer
+from fedlap.client.trainer import StepTimes, Trainer
 from fedlap.simulation.audit.sampling import get_upload_order
 from fedlap.simulation.fleet.devices import DiskDamage
 from fedlap.simulation.fleet.evidence import Encoding, PayloadArchive
@@ -29,7 +29,10 @@ class _SlowedTrainer:
         self._trainer, self._slowdown = trainer, slowdown
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._trainer, name)
+        attribute = getattr(self._trainer, name)
+        if name == "measure_steps":
+            return lambda: StepTimes(*(self._slowdown * item for item in dataclasses.astuple(attribute())))
+        return attribute
 
     def train_step(self) -> bool:
         start_time = time.monotonic()

@@ -1,0 +1,122 @@
+"""Under a guarantee, a trainer that measures its steps cannot change what the operator sees of its client."""
+
+import threading
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from fedlap.client import events
+from tests.client.job import TinyJob
+from tests.support.clients import run_devices
+from tests.support.cluster import wait_until
+from tests.support.trainer import TinyTrainer
+
+ROUND_COUNT = 5
+
+
+class MeasuredTrainer(TinyTrainer):
+    def measure_steps(self):
+        return SimpleNamespace(step_seconds=0.05, longest_step_seconds=0.1)
+
+
+def create_blocked_trainer(method_name):
+    """Return a trainer whose `method_name` does not return until the event is set."""
+    trainer, release = MeasuredTrainer(), threading.Event()
+    method = getattr(trainer, method_name)
+    setattr(trainer, method_name, lambda *arguments: release.wait(300) and method(*arguments))
+    return trainer, release
+
+
+async def wait_for_uploads(job, device):
+    """Every round needs the update of `device`. Return its metadata of each round."""
+    await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == job.job_id)
+    for number in range(1, ROUND_COUNT + 1):
+        assert device.client_id in await job.get_contributions(number)
+    return [event.metadata for event in device.list_events(events.UpdateEncoded)]
+
+
+@pytest.mark.parametrize("method_name", ["evaluate_held_out", "start_round", "train_step", "finish_round"])
+async def test_client_sends_zeros_in_every_round_while_its_trainer_is_blocked(job: TinyJob, method_name):
+    await job.submit_job(rounds=ROUND_COUNT, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer, release = create_blocked_trainer(method_name)
+    async with run_devices(device, peer):
+        try:
+            assert {item.weight for item in await wait_for_uploads(job, device)} == {0}
+        finally:
+            release.set()
+        # The store has deleted the blobs of earlier versions, and the late corrections still end at the last.
+        final_blocks = (await job.get_manifests())[-1].blocks
+        await wait_until(lambda: device.get_trainer_checksums() == final_blocks)
+    assert device.list_events(events.ResyncStarted) == []
+    # A round without a result is followed by the same corrections as any other.
+    assert any(None in start.block_checksums for start in device.list_events(events.TrainingStarted))
+
+
+async def test_client_trains_again_once_its_trainer_returns(job: TinyJob):
+    await job.submit_job(rounds=30, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer, release = create_blocked_trainer("train_step")
+    async with run_devices(device, peer):
+        try:
+            await device.wait_for_event(events.UpdateEncoded, lambda event: event.update.round == 4)
+        finally:
+            release.set()
+        await device.wait_for_event(events.UpdateEncoded, lambda event: event.metadata.weight > 0)
+    assert device.list_events(events.ResyncStarted) == []
+
+
+@pytest.mark.parametrize("error_type", [MemoryError, RecursionError, BaseException])
+async def test_error_of_a_step_is_an_update_of_zeros(job: TinyJob, error_type):
+    class FailingTrainer(MeasuredTrainer):
+        def train_step(self):
+            raise error_type
+
+    await job.submit_job(rounds=ROUND_COUNT, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer = FailingTrainer()
+    async with run_devices(device, peer):
+        assert {item.weight for item in await wait_for_uploads(job, device)} == {0}
+
+
+async def test_fast_steps_do_not_end_a_round_early(job: TinyJob):
+    await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
+    (device, peer), times = job.create_devices(), {}
+    device.trainer, peer.trainer = MeasuredTrainer(), MeasuredTrainer()
+    device.on_event = lambda event: times.setdefault(type(event), time.monotonic())
+    async with run_devices(device, peer):
+        update = await device.wait_for_event(events.UpdateEncoded)
+    duration_seconds = times[events.UpdateEncoded] - times[events.TrainingStarted]
+    assert duration_seconds >= update.metadata.allowed_step_count * 0.05
+
+
+async def test_slow_steps_send_a_partial_update_and_do_not_lower_the_time_share(job: TinyJob):
+    class SlowTrainer(TinyTrainer):
+        def measure_steps(self):
+            return SimpleNamespace(step_seconds=0.001, longest_step_seconds=2.0)
+
+    await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer, peer.trainer = SlowTrainer(step_seconds=0.25), SlowTrainer(step_seconds=0.25)
+    async with run_devices(device, peer):
+        update = await device.wait_for_event(events.UpdateEncoded)
+    assert 0 < update.metadata.weight < update.metadata.allowed_step_count
+
+
+async def test_corrupt_block_is_still_detected(job: TinyJob):
+    class CorruptingTrainer(MeasuredTrainer):
+        has_corrupted = False
+
+        def start_round(self, block, seed):
+            if not self.has_corrupted:
+                self.has_corrupted = True
+                self.blocks[block - 1][0] ^= 1
+            super().start_round(block, seed)
+
+    await job.submit_job(rounds=ROUND_COUNT, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer = CorruptingTrainer()
+    async with run_devices(device, peer):
+        assert (await device.wait_for_event(events.ResyncStarted)).reason == "checksum"
+        await wait_for_uploads(job, device)

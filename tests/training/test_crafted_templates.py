@@ -1,0 +1,116 @@
+"""Under a guarantee, what a chat template does with a chat stays invisible to the operator."""
+
+import asyncio
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from fedlap.client import events
+from fedlap.client.runner import serve_client
+from fedlap.operations.jobs import submit_job_file
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.causal_model import load_encoder
+from fedlap.training.chats import read_chats
+from fedlap.training.trainer import TransformersTrainer
+from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_messages, create_tokenizer
+from tests.support.cluster import run_cluster, wait_until
+from tests.support.imported_job import ImportedJob
+
+ENDLESS_LOOP = "{% for i in range(100000) %}{% for j in range(100000) %}{% endfor %}{% endfor %}"
+# One operation of the interpreter, during which no other thread of its process runs.
+ENDLESS_POWER = "{% if 7 ** (messages | length * 10**9) > 0 %}{% endif %}"
+HUGE_ALLOCATION = "{% if ('a' * (messages | length * 1100000000)) == '' %}{% endif %}"
+
+
+def create_crafted_checkpoint(directory, statement):
+    """The template runs `statement` for a chat that starts with "PIN"."""
+    condition = "{% if messages[0]['content'].startswith('PIN') %}"
+    create_tokenizer(condition + statement + "{% endif %}" + CHATML_TEMPLATE).save_pretrained(
+        create_checkpoint(directory)
+    )
+    return directory
+
+
+def write_questions(path, *questions):
+    chats = ({"messages": create_messages(question, "I see.")} for question in questions)
+    path.write_text("".join(json.dumps(chat) + "\n" for chat in chats))
+    return path
+
+
+def load_private_trainer(directory, statement, *questions):
+    checkpoint = create_crafted_checkpoint(directory / "model", statement)
+    job = ImportedJob(checkpoint, directory, PrivacyPolicy(min_sum_size=2))
+    trainer = TransformersTrainer(write_questions(directory / "chats.jsonl", *questions))
+    assert job.load_trainer(trainer) == len(questions)
+    return job, trainer
+
+
+@pytest.mark.parametrize("statement", [ENDLESS_LOOP, ENDLESS_POWER], ids=["loop", "power"])
+async def test_client_takes_part_in_two_jobs_although_the_template_never_returns(tmp_path, statement):
+    create_crafted_checkpoint(tmp_path / "model", statement)
+    job_path, history = tmp_path / "job.toml", {"PIN 7381": [], "Hello": []}
+    job_path.write_text(
+        'model = "model"\nrounds = 4\nclients_per_round = 2\nlocal_steps = 3\nmax_length = 96\n'
+        "privacy_epsilon = 8"
+    )
+
+    async def run_client(cluster, index, question):
+        trainer = TransformersTrainer(write_questions(tmp_path / f"{index}.jsonl", question))
+        profile, observer = cluster.create_profile("device", f"client-{index}"), history[question].append
+        await serve_client(profile, tmp_path / f"client-{index}", trainer, observer=observer)
+
+    def list_events(question, event_type):
+        return [event for event in history[question] if isinstance(event, event_type)]
+
+    async with run_cluster(tmp_path / "cluster") as cluster, asyncio.TaskGroup() as group:
+        tasks = [group.create_task(run_client(cluster, *item)) for item in enumerate(history)]
+        for job_count in (1, 2):
+            job_id = (await submit_job_file(cluster.operator, job_path)).job_id
+            await wait_until(lambda n=job_count: len(list_events("PIN 7381", events.JobCompleted)) == n)
+            status = await cluster.operator.get_job(job_id)
+            assert [summary.counted_count for summary in status.history] == [2] * 4
+        for task in tasks:
+            task.cancel()
+
+    assert {event.metadata.weight for event in list_events("PIN 7381", events.UpdateEncoded)} == {0}
+    assert any(event.metadata.weight for event in list_events("Hello", events.UpdateEncoded))
+
+
+def test_loading_counting_and_measuring_render_no_chat(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, ENDLESS_LOOP, *(f"PIN {index}" for index in range(5)))
+    times = trainer.measure_steps()
+
+    assert trainer.count_examples() == 5 and times.step_seconds > 0 and times.longest_step_seconds > 0
+
+
+def test_chat_that_exceeds_the_memory_limit_is_skipped(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, HUGE_ALLOCATION, "PIN 7381", "Hello")
+    trainer.start_round(0, 0)
+
+    assert len(trainer.dataset.draw_batch(2)) == 1
+
+
+def test_examples_equal_those_of_the_client_process_also_after_a_crash(tmp_path):
+    previous_children = set(psutil.Process().children())
+    job, trainer = load_private_trainer(tmp_path, "", "Hello " * 30)
+    [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
+    expected_keys = [item.key for item in load_encoder(job.asset_directory, 64).encode_segment(chat, 0)]
+    assert [item.key for item in encoder.encode_segment(chat, 0)] == expected_keys != []
+
+    [child] = set(psutil.Process().children()) - previous_children
+    child.kill()
+
+    assert encoder.encode_segment(chat, 0) == []
+    assert [item.key for item in encoder.encode_segment(chat, 0)] == expected_keys
+
+
+def test_interruption_ends_a_step_that_waits_for_the_template(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, ENDLESS_LOOP, "PIN 7381")
+    trainer.start_round(0, 0)
+    with ThreadPoolExecutor(1) as thread:
+        step = thread.submit(trainer.train_step)
+        trainer.interrupt_call()
+
+        assert isinstance(step.exception(), RuntimeError)
