@@ -4,7 +4,8 @@
 1.2 times the mean rounds per client. On the uneven fleet half of each cohort was missing from round 210 on, and the ratio was 1.72.
 
 The budget is now the cost of `margin` x `rounds` x `clients_per_round` / `fleet_size` consecutive rounds, and at least that of one pass or of `tenure_rounds`.
-Without that floor, a job of 20 rounds would replace its whole cohort every three rounds. Clients report what they have left and which rounds they have paid for, and the
+The margin is 2.2 plus four rounds, at most 3, and at least 2.75 without a stated `fleet_size` ([why](bugs/C10-absent-clients.md)).
+Without the floor, a job of 20 rounds would replace its whole cohort every three rounds. Clients report what they have left and which rounds they have paid for, and the
 leader invites and keeps only those that can pay.
 
 ## The margin
@@ -64,6 +65,6 @@ w = 0.4 would be about 8.2 instead of 9.8. But a third of the counted work would
 |---|---|
 | Each job has its own epsilon, and the statement adds them up | Honest, but `--from` would give every client a new budget of 8 under a policy that says 8 |
 | Charge the continuation the most that any client could have spent | After 60 rounds some client has spent everything, so no job could continue after a lost key |
-| **One account for the chain, in each client's ledger and at the key holders** | The continuation's noise is planned for the mean remainder, and it is refused below 5% |
+| **One account for the chain, in each client's ledger and at the key holders** | The continuation's noise is planned from the [clients' real costs](bugs/C10-budget-that-does-not-exist.md), and it is refused below 5% |
 
 An operator can still export a model and submit it as a new job. That is a new account, and only `max_total_epsilon` limits the sum.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.budget import Origin, create_origin
+from fedlap.aggregation.fleet_costs import JobRun, predict_costs
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
@@ -15,7 +16,7 @@ from fedlap.aggregation.policy import find_policy_violation
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, create_descriptor, create_schedule
-from fedlap.protocol.key_holder_messages import PolicyReply
+from fedlap.protocol.key_holder_messages import CostQuantile, FleetCosts, PolicyReply, RecordedCosts
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
@@ -118,6 +119,24 @@ def test_cohort_of_a_queued_origin_can_pay_for_every_round_of_its_continuation()
     first = MaskedJob(**settings, job_id="first", privacy_epsilon=4).descriptor
     second = MaskedJob(**settings, origin=create_origin("first", [(first, "queued", 0)])).descriptor
     assert second.guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("min_noise", "recorded"),
+    [
+        (40.0, RecordedCosts()),
+        (0.0, RecordedCosts((CostQuantile(20_000, 0.3),))),
+        (0.0, RecordedCosts(revoked_count=2000)),
+    ],
+    ids=["the policy added noise", "more clients shared the rounds", "its clients are revoked"],
+)
+def test_a_finished_job_that_spent_less_than_its_plan_leaves_budget(min_noise, recorded):
+    policy = PrivacyPolicy(min_noise=min_noise, max_epsilon=8)
+    first = MaskedJob(**MAIN_JOB | {"policy": policy, "fleet_size": 2000}, job_id="first").descriptor
+    costs = FleetCosts(total_costs=predict_costs(recorded, [JobRun(first, "finished", 300)], None))
+    job = create_descriptor("second", first.spec, first.layout)
+    second = plan_job(job, PolicyReply(policy, (), costs=costs))
+    assert second.masking.noise_multiplier < 1.1 * first.masking.noise_multiplier
 
 
 def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_continuation():

@@ -96,7 +96,7 @@ def _choose_budget(
         raise InvalidInputError(
             f"{cause}, so only {paying_count:,} clients of fleet_size = {fleet_size:,} have privacy budget "
             f"left, and clients_per_round is {cohort_size:,}: cancel the jobs that are no longer needed, "
-            f"enrol more clients, or raise {option}. See {_RUNBOOK_LINK}"
+            f"enrol more clients and count them in fleet_size, or raise {option}. See {_RUNBOOK_LINK}"
         )
     min_count = max(cohort_size, min(_MIN_PAYING_SHARE * paying_count, _ROUND_MARGIN * cohort_size))
     is_eligible = (client_counts >= min_count) & (client_counts <= paying_count)

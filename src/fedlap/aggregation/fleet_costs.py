@@ -10,6 +10,7 @@ from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, RecordedCosts
 from fedlap.protocol.operator_messages import JobPhase
+from fedlap.protocol.privacy import FormalGuarantee
 
 _MAX_QUANTILE_COUNT = 256
 
@@ -53,12 +54,18 @@ def _combine_costs(operation: np.ufunc, distributions: Sequence[CostQuantiles]) 
     return tuple(map(CostQuantile, ranks.tolist(), costs.tolist()))
 
 
-def _count_paid_rounds(run: JobRun) -> int:
-    """Clients have also paid for the rounds that were open when a job was cancelled."""
-    if run.phase != "cancelled":
-        return run.job.spec.rounds
-    open_count = 0 if run.is_cancelled_unassigned else run.job.open_round_count
-    return min(run.latest_version + open_count, run.job.spec.rounds)
+def _compute_max_client_cost(job: JobDescriptor, guarantee: FormalGuarantee, round_count: int) -> float:
+    stay_cost = compute_stay_cost(job, round_count, guarantee.noise_correlation)
+    return stay_cost / job.get_masking().noise_multiplier ** 2
+
+
+def _estimate_mean_cost(run: JobRun, guarantee: FormalGuarantee) -> float:
+    job, round_count = run.job, run.job.spec.rounds
+    if run.phase == "cancelled":
+        # Clients have also paid for the rounds that were open.
+        open_count = 0 if run.is_cancelled_unassigned else job.open_round_count
+        round_count = min(run.latest_version + open_count, round_count)
+    return min(round_count * guarantee.mean_round_cost, _compute_max_client_cost(job, guarantee, round_count))
 
 
 def _reserve_costs(run: JobRun) -> CostQuantiles:
@@ -67,11 +74,10 @@ def _reserve_costs(run: JobRun) -> CostQuantiles:
     if (guarantee := job.guarantee) is None or run.phase in ("cancelled", "finished"):
         return ()
     paid_cost, final_cost = (
-        compute_stay_cost(job, count, guarantee.noise_correlation) / job.get_masking().noise_multiplier ** 2
-        for count in (run.latest_version, job.spec.rounds)
+        _compute_max_client_cost(job, guarantee, count) for count in (run.latest_version, job.spec.rounds)
     )
     max_cost = min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))
-    mean_cost = (job.spec.rounds - run.latest_version) * guarantee.mean_round_cost
+    mean_cost = min((job.spec.rounds - run.latest_version) * guarantee.mean_round_cost, max_cost)
     cohort, fleet = CostQuantile(job.max_cohort_size, max_cost), CostQuantile(guarantee.fleet_size, mean_cost)
     return _combine_costs(np.maximum, [(cohort,), (fleet,)])
 
@@ -82,12 +88,14 @@ def predict_costs(recorded: RecordedCosts, runs: Iterable[JobRun], account: str 
     The plans' means are a lower limit: a client also counts updates that the key holders have no record of.
     """
     planned, reserved, inherited = [], [], []
+    recorded_count = recorded.revoked_count + max((item.last_rank for item in recorded.quantiles), default=0)
     for run in runs:
         if (guarantee := run.job.guarantee) and account in (None, guarantee.account):
-            # Revoked clients have taken their costs with them.
-            client_count = max(guarantee.fleet_size - recorded.revoked_count, 0)
-            planned.append((CostQuantile(client_count, _count_paid_rounds(run) * guarantee.mean_round_cost),))
-            inherited.append(CostQuantile(client_count, guarantee.inherited_cost))
+            # More clients than planned may have shared the rounds, and revoked ones no longer count.
+            fleet_size = max(guarantee.fleet_size, recorded_count, 1)
+            client_count, share = fleet_size - recorded.revoked_count, guarantee.fleet_size / fleet_size
+            planned.append((CostQuantile(client_count, share * _estimate_mean_cost(run, guarantee)),))
+            inherited.append(CostQuantile(client_count, share * guarantee.inherited_cost))
             reserved.append(_reserve_costs(run))
     if account is not None and inherited:
         # The oldest job accounts for those that have expired.

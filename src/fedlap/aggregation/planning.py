@@ -77,7 +77,9 @@ def add_masking(
     if guarantee and origin and origin.has_operator_held_keys() and not operator_holds_keys:
         # The statement would otherwise lose the warning that limits the earlier rounds' guarantee.
         guarantee = replace(guarantee, covers_origin=False)
-    noise = max(noise, policy.min_noise)
+    if guarantee and noise < policy.min_noise:
+        round_cost = guarantee.mean_round_cost * (noise / policy.min_noise) ** 2
+        guarantee, noise = replace(guarantee, mean_round_cost=round_cost), policy.min_noise
     for ring_bits in _MIN_CLIP_LEVELS:
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
