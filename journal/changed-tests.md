@@ -36,4 +36,7 @@ addition inside an existing function. Changes that only follow a renamed functio
 | `replication/test_simulation.py`: seeds that halt | Skipped instead of failed. A mutation must still break an invariant |
 | `audit/counting.py`: `received` for a defective update | Was wrong if the aggregator held a valid one of that client and round. Only that case is exempt |
 | `aggregator/test_uploads.py`, `client/test_machine.py`: 403 | The same outcome, after the leader's confirmation and after every aggregator was tried |
-| `test_eviction.py`, `test_failover.py`, `test_liveness.py`, `test_untrusted_assets.py` | Stricter |
+| `aggregation/test_planning.py`: continuations | Asserted the bug: a refusal although most of the stated fleet had spent nothing. With the origin's fleet it is still refused |
+| `client/test_privacy.py`, `key_holder/test_budgets.py`: `fleet_size` | Larger, so that budgets still bind under the planner's wider margin. The same assertions |
+| `deterministic/checks.py`: an announcement | Also reads the blobs of a leader that resigned during its write. No check is removed |
+| `test_eviction.py`, `test_failover.py`, `test_fleet_model.py`, `test_liveness.py`, `test_untrusted_assets.py` | Stricter |

@@ -35,7 +35,7 @@ RAW_CLIENT_IDS = tuple(f"raw-{index}" for index in range(3))
 SYNTHETIC_SHARD_COUNT = 3
 STALL_LIMIT_SECONDS = 120.0
 """Without faults, a job that commits nothing for this long is stuck."""
-# Below a factor of 2.2 every client can pay for every round, and no check of a budget could fail.
+# Below a factor of 3 every client can pay for every round, and no check of a budget could fail.
 _POPULATION_FACTOR = 4
 _FINAL_STATUSES = ("job_ended", "counted", "stale", "round_closed")
 
