@@ -153,6 +153,15 @@ def test_job_that_a_restore_ended_at_a_lower_version_keeps_the_model() -> None:
     assert driver.record.position.epoch == 2
 
 
+def test_job_that_a_restore_ended_is_trained_again_once_the_restore_is_undone() -> None:
+    driver = Driver(create_chain(4), installed_version=4).start()
+    driver.announce(4, position=(2, 1, "cluster", "restored"), is_finished=True)
+    assert driver.machine.phase == "idle"
+    driver.end(ops.Sleep)
+    driver.announce(4, {5: 60.0}, position=(1, 4, "cluster", "original"))
+    assert driver.machine.phase == "participating"
+
+
 def test_announcement_of_another_history_is_an_error() -> None:
     driver = Driver(create_chain(3), installed_version=3).start()
     driver.chain = create_chain(3, patch_bits=2.0)

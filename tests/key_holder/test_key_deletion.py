@@ -17,8 +17,9 @@ from fedlap.operations.key_holders import connect_key_holders
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import ProfileIssuer, create_access_profile, get_node_directory
 from fedlap.protocol import key_holder_messages
-from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.job import JobSpec
+from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.storage.toml_files import write_toml_file
 from tests.coordinator.fleet import run_tasks
@@ -151,3 +152,37 @@ async def test_key_of_a_submission_in_progress_survives_the_end_of_another_job(d
         await deployment.operator.control_job("third", "cancel")
         await wait_until(lambda: "third" not in deployment.job_ids)
     assert deployment.job_ids == {"second"}
+
+
+async def test_job_is_claimed_although_its_submission_expires_another(deployment, monkeypatch):
+    list_keys, claimed_digests, key_counts = KeyHolderClient.list_keys, set(), []
+
+    async def record_claims(client, digests):
+        keys = await list_keys(client, digests)
+        claimed_digests.update(digests)
+        key_counts.append(len(keys))
+        return keys
+
+    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
+    monkeypatch.setattr(KeyHolderClient, "list_keys", record_claims)
+    update_node_settings(deployment.coordinator, retained_job_count=1)
+    async with deployment.run_coordinator():
+        for job_id in ("first", "second"):
+            await deployment.submit_job(job_id)
+            await deployment.operator.control_job(job_id, "cancel")
+        await wait_until(lambda: not deployment.job_ids and key_counts[-1] == 0)
+        await deployment.submit_job("third")
+        digest = (await deployment.operator.get_job("third")).descriptor_digest
+        await wait_until(lambda: digest in claimed_digests, 60)
+
+
+async def test_submission_spares_the_key_of_another_cluster_s_job_with_its_id(deployment):
+    async with deployment.run_coordinator():
+        await deployment.submit_job("nightly")
+    (deployment.coordinator / "data").rename(deployment.directory / "volume")
+    async with deployment.run_coordinator():
+        with pytest.raises(ConflictError, match="end-job"):
+            await deployment.submit_job("nightly")
+        assert deployment.job_ids == {"nightly"}
+        await deployment.run_command("end-job", "nightly")
+        await deployment.submit_job("nightly")

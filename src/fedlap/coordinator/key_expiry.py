@@ -21,6 +21,11 @@ _CLAIMS_PER_PERIOD = 20
 logger = logging.getLogger(__name__)
 
 
+def is_key_free(key: api.HeldKey, lineage_id: str) -> bool:
+    """Return whether no other copy of the cluster of `key` still needs it."""
+    return key.lineage_id == lineage_id or not key.is_claimed
+
+
 class KeyExpiry:
     def __init__(
         self, store: StateStore, key_holders: KeyHolderClient, submission_lock: asyncio.Lock
@@ -52,11 +57,11 @@ class KeyExpiry:
         state = self._store.state
         return bool(self._key_holders.is_configured and state.cluster_id and (state.jobs or state.audit_log))
 
-    def _describe_jobs(self) -> tuple[int, int]:
+    def _describe_jobs(self) -> list[tuple[str, bool]]:
         """Return a value that changes with every submission and every end of a job."""
-        return len(self._store.state.jobs), len(self._store.state.ended_job_ids)
+        return [(job.descriptor_digest, job.has_ended) for job in self._store.state.jobs]
 
-    def _have_jobs_changed(self, description: tuple[int, int]) -> bool:
+    def _have_jobs_changed(self, description: list[tuple[str, bool]]) -> bool:
         return self._describe_jobs() != description
 
     async def _delete_unused_keys(self) -> bool:
@@ -71,7 +76,7 @@ class KeyExpiry:
             if key.descriptor_digest
             and (key.cluster_id == state.cluster_id or key.descriptor_digest in digests)
         ]
-        free_keys = [key for key in keys if key.lineage_id == self._store.lineage_id or not key.is_claimed]
+        free_keys = [key for key in keys if is_key_free(key, self._store.lineage_id)]
         if ended_keys := [key.envelope_key for key in free_keys if key.descriptor_digest in ended_digests]:
             await self._key_holders.end_jobs(ended_keys)
         # A listed key may be that of a submission in progress, here or under a later leader.

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
-from fedlap.coordinator.key_expiry import KeyExpiry
+from fedlap.coordinator.key_expiry import KeyExpiry, is_key_free
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, pause_for_lost_key
 from fedlap.coordinator.state.store import StateStore
@@ -20,6 +20,7 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_until_first_exit
 
@@ -32,6 +33,19 @@ async def register_job(
     lineage_id: str = "",
 ) -> JobDescriptor:
     """Return the masked `job` with a registered key. No job of the leader's state may have its id."""
+
+    async def delete_abandoned_key(key: EnvelopeKey) -> None:
+        """Key holders know a key by its job's id, which another cluster or a restored copy can use too."""
+        for held in await key_holders.list_keys(()):
+            is_own = held.cluster_id == cluster_id and is_key_free(held, lineage_id)
+            if held.envelope_key == key and held.descriptor_digest and not is_own:
+                raise ConflictError(
+                    f"the key holders have a job {job.job_id!r} of another cluster, or from before a restore: "
+                    "use another id, or have them run `key-holder end-job` if that job has ended"
+                )
+        await confirm_leadership()  # The key is not that of a later leader's job.
+        await key_holders.end_jobs([key])
+
     while True:
         key = await key_holders.create_key(job.job_id, cluster_id, lineage_id)
         job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
@@ -39,17 +53,14 @@ async def register_job(
             await key_holders.register_job(encode_message(job))
             return job
         except ConflictError:
-            # Descriptors have a nonce, so the key is bound to an attempt that can no longer be committed,
-            # unless it is that of a later leader.
-            await confirm_leadership()
-            await key_holders.end_jobs([key])
+            # Descriptors have a nonce, so an earlier attempt can no longer be committed.
+            await delete_abandoned_key(key)
         except NotFoundError as error:
             raise UnavailableError(
                 f"the key of job {job.job_id} was deleted during its submission"
             ) from error
         except InvalidInputError:
-            await confirm_leadership()
-            await key_holders.end_jobs([key])
+            await delete_abandoned_key(key)
             raise
 
 

@@ -223,6 +223,8 @@ class ClientMachine:
         is_current_job = job is not None and digest in (None, job.chain.descriptor_digest)
         if job is not None and reply.refused_digest == job.chain.descriptor_digest:
             job.is_announced = True
+        if reply.job and not reply.job.is_finished and digest == self._completed_digest:
+            self._completed_digest = None  # The restore that had ended the job has been undone.
         if digest is not None and not is_current_job:
             self._replace_job(digest)
         elif job and (self.phase == "participating" or digest not in (None, self._completed_digest)):
