@@ -303,6 +303,8 @@ export class Client extends EventEmitter {
     }
     if (answer.status === "partial")
       throw new RequestError(`the upload stopped at offset ${answer.offset ?? 0}`, undefined, answer);
+    if (answer.status === "received" && answer.retry_after_seconds)
+      throw new RequestError("the key holders' verdict is pending", undefined, answer);
     const isEnvelopeRefused = answer.status === "invalid" && answer.reason === "envelope";
     if (isEnvelopeRefused && upload.credential === this.#privacy.credential) {
       const reply = { retry_after_seconds: this.#stallSeconds };

@@ -45,9 +45,9 @@ export class Upload {
         timeoutSeconds,
       });
     }
-    // An older round has priority. The next attempt asks the same aggregator.
+    // An older round has priority, or the key holders' verdict is pending. The next attempt asks the same aggregator.
     if (answer.retry_after_seconds) this.#attemptCount = (this.#attemptCount - 1) | 1;
-    if (answer.status === "received") this.incarnation = answer.incarnation;
+    if (answer.status === "received" && !answer.retry_after_seconds) this.incarnation = answer.incarnation;
     return { ...answer, nodeId: aggregator.node_id };
   }
 }

@@ -106,6 +106,15 @@ test("a draining aggregator gets an update only after the others have failed", O
   assert.equal((await sendUpdate()).nodeId, "draining");
 });
 
+test("an update whose verdict is pending is asked for again", OPTIONS, async (context) => {
+  const pending = { status: "received", incarnation: "1", retry_after_seconds: 1 };
+  const aggregators = [{ node_id: "a", url: await startServer(context, () => [200, pending]) }];
+  const [transport, upload] = [new Transport(PROFILE), new Upload({ ticket: "ticket" }, Buffer.from("update"))];
+  context.after(() => transport.closeConnections());
+  await upload.sendUpdate(transport, "phone", aggregators, 60);
+  assert.equal(upload.incarnation, null);
+});
+
 test("a ledger of format 1 opens, and a changed digit in its successor is detected", OPTIONS, () => {
   const masking = { guarantee: { epsilon: 8, account: "job" }, noise_multiplier: 2 };
   const chain = { descriptor: { masking, layout: { blocks: [{}, {}] } }, descriptorDigest: "digest" };

@@ -40,7 +40,7 @@ async def register_job(
             is_own = held.cluster_id == cluster_id and is_key_free(held, lineage_id)
             if held.envelope_key == key and held.descriptor_digest and not is_own:
                 raise ConflictError(
-                    f"the key holders have a job {job.job_id!r} of another cluster, or from before a restore: "
+                    f"the key holders have a job {job.job_id!r} of another cluster or lineage: "
                     "use another id, or have them run `key-holder end-job` if that job has ended"
                 )
         await confirm_leadership()  # The key is not that of a later leader's job.
