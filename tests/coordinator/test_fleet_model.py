@@ -33,6 +33,11 @@ def test_clients_that_never_load_do_not_stop_the_job(share, job):
     assert figures["effective_ratio"] < 1.05
 
 
+@pytest.mark.xfail(strict=True, reason="The noise is fixed before anybody knows how many clients will train.")
+def test_a_private_job_finishes_although_four_fifths_of_its_fleet_never_load():
+    assert run_fleet(Assumptions(never_loading_share=0.8)).get("rounds_committed", 40) == 40
+
+
 def test_blocks_of_unequal_cost_lose_neither_time_nor_steps():
     figures = run_fleet(Assumptions(block_cost_spread=2.0))
     assert figures["effective_ratio"] < 1.08
