@@ -26,8 +26,10 @@ reserve, so it is spread over the steps.
 **Tests.** `client/test_schedule.py`: 10 of 11 fail on 4d3e2e4 (no upload, a client that exits, or a round that ends early); the last checks that
 corruption is still found. Three cases of `training/test_crafted_templates.py` were run on 4d3e2e4 and fail: the endless loop in a job, the load, and the memory limit.
 
-**The original script** passes: the uploads are within 0.07 s, with a correlation of 0.29. With `7 ** (digit * 400000)` as the trigger they
-spread over 3.3 s on 4d3e2e4 (correlation 0.97), and over 0.05 s now (0.62, from five points). One run each.
+**The original script** passes: in two runs the uploads are within 0.07 s, with correlations of 0.29 and 0.85. With `7 ** (digit * 400000)` as the trigger they
+spread over 3.3 s on 4d3e2e4 (correlation 0.97), and over 0.05 s now (0.62), in one run each. Those correlations have five points, and each client measures its own
+schedule, so the deviation from that schedule was measured too. Over 40 rounds, the median update was ready 1.0 and 1.1 ms late at two clients whose template
+looped for ever, and 1.2 and 1.3 ms late at two others.
 
 **Cost.** The shipped trainer and learner on one client's 30 dialogues, with 20 steps, `max_length` 512, one thread and no deadline. Both versions ran at
 the same time on a busy machine. The tiny model has a token per byte, so nearly all its examples have the full length.
@@ -44,9 +46,10 @@ the same time on a busy machine. The tiny model has a token per byte, so nearly 
 | Load | 3.3 s | 19.6 s | 0.15 s | 6.1 s |
 | Private memory of the child process | | 253 MiB | | 219 MiB |
 
+Three `fedlap client` processes with these dialogues and the tiny model counted in all 20 rounds of a job, with 4 to 20 real steps.
 The SmolLM2 process ended with 0.4 GB more resident memory, probably from the step of full length. In an earlier run the machine was busier during the
 load than later, and rounds took 34.4 s against 14.4 s: the schedule is not measured again, because whether the thread is free depends on the chats.
 The effect on learning, and the 3B layout's peak memory, were not measured. No format changes.
 
 **What is left.** The child process and the model's steps share the processor and the memory with the event loop, so they can delay a request or provoke the
-system's out-of-memory killer. How much an operator can read that way was not measured. A trainer without `measure_steps` keeps the earlier padding.
+system's out-of-memory killer. How much an operator can read that way, for example from many check-ins to a device with one core, was not measured. A trainer without `measure_steps` keeps the earlier padding.
