@@ -21,6 +21,7 @@ from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.runtime.node import open_node
 from fedlap.storage.toml_files import write_toml_file
 from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import provision_cluster, wait_until
@@ -186,3 +187,32 @@ async def test_submission_spares_the_key_of_another_cluster_s_job_with_its_id(de
         assert deployment.job_ids == {"nightly"}
         await deployment.run_command("end-job", "nightly")
         await deployment.submit_job("nightly")
+
+
+async def test_claim_outlasts_an_outage_of_the_key_holders(deployment, monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(claims, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    async with deployment.run_coordinator():
+        await deployment.submit_job("running")
+    async with open_node(deployment.coordinator) as node:
+        await node.key_holders.list_keys(())
+        clock.now += 10 * key_holder_messages.CLAIM_SECONDS
+        assert [key.is_claimed for key in await node.key_holders.list_keys(())] == [True]
+
+
+async def test_key_is_deleted_although_one_listing_lacked_it(deployment, monkeypatch):
+    list_keys, outage = KeyHolderClient.list_keys, SimpleNamespace(is_over=False, listing_count=0)
+
+    async def hide_keys(client, digests):
+        outage.listing_count += not digests
+        return await list_keys(client, digests) if outage.is_over else ()
+
+    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
+    monkeypatch.setattr(KeyHolderClient, "list_keys", hide_keys)
+    async with deployment.run_coordinator():
+        await deployment.submit_job("ended")
+        outage.listing_count = 0
+        await deployment.operator.control_job("ended", "cancel")
+        await wait_until(lambda: outage.listing_count)
+        outage.is_over = True
+        await wait_until(lambda: not deployment.job_ids, 30)

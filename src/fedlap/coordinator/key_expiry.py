@@ -35,7 +35,7 @@ class KeyExpiry:
         self._submission_lock = submission_lock
 
     async def run(self) -> None:
-        """Act after each submission and each end of a job, and regularly while this cluster has keys."""
+        """Act after each submission and each end of a job, and at regular intervals."""
         changed, interval_seconds = self._store.changed, api.CLAIM_SECONDS / _CLAIMS_PER_PERIOD
         backoff = Backoff(1.0, api.CLAIM_SECONDS / 4)
         await changed.wait_until(self._may_have_keys)
@@ -49,7 +49,8 @@ class KeyExpiry:
             else:
                 backoff.reset()
                 await changed.wait_until(
-                    functools.partial(self._have_jobs_changed, jobs), interval_seconds if has_keys else None
+                    functools.partial(self._have_jobs_changed, jobs),
+                    interval_seconds if has_keys else api.CLAIM_SECONDS / 4,
                 )
 
     def _may_have_keys(self) -> bool:

@@ -13,9 +13,13 @@ class KeyClaims:
 
     def __init__(self) -> None:
         self._claim_times: dict[EnvelopeKey, float] = {}
+        self._listed_at, self._reachable_seconds = time.monotonic(), 0.0
 
     def list_keys(self, state: KeyHolderState, claimed_digests: Collection[str]) -> api.KeyList:
-        now, keys, previous_times, self._claim_times = time.monotonic(), [], self._claim_times, {}
+        # A long gap between two listings is an outage, during which no cluster could claim a key.
+        previous_time, self._listed_at = self._listed_at, time.monotonic()
+        self._reachable_seconds += min(self._listed_at - previous_time, api.CLAIM_SECONDS / 4)
+        now, keys, previous_times, self._claim_times = self._reachable_seconds, [], self._claim_times, {}
         for job in state.jobs.values():
             key, digest = job.envelope_key, job.descriptor_digest
             self._claim_times[key] = now if digest in claimed_digests else previous_times.get(key, now)
