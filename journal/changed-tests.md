@@ -14,6 +14,7 @@ addition inside an existing function. Changes that only follow a renamed functio
 | `deterministic/test_promises.py`: the deposed leader | Long leases keep the planted bug visible, but no run had the default ones | Both run |
 | `deterministic/test_partial_failures.py`: `cut_outgoing` | Accepted any of three problem codes | Requires the new, exact one |
 | `key_holder/test_randomness.py` | A correlation's limit rose from 0.1 to 0.12 | 0.1 |
+| `aggregation/test_masked.py`: five harmful clients in 99 | The update grew from 6 to 13 clipping levels, which is easier to refuse | Both run |
 
 ## Changes that stand
 

@@ -232,13 +232,14 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
         ),
     ],
 )
-def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon):
+@pytest.mark.parametrize("level_count", [6, 13])
+def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon, level_count):
     """benchmarks/privacy/harmful_updates.py ends at about 7 times the honest loss with 13 clipping levels."""
     job = MaskedJob(2**12, clients_per_round=99, rounds=40, fleet_size=990, privacy_epsilon=epsilon)
     payload, _ = job.encode_update(np.zeros(2**12, np.float32))
     header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key
     words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
-    words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :] = 13 * job.masking.clip_level
+    words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :] = level_count * job.masking.clip_level
     harmful = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
     assert sum(check_range(job, harmful) for _ in range(40)) < 4
 
