@@ -16,3 +16,7 @@ trainer's `get_parameter`. A frozen parameter is named, and renaming it trains i
 The original scripts pass, and SmolLM2 and DistilGPT2 still validate.
 
 **Cost.** A new job on such a custom model has larger blocks.
+
+**The first fix reopened a leak.** It took any name with a licence word, and a model tester of the fix got `drivers_license.pdf` and `breach_notice_draft.md` to a client. Now every
+other word of the name must be a known qualifier, or the name is `LICENSE_NAME`. A file that only resembles a licence is named in a warning.
+`a_private_file_with_a_licence_word_in_its_name_is_named_and_not_sent` fails with the first fix.

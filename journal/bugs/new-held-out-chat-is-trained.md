@@ -14,3 +14,7 @@ each round. Only a chat that was never drawn is held out, and none is if nothing
 Without it, its only usable chat is the duplicated one, so there is now no held-out loss, on which the script raises. A copy that accepts a missing loss passes.
 
 **Cost.** One small synced file a round, with hashes and losses but no text.
+
+**The first fix missed continued chats,** as a model tester of it showed: in a log with one record per request, a later record holds the held-out reply and one more, and is another example.
+`Example.exclude_replies` now removes each whole reply that the held-out example has after the same tokens. Removing single shared tokens would have cut the first words off other replies
+to the same prompt. `the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat` fails without it. A continuation whose window starts elsewhere is still trained.

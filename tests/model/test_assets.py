@@ -14,7 +14,17 @@ from fedlap.protocol.errors import InvalidInputError
 from tests.support.checkpoints import create_checkpoint
 from tests.support.imported_job import ImportedJob
 
-LICENCE_NAMES = ["LICENCE", "license.txt", "License.md", "MODEL_LICENSE", "Notice.txt", "COPYING.LESSER"]
+LICENCE_NAMES = [
+    "LICENCE",
+    "license.txt",
+    "License.md",
+    "MODEL_LICENSE",
+    "Notice.txt",
+    "COPYING.LESSER",
+    "LICENSE-APACHE-2.0",
+    "LICENSE_Vendor.txt",
+    "THIRD_PARTY_NOTICES.md",
+]
 
 
 def list_asset_names(model):
@@ -61,6 +71,23 @@ def test_licence_files_are_assets_in_any_spelling_also_from_a_hub(repository):
 
     assert list_asset_names(repository) >= set(LICENCE_NAMES)
     assert list_asset_names("owner/model") >= set(LICENCE_NAMES)
+
+
+def test_a_private_file_with_a_licence_word_in_its_name_is_named_and_not_sent(tmp_path, caplog):
+    source = create_checkpoint(tmp_path)
+    expected_names = list_asset_names(source)
+    names = [
+        "breach_notice_draft.md",
+        "drivers_license.pdf",
+        "copying_chats.md",
+        "LICENSES.CSV",
+        "LICENSE.JPG",
+    ]
+    for name in names:
+        (source / name).write_text("private")
+
+    assert list_asset_names(source) == expected_names
+    assert all(name in caplog.text for name in names)
 
 
 def test_an_export_keeps_its_origin_on_a_hub(tmp_path, repository):

@@ -135,3 +135,13 @@ def test_a_deleted_held_out_chat_is_followed_by_one_that_was_never_drawn(tmp_pat
 
     assert sorted(draw_replies(dataset, 9)) == ["a", "b", "c", "d"]
     assert decode_reply(dataset.held_out_example) == "new"
+
+
+def test_the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat(tmp_path):
+    path = write_replies(tmp_path / "chats", ["a", "b", "held", "held out"])
+    with path.open("a") as file:
+        file.write(json.dumps({"messages": create_messages("?", "held out", "?", "next")}) + "\n")
+    dataset = create_dataset(path)
+
+    assert sorted(draw_replies(dataset, 9)) == ["a", "b", "held", "next"]
+    assert decode_reply(dataset.held_out_example) == "held out"

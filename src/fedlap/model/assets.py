@@ -1,6 +1,7 @@
 """The files beside a checkpoint's weights that a job publishes. Clients get them, so names are exact."""
 
 import json
+import logging
 import re
 from pathlib import Path
 from typing import Any
@@ -54,10 +55,16 @@ _LOADED_PATTERNS = (
     *("added_tokens.json", "special_tokens_map.json", TEMPLATE_FILE_NAME, _PROCESSOR_TEMPLATE_FILE_NAME),
 )
 _LICENCE_WORDS = ("licence", "license", "unlicense", "notice", "copying", "use_policy")
-_LICENCE_NAME = re.compile(rf"(?:.*[._-])?(?:{'|'.join(_LICENCE_WORDS)})s?(?:[._-].*)?", re.IGNORECASE)
-# A suffix in capitals or digits is part of the licence's name, as in COPYING.LESSER or LICENSE-2.0.
-_LICENCE_SUFFIX = re.compile(r"|\.(?:(?i:txt|md|rst|html|pdf|model|code|weights)|[A-Z0-9][\w-]*)")
-_CREDENTIAL_WORD = re.compile(r"key|token|secret|password|server", re.IGNORECASE)
+_LICENCE_WORD = re.compile("|".join(_LICENCE_WORDS), re.IGNORECASE)
+_LICENCE_QUALIFIER = (
+    r"model|code|weights|data|third|party|community|agreement"
+    r"|apache|mit|bsd|[al]?gpl|lesser|cc|by|sa|nc|v?\d+"
+)
+# Any other word could make it a private file, such as a driver's licence. LICENSE_NAME.txt is conventional.
+_LICENCE_NAME = re.compile(
+    rf"(?:(?i:(?:(?:{_LICENCE_QUALIFIER})[._-])*(?:{_LICENCE_WORD.pattern})s?(?:[._-](?:{_LICENCE_QUALIFIER}))*)"
+    r"|LICEN[CS]E[_-](?!(?i:.*(?:key|token|secret|password|server)))[\w-]+)(?i:\.(?:txt|md|rst|html|pdf))?"
+)
 _ASSET_FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9._-]{0,127}")
 _RELATIVE_IMPORT = re.compile(r"^\s*from\s+\.(?:(\w+)\s+import|\s+import\s+(\([^)]*\)|.*))", re.MULTILINE)
 
@@ -69,6 +76,8 @@ DOWNLOAD_PATTERNS = (
 )
 """They match every asset in a hub repository."""
 
+logger = logging.getLogger(__name__)
+
 
 class _ProcessorTemplate(msgspec.Struct):
     chat_template: str = DEFAULT_CHAT_TEMPLATE
@@ -76,11 +85,7 @@ class _ProcessorTemplate(msgspec.Struct):
 
 def is_licence_name(file_name: str) -> bool:
     """Return whether the file is the text of a licence, and not, for example, a product's licence key."""
-    return bool(
-        _LICENCE_NAME.fullmatch(file_name)
-        and _LICENCE_SUFFIX.fullmatch(Path(file_name).suffix)
-        and not _CREDENTIAL_WORD.search(file_name)
-    )
+    return _LICENCE_NAME.fullmatch(file_name) is not None
 
 
 def read_json_object(path: Path) -> dict[str, Any]:
@@ -130,6 +135,11 @@ def read_fallback_template(directory: Path) -> str:
 def read_asset_files(directory: Path) -> dict[str, bytes]:
     """Return the assets, with the chat template where a tokenizer finds it, or else the default one."""
     files = {name: get_asset_path(directory, name).read_bytes() for name in list_asset_names(directory)}
+    for path in sorted(directory.iterdir()):
+        if path.name not in files and _LICENCE_WORD.search(path.name):
+            logger.warning(
+                "%r is not published; if it is the model's licence, name it LICENSE_NAME.txt", path.name
+            )
     if _ADAPTER_CONFIG_FILE_NAME in files:
         raise InvalidInputError(
             f"{directory} has {_ADAPTER_CONFIG_FILE_NAME}; merge the adapter into the weights"

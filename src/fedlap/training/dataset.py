@@ -125,7 +125,7 @@ class ClientDataset:
         examples = self._encoder.encode_segment(chat, int(segment["segment"]))
         if self.held_out_example is not None:
             # Copies of a chat may differ in their metadata, or continue it.
-            examples = [item for item in examples if item.key != self.held_out_example.key]
+            examples = list(filter(None, (item.exclude_replies(self.held_out_example) for item in examples)))
         segment["example_count"] = count = len(examples)
         if not examples:
             return None

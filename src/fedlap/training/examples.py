@@ -30,6 +30,18 @@ class Example:
         """Identifies the example without retaining its text."""
         return hashlib.sha256(torch.cat([self.token_ids, self.target_positions]).numpy().data).digest()[:16]
 
+    def exclude_replies(self, other: "Example") -> "Example | None":
+        """Return the example without the replies that `other` has after the same tokens, if any is left."""
+        length = min(len(self.token_ids), len(other.token_ids))
+        shared_count = int((self.token_ids[:length] == other.token_ids[:length]).cumprod(0).sum())
+        positions = self.target_positions
+        ends = positions[~torch.isin(positions + 1, positions)]
+        shared_ends = ends[(ends < shared_count) & torch.isin(ends, other.target_positions)]
+        if not len(shared_ends):
+            return self
+        positions = positions[positions > shared_ends[-1]]
+        return Example(self.token_ids, positions) if len(positions) else None
+
 
 def split_into_windows(
     token_ids: list[int], targets: list[int], max_length: int, bos_count: int = 0
