@@ -13,6 +13,8 @@ import pytest
 from fedlap.aggregator.check_in import service
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
+from fedlap.aggregator.server import run_aggregator
+from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol import seal_messages as seals
 from fedlap.protocol.announcements import AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import (
@@ -30,8 +32,9 @@ from fedlap.protocol.errors import FencedError, NotFoundError, UnavailableError
 from fedlap.protocol.node_messages import ClusterView
 from fedlap.protocol.seal_messages import FREEZE_PATH, UNFREEZE_PATH, SealLabel
 from fedlap.transport import request_pacer
-from tests.support.aggregators import Seal
-from tests.support.cluster import wait_until
+from tests.coordinator.fleet import run_tasks
+from tests.support.aggregators import Seal, serve_leader
+from tests.support.cluster import provision_cluster, wait_until
 
 _NUMBERS = itertools.count(1)
 
@@ -235,3 +238,20 @@ async def test_invited_client_gets_the_final_version_after_the_next_job_has_star
     assert (await send_check_in(leader, "member", is_invited=True)).job.job_id == "job-2"
     with pytest.raises(NotFoundError):
         await download_file(BLOB_PATH.format(digest=manifest.change.patch))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only memory holds the previous job")
+async def test_invited_client_learns_of_the_end_from_an_aggregator_that_restarted_between_jobs(tmp_path):
+    provision_cluster(tmp_path)
+    directory = get_node_directory(tmp_path, "aggregator-1")
+    async with serve_leader(tmp_path) as leader:
+        for job_id in ("job-1", "job-2"):
+            leader.addresses.clear()
+            async with run_tasks([run_aggregator(directory)]):
+                await wait_until(lambda: leader.addresses)
+                await leader.start_job(job_id=job_id)
+                await exchange_reports(leader, job_id=job_id)
+                reply = await send_check_in(leader, "member", is_invited=job_id == "job-2")
+                leader.ended_job_ids = (job_id,)
+                await leader.push_view()
+    assert (reply.job.job_id, reply.job.is_finished) == ("job-1", True)

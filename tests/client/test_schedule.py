@@ -80,6 +80,23 @@ async def test_error_of_a_step_is_an_update_of_zeros(job: TinyJob, error_type):
         assert {item.weight for item in await wait_for_uploads(job, device)} == {0}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only measure_steps enables the schedule")
+async def test_error_of_a_step_does_not_end_a_client_whose_trainer_lacks_measure_steps(job: TinyJob):
+    class FailingTrainer(TinyTrainer):
+        def train_step(self):
+            raise RecursionError
+
+    await job.submit_job(rounds=ROUND_COUNT, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer, weights = FailingTrainer(), None
+    try:
+        async with run_devices(device, peer):
+            weights = {item.weight for item in await wait_for_uploads(job, device)}
+    except* RecursionError:
+        pass
+    assert weights == {0}
+
+
 async def test_fast_steps_do_not_end_a_round_early(job: TinyJob):
     await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
     (device, peer), times = job.create_devices(), {}

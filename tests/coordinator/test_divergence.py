@@ -145,6 +145,12 @@ def test_the_default_noise_hides_no_diverged_job(name, cohort_size):
         assert 0 < self_pause.find_pause_round(name, cohort_size, True, seed) - self_pause.CHANGE_ROUND < 30
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few held-out losses outweigh the noise")
+def test_the_default_noise_hides_no_rise_of_the_held_out_loss_alone_at_100_clients():
+    name = "Only held-out, from 2.5 to 4"
+    assert all(self_pause.find_pause_round(name, 100, True, seed) for seed in range(6))
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_the_noise_of_a_small_private_cohort_pauses_no_healthy_job_and_hides_no_diverged_one(seed):
     settings = {"clients_per_round": 100, "rounds": 300, "block_count": 30, "fleet_size": 1000}

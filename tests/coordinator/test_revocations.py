@@ -201,3 +201,27 @@ async def test_a_key_holder_that_missed_a_revocation_admits_no_revoked_token(tmp
         assert await request_status(
             cluster, "key-holder-1", "/metrics", "viewer", "former", directory=directory
         ) in (401, 503)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status and metrics accept an outdated list")
+async def test_a_coordinator_without_peers_serves_no_metrics_to_a_token_whose_revocation_it_missed(tmp_path):
+    async with run_cluster(tmp_path, 3, key_holder_count=0) as cluster:
+        await cluster.operator.add_revocation("subject:earlier")
+
+        async def is_refused():
+            return await request_status(cluster, "coordinator-1", "/metrics", "viewer", "earlier") == 401
+
+        await wait_until(is_refused)
+        await wait_until((cluster.get_node_directory("coordinator-1") / "data" / "record.json").exists)
+        cluster.kill_node("coordinator-1")
+        await cluster.operator.add_revocation("subject:former")
+        for node_id in ("coordinator-2", "coordinator-3"):
+            cluster.kill_node(node_id)
+        cluster.start_node("coordinator-1")
+
+        async def has_revocation_list():
+            return await request_status(cluster, "coordinator-1", "/metrics", "viewer", "current") == 200
+
+        await wait_until(has_revocation_list)
+        status = await request_status(cluster, "coordinator-1", "/metrics", "viewer", "former")
+    assert status in (401, 503)

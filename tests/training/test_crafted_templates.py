@@ -3,6 +3,7 @@
 import asyncio
 import json
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
@@ -114,3 +115,18 @@ def test_interruption_ends_a_step_that_waits_for_the_template(tmp_path):
         trainer.interrupt_call()
 
         assert isinstance(step.exception(), RuntimeError)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the template's use of memory is only limited")
+def test_peak_memory_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp_path):
+    previous_children = set(psutil.Process().children())
+    allocation = "{% if ('a' * (messages | length * 100000000)) == '' %}{% endif %}"
+    _, trainer = load_private_trainer(tmp_path, allocation, "Hello", "PIN 7381")
+    peak_sizes_kib = []
+    for chat in read_chats(tmp_path / "chats.jsonl"):
+        trainer.dataset._encoder.encode_segment(chat, 0)
+        [child] = set(psutil.Process().children()) - previous_children
+        status = Path(f"/proc/{child.pid}/status").read_text()
+        peak_sizes_kib.append(int(status.partition("VmHWM:")[2].split()[0]))
+
+    assert peak_sizes_kib[1] - peak_sizes_kib[0] < 50_000
