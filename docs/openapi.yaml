@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     protocol.md explains each field and the retry rules, and formats.md defines the binary bodies.
-    Check-ins go to a coordinator. All other requests go to the URLs in the check-in reply.
+    Aggregators answer check-ins, and a coordinator names one in the `leader_url` of a 503.
+    All other requests go to the URLs in the check-in reply.
   license: {name: MIT, identifier: MIT}
 servers:
   - url: https://{host}:{port}

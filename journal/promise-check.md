@@ -287,7 +287,7 @@ Twelve seeds of the deterministic simulation with `--production` passed too.
 Each run cut the power of all coordinators, of all key holders and of all servers, with the processes frozen in between. Six replicas came
 back with an old or empty disk, and there were six partitions, one of them one-way. The last two runs had disks of 400 operations per second.
 
-The third run reported 15 versions as announced 54 to 69 ms before a majority held them, against a tolerance of 50 ms. The lead grew
+The third run reported 15 versions as announced 54 to 69 ms before a majority held them, against a tolerance of 50 ms. The offset grew
 during the run, which suggested drift. A round-trip measurement afterwards put the coordinators' clocks +48, +105 and -23 ms from the
 clients'. The audit log's times, between each command's start and end, gave the same offsets, growing linearly from boot. The
 tolerance was not raised: with that drift subtracted, the last two runs pass at a tolerance of 0, and the closest announcement

@@ -6,7 +6,7 @@ after a restart with a spent budget. A client without examples in one job joined
 **Causes and fixes.**
 
 - Aggregators knew only the current job. For an hour they now tell a client that was invited to the previous one of its end, and serve its files. That needs no change in other clients.
-  If the aggregators have restarted, `--stop-after-job` exits with an error instead of training the next job.
+  If the aggregators have restarted, `--stop-after-job` exits with an error instead of training the next job. A test that is expected to fail shows that.
 - Only memory held "the end was announced". The record now does, until the final version is installed.
 - A refusal prevented the very reply that names the job. The reply now has `refused_digest`. Withholding the refusal was rejected, because the leader need not invite a client without budget.
 - "No examples" was sent as plain unavailability, which applies to every job. It is now `has_examples`, which applies to one.

@@ -12,7 +12,12 @@ from fedlap.protocol.job import JobSpec
 ROOT = Path(__file__).parents[2]
 README_DIRECTORIES = [".", "examples/javascript", "tests", "benchmarks/promise_check"]
 MANUAL_PAGES = [*(ROOT / name / "README.md" for name in README_DIRECTORIES), *sorted(ROOT.glob("docs/*.md"))]
-ALL_PAGES = [*MANUAL_PAGES, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md")]
+ALL_PAGES = [
+    *MANUAL_PAGES,
+    ROOT / "CHANGELOG.md",
+    *ROOT.glob("journal/*.md"),
+    *ROOT.glob("journal/bugs/*.md"),
+]
 CODE_BLOCK = re.compile(r"^```.*?^```", re.MULTILINE | re.DOTALL)
 
 
@@ -40,7 +45,10 @@ def test_links_and_anchors_resolve():
     assert [(page.name, link) for page, link in links if not has_target(page, link)] == []
 
 
-@pytest.mark.parametrize(("index", "directory"), [("README.md", "docs"), ("journal/README.md", "journal")])
+@pytest.mark.parametrize(
+    ("index", "directory"),
+    [("README.md", "docs"), ("journal/README.md", "journal"), ("journal/bugs/README.md", "journal/bugs")],
+)
 def test_index_lists_every_page(index, directory):
     links = re.findall(r"\]\(([^)#]+)", (ROOT / index).read_text())
     listed_pages = {(ROOT / index).parent / link for link in links} | {ROOT / index}

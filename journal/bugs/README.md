@@ -1,0 +1,125 @@
+# Bugs found since release 0.3.0
+
+One file per bug: who found it, how it showed, its cause, its fix and its test. Those that are still open are in the
+[known issues](../../README.md#known-issues).
+
+## Lost data and wrong versions
+
+- [A younger history overwrote the real one](A1-younger-history-overwrites.md)
+- [Aggregators and clients took the highest epoch for the current history](A2-highest-epoch-taken-for-current.md)
+- [A disk with a promise and no record did not count as lost](A3-promise-without-record.md)
+- [A backup destroyed itself](A4-backup-destroys-itself.md)
+- [A backup harmed its source, looped, or could not save a survivor](A5-backup-source.md)
+- [The spool was read back unverified](A6-unverified-spool.md)
+- [A trainer that reuses its array got weights into versions](A7-reused-delta-array.md)
+- [A slow clock skipped the scrub](A8-slow-clock-skips-scrub.md)
+- [Blobs were trusted unhashed](A8-unverified-blobs.md)
+- [Expiry deleted the newest job, and was on by default](A9-expiry.md)
+- [Exports, profiles and enrolments were confirmed before any fsync](A10-unsynced-exports.md)
+- [A leader discarded its record because an old blob was lost](A11-lost-blob-discards-record.md)
+- [A reused job id with other weights was answered 200](A12-reused-job-id.md)
+
+## Leaks and access
+
+- [Key holders with outdated disks repeated their noise](B1-repeated-noise.md)
+- [A renewal removed the blinding of held updates](B2-range-check-key.md)
+- [A stricter policy did not reach running clients or jobs](B3-policy-change.md)
+- [The demo policy left loopback](B4-demo-policy.md)
+- [Revoked tokens worked](B5-revoked-tokens.md)
+- [The runbook's steps left a thief with access](B6-stolen-machines.md)
+- [A job's key outlived a restore, and a test of a backup deleted live keys](B7-keys-outlive-restore.md)
+- [Masked spool files outlived their round](B7-spool-files-outlive-round.md)
+- [Privacy statements that could not be backed](B8-false-privacy-statements.md)
+- [A checkpoint's directory and settings reached too far](B9-checkpoint-files.md)
+- [A flipped bit restored a client's budget](B10-damaged-client-record.md)
+- [A plain job ignored the minimum sum size, and a version showed single updates](B11-plain-sums.md)
+
+## Crashes and stalls
+
+- [One job took every leader down](C1-one-job-stops-the-cluster.md)
+- [A submission had effects before its checks](C2-submission-effects.md)
+- [A renewed credential stalled the job, or spent the budget](C3-renewed-credentials.md)
+- [The oldest round found no disk space](C4-oldest-round-without-space.md)
+- [A fixed timeout cancelled work that then started from nothing](C5-timeouts-restart-work.md)
+- [Slow was taken for dead, and one slow call blocked the rest](C6-slow-taken-for-dead.md)
+- [Servers did not repair damaged files that they met](C7-damaged-files-not-repaired.md)
+- [An unreadable file ended a client at every start](C7-unreadable-client-files.md)
+- [A replica with an unreadable record exited at every start](C7-unreadable-record.md)
+- [A round that could close stayed open](C8-rounds-stay-open.md)
+- [Three envelopes excluded a client from a round](C8-three-envelopes.md)
+- [One client set the pace of all](C9-one-client-sets-the-pace.md)
+- [Enrolled clients that never train used up the plan's margin](C10-absent-clients.md)
+- [Jobs were planned with budget that was already spent](C10-budget-that-does-not-exist.md)
+- [The default `fleet_size` counted the wrong clients](C10-fleet-size-miscounts.md)
+- [A job that waited for spent budgets did not say so](C10-spent-budgets-not-reported.md)
+- [Clients missed a job's end, or all later jobs](C11-client-misses-job-end.md)
+- [The JavaScript client crashed, exited or looped](C12-javascript-client.md)
+- [The download cache kept an aggregator's old address](C13-cache-keeps-old-address.md)
+- [Aggregators did not follow a leader with a new address](C13-leader-with-new-address.md)
+- [Three documented steps ended in a broken cluster](C13-operator-credentials.md)
+
+## Wrong answers
+
+- [A masked job's loss was not the mean](D1-masked-loss-not-mean.md)
+- [A held-out loss was not that of its version](D2-held-out-loss-of-other-weights.md)
+- [The self-pause missed real divergence](D3-self-pause-misses.md)
+- [Chat text was cut or dropped on a guess](D4-dropped-chat-text.md)
+- [Ordinary chat files were refused](D5-refused-chat-files.md)
+- [Tokens for wrong ids from a valid CSV table](D6-misread-device-lists.md)
+- [Attention weights stayed frozen, unused tensors passed, and licences were dropped](D7-frozen-and-unused-tensors.md)
+- [`eval` gave equal weights different losses, crashed, or was not greedy](D8-evaluation.md)
+- [`job validate` accepted what `job submit` refused](D9-validate-differs-from-submit.md)
+- [`cluster drain` said "holds no updates" of a node that held some](D10-drain-claims-no-updates.md)
+- [`cluster status` said "No problems" while nothing was stored or committed](D10-status-says-no-problems.md)
+- ["Is it getting better?" was wrong](D11-getting-better.md)
+- [False statements about progress, and about the cost of faults](D11-progress-and-fault-costs.md)
+- [Two wrong statements about assignments](D12-assignments.md)
+- [The documents contradicted the code and each other](D12-wrong-documents.md)
+
+## Bugs that the documents had excused
+
+- [A chat template showed a digit of each client's chats in the upload time](E1-template-timing.md)
+- [The range check's verdict leaked one chosen bit per envelope](E2-range-verdict.md)
+- [Five harmful clients of 99 ruin a private job (open)](E3-harmful-clients.md)
+
+## Checks and promises that had been weakened
+
+- [Three limits on `aggregation_error` were dropped](F-aggregation-error.md)
+- [The audit checked releases only through committed versions](F-audit-of-releases.md)
+- [A client without a deadline after a failover](F-deadline-after-failover.md)
+- [Shortening the manual deleted promises](F-deleted-promises.md)
+- [The promise check accepted refusals without evidence](F-promise-check.md)
+
+## Suspicions from reading
+
+- [A large block could exhaust the key holders' memory](H-huge-block-at-key-holders.md)
+- [Private Numba interfaces had no upper bound](H-numba-upper-bound.md)
+- [A stalled spool disk blocks the event loop](H-stalled-spool-disk.md)
+
+## Found later
+
+- [A client dropped its update after one aggregator's 403](new-403-drops-update.md)
+- [Enrolments through `fedlap.operations` were missing from the default `fleet_size`](new-api-enrolments-not-counted.md)
+- [Frozen tensors could change between their verification and their use](new-asset-changes-during-load.md)
+- [The audit reported a correct `received` as a violation](new-audit-of-received-answers.md)
+- [Continuations trained the same blocks again](new-continuation-block-order.md)
+- [The continuation of a finished job stalled in its last round](new-continuation-stalls-before-last-round.md)
+- [A restored copy still deleted the keys of the running original](new-copy-deletes-live-keys.md)
+- [`FedlapCorruptFiles` missed corruption that was found at a start](new-corruption-alert-misses-start.md)
+- [Changes of a cluster directory were neither atomic nor exclusive](new-directory-changes.md)
+- [A cut towards a draining aggregator blocked the round for good](new-draining-aggregator-blocks-round.md)
+- [A lagging aggregator forbade an assigned client's upload](new-false-403-from-lagging-aggregator.md)
+- [`retained_job_count` could not free a full disk](new-full-disk-remedy.md)
+- [The held-out chat was trained, and a restart reset the memorisation guard](new-held-out-chat-is-trained.md)
+- [A plain job that was submitted again after a restore got the same descriptor](new-job-id-after-restore.md)
+- [A key-holder leader with a fast clock refused every update](new-key-holder-leader-clock.md)
+- [Key holders that had lost releases continued the job](new-key-holders-behind.md)
+- [A leader whose grant the key holders refused kept leading](new-leader-with-refused-grant.md)
+- [The previous job's model kept a client out of the next job](new-old-model-blocks-next-job.md)
+- [One replica's 401 stopped every command, and every masked job](new-one-replica-refuses-token.md)
+- [A raw download needed twice its size on a client's disk](new-raw-download-doubles-disk.md)
+- [A retried command undid a later one](new-retried-commands.md)
+- [`fedlap client --directory X seed` ignored X](new-seed-ignores-directory.md)
+- [Clients stayed out after a restore was undone, or after a start on old disks](new-undone-restore-stalls-clients.md)
+- [One update counted for two clients, or in two rounds](new-update-counts-twice.md)
+- [A job of 0.2.0 stated an epsilon as if another party had held the keys](new-upgraded-job-hides-key-custody.md)
