@@ -13,6 +13,7 @@ from fedlap.coordinator.state import service_state
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.job_file import load_job_file
 from fedlap.operations.jobs import validate_continuation
+from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -258,3 +259,26 @@ async def test_drain_and_undrain_refuse_an_unknown_aggregator(tmp_path):
         for is_draining in (True, False):
             with pytest.raises(NotFoundError, match="aggregator-9"):
                 await operator.drain_aggregator("aggregator-9", is_draining)
+
+
+@pytest.mark.parametrize("is_checked_first", [True, False])
+async def test_a_refusal_does_not_fail_another_submission_of_the_same_model(
+    tmp_path, monkeypatch, collect_garbage, is_checked_first
+):
+    store = BlobStore(tmp_path / "model")
+    model, stage_blob, refusals = create_tiny_model(store), OperatorClient._stage_blob, []
+
+    async def refuse_after_first_blob(operator, url, path):
+        await stage_blob(operator, url, path)
+        if not refusals:
+            with pytest.raises(InvalidInputError, match="fleet_size") as refusal:
+                refused = JobSubmission("refused", replace(SPEC, fleet_size=10**12), model)
+                await operator.submit_job(refused, store.get_path if is_checked_first else None)
+            refusals.append(refusal)
+            await collect_garbage(200)
+
+    monkeypatch.setattr(OperatorClient, "_stage_blob", refuse_after_first_blob)
+    async with run_servers(tmp_path) as operator:
+        status = await operator.submit_job(JobSubmission("slow", SPEC, model), store.get_path)
+
+    assert status.job_id == "slow" and refusals

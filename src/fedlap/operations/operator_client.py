@@ -71,7 +71,8 @@ class OperatorClient:
             if submission.model is not None and blob_path is not None:
                 # A job that cannot be accepted is refused before the upload.
                 await post_submission(url + api.SUBMISSION_CHECK_PATH)
-                for digest, _ in api.list_blob_sizes(submission.model):
+                # The second pass sends what expired during the first, because another submission was refused.
+                for digest, _ in 2 * list(api.list_blob_sizes(submission.model)):
                     blob_url = url + api.OPERATOR_BLOB_PATH.format(digest=digest)
                     await self._stage_blob(blob_url, blob_path(digest))
                     staged_urls.add(blob_url)

@@ -196,16 +196,17 @@ class Ticket(Message, frozen=True):
 
     def encode(self) -> str:
         """Return Assignment.ticket, which is opaque to clients."""
-        return f"3/{self.job_id}/{self.round}/{self.client_id}"
+        return f"4/{self.client_id}/{self.job_id}/{self.round}"
 
     @classmethod
     def decode(cls, text: str, client_id: str) -> "Ticket":
         """A ticket that a client stored before release 0.4.0 names no client."""
-        if (match := re.fullmatch(r"3/([\w.-]{1,64})/([1-9][0-9]{0,8})(?:/(.+))?", text, re.ASCII)) is None:
+        pattern = r"(?:3|4/(.+))/([\w.-]{1,64})/([1-9][0-9]{0,8})"
+        if (match := re.fullmatch(pattern, text, re.ASCII)) is None:
             raise ForbiddenError("the ticket is missing or was not issued by this service")
-        if match[3] not in (None, client_id):
+        if match[1] not in (None, client_id):
             raise ForbiddenError(f"the ticket was issued to another client than {client_id}")
-        return cls(match[1], int(match[2]), client_id)
+        return cls(match[2], int(match[3]), client_id)
 
 
 UploadStatus = Literal["counted", "stale", "round_closed", "invalid", "received", "partial"]

@@ -73,8 +73,7 @@ class OperatorApi:
     async def _check_submission(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
         message = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
-        with self._release_blobs_on_refusal(message, get_identity(request).subject):
-            await Submission(message, leader, self._space).check_job()
+        await Submission(message, leader, self._space).check_job()
         return create_response()
 
     async def _submit_job(self, request: web.Request) -> web.Response:
