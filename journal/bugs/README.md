@@ -118,6 +118,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [The previous job's model kept a client out of the next job](new-old-model-blocks-next-job.md)
 - [One replica's 401 stopped every command, and every masked job](new-one-replica-refuses-token.md)
 - [A raw download needed twice its size on a client's disk](new-raw-download-doubles-disk.md)
+- [A refused submission deleted the blobs that another one was uploading](new-refusal-deletes-staged-model.md)
 - [A retried command undid a later one](new-retried-commands.md)
 - [`fedlap client --directory X seed` ignored X](new-seed-ignores-directory.md)
 - [Clients stayed out after a restore was undone, or after a start on old disks](new-undone-restore-stalls-clients.md)
