@@ -23,3 +23,6 @@ only `key_holder_no_leader`. `test_partial_failures.py` now also accepts `aggreg
 **Original scripts.** `status_hides_full_follower` passes, also with `--aggregator`.
 
 **Cost.** New optional fields in the statuses, and one byte written by each aggregator every 2 s. No stored format changes.
+
+At first a round that waited for one slow client, while the others had delivered, was a problem. A rolling restart, which waits for exit status 0, then never went on, as a script of
+[another bug](B2-range-check-key.md) showed. It is now a notice: `a_round_that_awaits_some_clients_while_others_deliver_does_not_stop_a_rolling_restart`.

@@ -4,6 +4,7 @@ import threading
 import time
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from fedlap.client import events
@@ -137,3 +138,25 @@ async def test_corrupt_block_is_still_detected(job: TinyJob):
     async with run_devices(device, peer):
         assert (await device.wait_for_event(events.ResyncStarted)).reason == "checksum"
         await wait_for_uploads(job, device)
+
+
+async def test_failed_correction_starts_a_resync(job: TinyJob):
+    class FailingTrainer(MeasuredTrainer):
+        should_fail = False
+
+        def write_block(self, block, bits):
+            # A correction's bits map the stored revision, unlike those of a provisional block.
+            if self.should_fail and isinstance(bits.base, np.memmap):
+                self.should_fail = False
+                raise MemoryError
+            super().write_block(block, bits)
+
+    await job.submit_job(rounds=ROUND_COUNT, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer = FailingTrainer()
+    async with run_devices(device, peer):
+        await device.wait_for_event(events.UpdateEncoded)
+        device.trainer.should_fail = True
+        await device.wait_for_event(events.JobCompleted)
+    assert not device.trainer.should_fail
+    assert [event.reason for event in device.list_events(events.ResyncStarted)] == ["checksum"]

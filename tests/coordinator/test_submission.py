@@ -9,7 +9,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.state import service_state
+from fedlap.coordinator.state.store import StateStore
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.job_file import load_job_file
 from fedlap.operations.jobs import validate_continuation
@@ -25,7 +27,7 @@ from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
-from tests.support.cluster import run_cluster
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.trainer import TinyTrainer, create_tiny_model, submit_tiny_job
 
 SPEC = JobSpec(rounds=2, clients_per_round=2, local_steps=2)
@@ -282,3 +284,29 @@ async def test_a_refusal_does_not_fail_another_submission_of_the_same_model(
         status = await operator.submit_job(JobSubmission("slow", SPEC, model), store.get_path)
 
     assert status.job_id == "slow" and refusals
+
+
+async def test_of_two_concurrent_models_that_fit_only_alone_one_is_refused(tmp_path, monkeypatch):
+    """The replaced methods stand for followers with space for one model."""
+    stored_models, checked_ids = [], set()
+
+    async def require_space(space, state, job, blob_sizes):
+        checked_ids.add(job.job_id)
+        if stored_models and set(blob_sizes) not in stored_models:
+            raise ConflictError("the model does not fit")
+
+    async def replicate_slowly(store, digests):
+        await wait_until(lambda: len(checked_ids) == 2)
+        await asyncio.sleep(2)
+        stored_models.append(set(digests))
+
+    monkeypatch.setattr(DiskSpace, "require_cluster_space", require_space)
+    monkeypatch.setattr(StateStore, "prefetch_blobs", replicate_slowly)
+    async with run_servers(tmp_path) as operator:
+        submissions = [
+            submit_tiny_job(operator, tmp_path / name, SPEC, name, parameter_count=parameter_count)
+            for name, parameter_count in (("first", 5000), ("second", 6000))
+        ]
+        results = await asyncio.gather(*submissions, return_exceptions=True)
+
+    assert (len(stored_models), sum(isinstance(item, ConflictError) for item in results)) == (1, 1)

@@ -8,6 +8,7 @@ from fedlap.protocol.operator_messages import (
     AggregatorHealth,
     CoordinatorStatus,
     JobProgress,
+    OpenRoundStatus,
     ReplicaReport,
     ReplicaStatus,
 )
@@ -184,3 +185,20 @@ def test_only_a_deliberate_pause_that_blocks_nothing_goes_unreported(
     report = diagnose_statuses(replace(status, job=job, queued_job_count=queued_count))
     assert (len(report.problems), len(report.notices)) == expected_counts
     assert ("blocks 2 queued jobs" in format_report(report)) == bool(queued_count)
+
+
+@pytest.mark.parametrize(
+    ("reason_code", "delivered_count", "is_notice"),
+    [("below_min_updates", 6, True), ("below_min_updates", 0, False), ("seal_failed", 6, False)],
+)
+def test_a_round_that_awaits_some_clients_while_others_deliver_does_not_stop_a_rolling_restart(
+    reason_code, delivered_count, is_notice
+):
+    open_round = OpenRoundStatus(
+        round=2, block=0, assigned_count=7, delivered_count=delivered_count, deadline_seconds=None
+    )
+    job = replace(
+        create_job([6]), reason_code=reason_code, progress=JobProgress(60, 23), open_rounds=(open_round,)
+    )
+    report = diagnose_statuses(replace(create_status(1, "leader", [create_health(1)]), job=job))
+    assert (len(report.notices), len(report.problems)) == (is_notice, not is_notice)

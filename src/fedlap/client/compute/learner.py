@@ -171,7 +171,16 @@ class TrainerLearner:
             self._write_verified_block(block, *queued)
 
     def _write_verified_block(self, block: int, digest: str, bits: BlockBits) -> None:
-        if (checksum := self._write_block(block, bits)) != digest:
+        """Raise only IntegrityError or OSError. The schedule would hide others, and leave the old block."""
+        try:
+            checksum = self._write_block(block, bits)
+        except (IntegrityError, OSError):
+            raise
+        except Exception as error:
+            raise IntegrityError(
+                f"the trainer's write of block {block} raised {type(error).__name__}"
+            ) from error
+        if checksum != digest:
             raise IntegrityError(f"the trainer's block {block} has checksum {checksum}, not {digest}")
 
     def _train_scheduled_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:

@@ -73,6 +73,8 @@ class DiskSpace:
     def __init__(self, node: NodeContext, blobs: LocalBlobs) -> None:
         self._node = node
         self._blobs = blobs
+        self.replication_lock = asyncio.Lock()
+        """Held from a model's last check to the end of its replication, so that no space is counted twice."""
         self.routes = [web.post(SPACE_PATH, self._handle_request)]
 
     async def require_cluster_space(

@@ -35,6 +35,7 @@ from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, list
 class _CheckedJob:
     descriptor: JobDescriptor
     """Without the policy's terms."""
+    planned_descriptor: JobDescriptor
     model: ImportedModel
     origin_chain: ManifestChain | None
 
@@ -68,7 +69,7 @@ class Submission:
         descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)
         planned = await self._plan_job(descriptor)
         await self._space.require_cluster_space(self._store.state, planned, dict(list_blob_sizes(model)))
-        return _CheckedJob(descriptor, model, chain)
+        return _CheckedJob(descriptor, planned, model, chain)
 
     async def submit_job(self, staging: BlobStaging, actor: Actor, retained_job_count: int | None) -> None:
         try:
@@ -92,7 +93,9 @@ class Submission:
                     self._blobs.store.read_blob(job.model.block_digests[block]), np.uint16
                 ),
             )
-            await self._store.prefetch_blobs(digests)
+            async with self._space.replication_lock:
+                await self._space.require_cluster_space(self._store.state, job.planned_descriptor, digests)
+                await self._store.prefetch_blobs(digests)
             # A caller that disconnects must not leave a key without its job.
             task = asyncio.create_task(self._record_job(descriptor, job.model, actor, retained_job_count))
             task.add_done_callback(lambda _: task.cancelled() or task.exception())

@@ -8,6 +8,7 @@ from fedlap.protocol.operator_messages import JobStatus
 from fedlap.protocol.privacy import PLAIN_PRIVACY
 
 _OUTAGE_CODES = ("no_aggregator", "no_key_holder", "aggregators_full")
+_DELIVERY_CODES = ("below_min_updates", "training", "uploading")
 _DEFAULT_FIX = "Check the logs of the leader and the aggregators; see docs/runbook.md#a-round-stays-open."
 _REFUSAL_FIX = (
     "Clients are in contact, but do not deliver. Check their logs, and the aggregators' for refused uploads; "
@@ -48,5 +49,8 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
 
 
 def is_caused_by_nodes(job: JobStatus) -> bool:
-    """Return False if the job awaits its owner or absent clients, which need not stop a restart."""
-    return job.reason_code == "failed" if job.progress is None else not job.progress.lacks_clients
+    """Return False if the job awaits its owner or some of its clients, which need not stop a restart."""
+    if job.progress is None:
+        return job.reason_code == "failed"
+    has_deliveries = bool(job.open_rounds and job.open_rounds[0].delivered_count)
+    return not (job.progress.lacks_clients or (has_deliveries and job.reason_code in _DELIVERY_CODES))
