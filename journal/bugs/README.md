@@ -124,3 +124,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Clients stayed out after a restore was undone, or after a start on old disks](new-undone-restore-stalls-clients.md)
 - [One update counted for two clients, or in two rounds](new-update-counts-twice.md)
 - [A job of 0.2.0 stated an epsilon as if another party had held the keys](new-upgraded-job-hides-key-custody.md)
+- [Two submissions at once filled the followers' disks](new-concurrent-submissions-fill-followers.md)
+- [Under the fixed schedule, a failed correction counted as done](new-failed-correction-ignored.md)
