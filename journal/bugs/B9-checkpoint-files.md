@@ -21,3 +21,5 @@ config.json a job trained other weights than Transformers loads, which a model t
 The original scripts pass.
 
 **Cost.** A custom trainer no longer gets files such as `model_config.json`. A submission loads a tokenizer twice if it has such settings.
+
+A model tester of the fix noticed that the keys of an object are texts too. `the_key_of_an_object_cannot_name_a_file` failed with the first fix.

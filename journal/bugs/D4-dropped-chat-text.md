@@ -23,3 +23,7 @@ now costs a refusal that names it, where it used to cost a wrong example.
 replaced: a stripped `chosen`, a `text` with a sentence of its own, and an ignored `department`. The original scripts pass.
 
 **Cost.** Files with labels under other names train nothing until those move into `metadata`. Preference data that repeats the prompt inside `chosen` trains that repetition.
+
+**What a model tester of the fix found.** The names of an API's metadata still hid an instruction's input, and so did an `id` of two words and an address under `spotted_at`; they now count only in
+a dialogue, or with the expected form. Two replies were skipped needlessly: one to a user whose `name` is also in the text, and one with a formatted copy in `prompt`. Each is a case of the tests above,
+and failed with the first fix.

@@ -20,3 +20,5 @@ The original scripts pass, and SmolLM2 and DistilGPT2 still validate.
 **The first fix reopened a leak.** It took any name with a licence word, and a model tester of the fix got `drivers_license.pdf` and `breach_notice_draft.md` to a client. Now every
 other word of the name must be a known qualifier, or the name is `LICENSE_NAME`. A file that only resembles a licence is named in a warning.
 `a_private_file_with_a_licence_word_in_its_name_is_named_and_not_sent` fails with the first fix.
+
+The same tester had old buffers of XGLM, GPTBigCode and Llama refused as unused. They are now accepted, and the refusal names a remedy.

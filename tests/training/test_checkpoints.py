@@ -286,3 +286,9 @@ def test_an_export_stops_at_the_end_of_turn_and_keeps_the_files_that_loaders_rea
     (export / "additional_chat_templates/rag.jinja").write_text("")
     with pytest.raises(IntegrityError, match="rag"):
         verify_export(export)
+
+
+def test_a_buffer_that_earlier_releases_of_transformers_saved_is_accepted(tmp_path):
+    add_layer_tensor(create_checkpoint(tmp_path / "source"), "self_attn.rotary_emb.cos_cached")
+
+    assert ImportedJob(tmp_path / "source", tmp_path).descriptor.layout.blocks

@@ -280,5 +280,8 @@ def test_a_reply_that_uses_a_name_which_the_template_drops_is_refused():
     question = {"role": "user", "name": "Ada", "content": "Hello"}
 
     assert list_replies(encoder, messages=[question, {"role": "assistant", "content": "Hi"}])
+    assert list_replies(
+        encoder, messages=[question | {"content": "I am Ada"}, *create_messages("", "Hi, Ada")[1:]]
+    )
     assert not list_replies(encoder, messages=[question, {"role": "assistant", "content": "Hi, Ada"}])
     assert "`name`" in encoder.skipped_replies.list_causes()[0]

@@ -73,6 +73,16 @@ def test_loading_does_not_show_whether_a_path_exists(job, tmp_path, name):
     assert job.load_trainer(TransformersTrainer("chats.jsonl")) == example_count == 1
 
 
+def test_the_key_of_an_object_cannot_name_a_file(job, tmp_path):
+    path, other_path = job.asset_directory / "tokenizer_config.json", tmp_path / "tokenizer.1.0.0.json"
+    settings = json.loads(path.read_text()) | {"fast_tokenizer_files": {str(other_path): 1}}
+    path.unlink()
+    path.write_text(json.dumps(settings))
+    other_path.write_text("no tokenizer")
+
+    assert job.load_trainer(TransformersTrainer("chats.jsonl")) == 1
+
+
 def test_a_tokenizer_that_needs_an_ignored_setting_is_refused_at_submission(tmp_path):
     source = create_checkpoint(tmp_path / "source")
     (source / "tokenizer.json").unlink()

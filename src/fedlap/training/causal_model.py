@@ -23,7 +23,10 @@ _BFLOAT16_CAPABILITIES = ("avx512_bf16", "amx_bf16", "bf16", "sve_bf16")
 """x86's, then Arm's."""
 _CONTEXT_LENGTH_NAMES = ("max_position_embeddings", "max_seq_len", "max_target_positions")
 # Buffers that earlier releases of Transformers saved with the weights.
-_OBSOLETE_BUFFER_NAME = re.compile(r"(?:(?:attn|attention)\.(?:masked_)?bias|inv_freq|position_ids|_mask)$")
+_OBSOLETE_BUFFER_NAME = re.compile(
+    r"(?:(?:attn|attention|^transformer)\.(?:masked_)?bias|inv_freq|position_ids|_mask|(?:cos|sin)_cached"
+    r"|embed_positions\.weights)$"
+)
 
 
 def choose_compute_dtype(block_dtype: BlockDtype) -> torch.dtype:
@@ -140,6 +143,7 @@ def load_causal_model(
     unused_names = [x for x in loading_info["unexpected_keys"] if not _OBSOLETE_BUFFER_NAME.search(x)]
     if must_use_all and unused_names:
         raise InvalidInputError(
-            f"the model that config.json describes does not use tensor {min(unused_names)}"
+            f"the model that config.json describes does not use tensor {min(unused_names)}; "
+            "correct config.json, or remove the tensor by loading the model and calling save_pretrained()"
         )
     return model.requires_grad_(False).eval()

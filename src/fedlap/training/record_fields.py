@@ -17,13 +17,14 @@ import msgspec
 _METADATA_NAME = re.compile(
     r"_.*|meta(?:data)?|\w+_rejected|rejected(?:_(?:response|completion|output|answer|model|rating|score))?"
 )
-_IDENTIFIER_NAME = re.compile(r"(?:\w+[_ -])?(?:id|uuid)s?|idx|index|hash|(?:thought_)?signature")
+_IDENTIFIER_NAME = re.compile(r"(?:\w+[_ -])?(?:id|uuid)s?|idx|index|hash")
 _TIMESTAMP_NAME = re.compile(r"timestamp|created|updated|(?:create|update)_time|\w+ed_at")
 # The objects that model providers' APIs add to a reply.
 _API_OBJECT_NAMES = ("usage", "logprobs", "annotations", "cache_control")
+_SIGNATURE_NAMES = ("signature", "thought_signature")
 _LABEL_NAMES = ("category", "dataset", "finish_reason", "license", "model", "split", "tags", "version")
 # An instruction can refer to these, but a dialogue is a model's whole input.
-_DIALOGUE_LABEL_NAMES = ("date", "language", "source", "time", "title", "topic")
+_DIALOGUE_LABEL_NAMES = ("date", "lang", "language", "source", "time", "title", "tool_choice", "topic")
 _MEASURE_NAME = re.compile(r"(?:^|[\W_])(?:score|rating|reward|tokens|length)s?(?:$|[\W_])")
 _REPLY_NAMES = ("answer", "completion", "output", "response", "chosen")
 _DIALOGUE_NAMES = ("messages", "conversations", "conversation")
@@ -88,14 +89,17 @@ def _contains_words(text: str, words: str) -> bool:
     return words in text and re.search(rf"(?<!\w){re.escape(words)}(?!\w)", text) is not None
 
 
-def _is_metadata(name: str, value: Any) -> bool:
-    texts = [leaf for leaf in iterate_leaves(value) if isinstance(leaf, str)]
-    if _IDENTIFIER_NAME.fullmatch(name):
-        return not any(map(is_sentence, texts))
+def _is_metadata(name: str, value: Any, is_dialogue: bool) -> bool:
+    texts = [leaf.strip() for leaf in iterate_leaves(value) if isinstance(leaf, str)]
+    if _IDENTIFIER_NAME.fullmatch(name) or (is_dialogue and name in _SIGNATURE_NAMES):
+        return not any(re.search(r"\s", text) for text in texts)
     if _TIMESTAMP_NAME.fullmatch(name):
-        return all(re.search(r"\d:\d\d|\d{4}", text) and len(text) <= 64 for text in texts)
+        return all(
+            re.search(r"\d:\d\d|\d{4}", text) and len(re.findall(r"[^\W\d]{2,}", text)) <= 4 for text in texts
+        )
     if name in _API_OBJECT_NAMES:
-        return all(isinstance(item, dict) for item in (value if isinstance(value, list) else [value]))
+        is_object = all(isinstance(item, dict) for item in (value if isinstance(value, list) else [value]))
+        return is_object and (is_dialogue or not texts)
     return _METADATA_NAME.fullmatch(name) is not None
 
 
@@ -144,7 +148,7 @@ class Fields:
             is_requested = key in self._requested_names
             # A second list of messages is a copy if its texts are.
             leaves = list(iterate_leaves(value, _SPEAKER_KEYS if is_requested else ()))
-            if not leaves or _is_metadata(key, value):
+            if not leaves or _is_metadata(key, value, self._is_dialogue):
                 continue
             if value is False:
                 yield name, False
@@ -173,7 +177,9 @@ class Fields:
             return True
         if key in (*_REPLY_NAMES, *_DIALOGUE_NAMES, "value", "reasoning", "thinking"):
             return (leaf, True) in texts
-        if key != "text" or not all(text in leaf for text, _ in texts):
+        if key == "prompt":
+            texts = [item for item in texts if not item[1] or item[0] in leaf]
+        if key not in ("text", "prompt") or not all(text in leaf for text, _ in texts):
             return False
         leaf = _PREAMBLE.sub("", leaf)
         # Longer texts go first, because they can contain shorter ones.

@@ -80,7 +80,8 @@ def _iterate_prompt_inputs(
     if len(speakers) > 1:
         yield from (("`name`, which distinguishes several users", str(name)) for name in speakers)
     elif speakers and str(name := speakers.pop()) in _WORD.findall(reply["content"]):
-        yield "the user's `name`, which the reply mentions", str(name)
+        is_in_dialogue = any(str(name) in _WORD.findall(message["content"]) for message in messages)
+        yield "the user's `name`, which the reply mentions", "" if is_in_dialogue else str(name)
     for name, value in arguments.items():
         if name == "tools":
             texts = list(_iterate_tool_texts(value))

@@ -15,7 +15,6 @@ from fedlap.model.assets import (
     read_json_object,
 )
 from fedlap.protocol.errors import InvalidInputError, describe_error
-from fedlap.training.record_fields import iterate_leaves
 
 _PROBE_TEXT = "The ferry leaves at nine"
 _COMPARISON_TEXT = "  The ferry's 1,234 seats:\n\n\tÉtÉ, 日本語 🙂 </s> <|user|>"
@@ -33,7 +32,7 @@ def _remove_path_settings(settings: dict[str, Any]) -> dict[str, Any]:
     return {
         name: value
         for name, value in settings.items()
-        if _TEXT_SETTING_NAME.fullmatch(name) or not any(isinstance(x, str) for x in iterate_leaves(value))
+        if _TEXT_SETTING_NAME.fullmatch(name) or '"' not in json.dumps(value)  # Neither a text nor a key.
     }
 
 
