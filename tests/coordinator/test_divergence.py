@@ -187,6 +187,34 @@ def test_first_held_out_losses_together_stand_for_a_noisy_version_0():
     assert find_first_pause(list_summaries(losses, "held_out_loss", held_out_detail=detail)) > 12
 
 
+def find_pause_without_noise(name, round_losses):
+    """`round_losses` has each round's client losses. `name` is train or held_out."""
+    cohort_size = len(round_losses[0])
+    masking, history = self_pause.plan_job(cohort_size, False).masking, []
+    for number, losses in enumerate(round_losses, start=1):
+        levels = sum_words(masking, [(loss,) for loss in losses])
+        value, detail = decode_losses(masking, levels, cohort_size, 1)[0]
+        history.append(create_summary(number, **{f"{name}_loss": value, f"{name}_detail": detail}))
+    return find_first_pause(history)
+
+
+@pytest.mark.parametrize("name", ["train", "held_out"])
+@pytest.mark.parametrize(
+    ("inliers", "outlier_count", "last_loss"),
+    [([1.5] * 2, 1, 3.9), ([0.02] * 36, 4, 0.25), ([1.1] * 4, 1, 4)],
+)
+def test_a_falling_outlier_that_becomes_an_inlier_is_no_rise(name, inliers, outlier_count, last_loss):
+    round_losses = [inliers + [loss] * outlier_count for loss in [8.0] * 8 + [last_loss] * 12]
+    assert find_pause_without_noise(name, round_losses) is None
+
+
+@pytest.mark.parametrize("name", ["train", "held_out"])
+@pytest.mark.parametrize("inlier_count", [2, 39])
+def test_a_constant_outlier_hides_no_rise_of_the_other_losses(name, inlier_count):
+    round_losses = [[loss] * inlier_count + [1e6] for loss in [2.0] * 8 + [5.0] * 12]
+    assert find_pause_without_noise(name, round_losses) == 11
+
+
 def find_pause_with_one_faulty_client(job, faulty_words):
     """The other clients have a loss of 2. `faulty_words` replace the last one's from round 11 on."""
     cohort_size, words, history = job.spec.clients_per_round, encode_losses(job.masking, [2.0]), []

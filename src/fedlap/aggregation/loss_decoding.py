@@ -72,7 +72,9 @@ class _LossDecoder:
 
         forged_weight = self._forged_weight if self._forged_weight <= _MAX_FORGED_SHARE * count else 0.0
         # One of two clients is half of the cohort, and no outlier.
-        inliers = _drop_outliers(bins, max(_MAX_OUTLIER_SHARE * count, float(count > 2.5), forged_weight))
+        max_outlier_weight = max(_MAX_OUTLIER_SHARE * count, float(count > 2.5), forged_weight)
+        max_knot = self._find_max_inlier_knot(bins, max_outlier_weight)
+        inliers = np.where(self.knots <= max_knot, bins, 0.0)
         mean = self._compute_mean(bins)
         if not self._has_noise:
             mean = encoding.sum_digits(digits) / count
@@ -84,6 +86,7 @@ class _LossDecoder:
             detail,
             error=self.bin_deviation * float(np.linalg.norm(self.knots[bins != 0] - mean)) / count,
             inlier_mean=None if is_typical else self._compute_mean(inliers),
+            capped_mean=None if is_typical else float(bins @ np.minimum(self.knots, max_knot)) / count,
             max_shift=self._compute_shift(inliers, forged_weight),
         )
         return MeasuredLoss(mean, detail)
@@ -119,12 +122,11 @@ class _LossDecoder:
         upper_weights = np.minimum(np.cumsum(np.maximum(bins[::-1], 0)), weight)
         return float(np.diff(upper_weights, prepend=0) @ self.knots[::-1] / bins.sum())
 
-
-def _drop_outliers(bins: _Bins, max_weight: float) -> _Bins:
-    """Empty the highest bins up to `max_weight`, except the one next to the rest: it holds parts of those."""
-    upper_weights = np.cumsum(bins[::-1])[::-1]
-    last_index = np.flatnonzero(upper_weights > max_weight + 1e-9)[-1] + 1
-    return np.where(np.arange(bins.size) <= last_index, bins, 0.0)
+    def _find_max_inlier_knot(self, bins: _Bins, max_weight: float) -> float:
+        """Outliers are the highest bins up to `max_weight`, except the lowest: it holds parts of inliers."""
+        upper_weights = np.cumsum(bins[::-1])[::-1]
+        last_index = np.flatnonzero(upper_weights > max_weight + 1e-9)[-1] + 1
+        return float(self.knots[min(last_index, bins.size - 1)])
 
 
 def estimate_loss_error(job: JobDescriptor) -> float:

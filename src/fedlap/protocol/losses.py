@@ -15,6 +15,8 @@ class LossDetail(Message, frozen=True):
     """The standard deviation of its privacy noise."""
     inlier_mean: float | None = None
     """The mean without a few clients whose losses are far above the others'. None is the loss itself."""
+    capped_mean: float | None = None
+    """The mean with those losses at the inliers' limit. Unlike inlier_mean, no falling loss raises it."""
     max_shift: float = 0.0
     """The most that one client's forged words can have added. 0 in a cohort that is too small to bound it."""
     diverged_count: int = 0

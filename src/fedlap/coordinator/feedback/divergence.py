@@ -67,13 +67,14 @@ def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary]) -> str |
     curve, factor = create_train_curve(summaries, job.loss_error), job.spec.divergence_factor
     if (level := curve.find_best_level()) is None:
         return None
+    name = curve.describe_loss("training loss")
     if (loss := curve.find_rise(level, factor - 1)) is None:
         high_count = sum(item.train_detail.is_high for item in summaries[-_HIGH_WINDOW_ROUNDS:])
         if high_count < _MIN_HIGH_ROUNDS or factor * level.loss > HIGH_LOSS:
             return None
-        return f"the training loss rose from {level.loss:.3f} to above {HIGH_LOSS:g} for most clients"
+        return f"the {name} rose from {level.loss:.3f} to above {HIGH_LOSS:g} for most clients"
     return (
-        f"the training loss rose from {level.loss:.3f} to {loss:.3f}, and stayed above "
+        f"the {name} rose from {level.loss:.3f} to {loss:.3f}, and stayed above "
         f"divergence_factor = {factor} times its best level for {LATEST_COUNT} rounds"
     )
 
@@ -99,14 +100,14 @@ def _find_held_out_rise(job: JobRecord, history: Sequence[RoundSummary]) -> str 
         return None
     level = max(map(curve.get_level, {0, *range(max(start - LATEST_COUNT, 0), start)}))
     share = _HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1)
-    levels = {start: level}
+    levels, name = {start: level}, curve.describe_loss("held-out loss")
     if start == 1 and curve.errors[0] > share * level.loss / 4 and curve.size > _POOLED_COUNT:
         # Version 0's loss is too noisy to show this margin, so the first ones together also stand for it.
         levels[_POOLED_COUNT] = curve.select_values(slice(_POOLED_COUNT)).compute_mean_level()
     for index, reference in levels.items():
         if (loss := curve.select_values(slice(index, None)).find_rise(reference, share)) is not None:
             if index != start:
-                return f"the held-out loss rose from {reference.loss:.3f} in its first values to {loss:.3f}"
+                return f"the {name} rose from {reference.loss:.3f} in its first values to {loss:.3f}"
             first = f"{curve.losses[0]:.3f} at version {curve.versions[0]:.0f}"
-            return f"the held-out loss rose from {first} to {curve.losses[-1]:.3f}"
+            return f"the {name} rose from {first} to {curve.losses[-1]:.3f}"
     return None

@@ -54,12 +54,18 @@ class LossCurve(NamedTuple):
     versions: NDArray[np.float64]
     losses: NDArray[np.float64]
     """Without outliers."""
+    capped_losses: NDArray[np.float64]
+    """With outliers at the inliers' limit. Levels use these, so a falling outlier is no rise of `losses`."""
     errors: NDArray[np.float64]
     max_shifts: NDArray[np.float64]
 
     @property
     def size(self) -> int:
         return self.losses.size
+
+    def describe_loss(self, name: str) -> str:
+        """Tell the reader of a reason if its values are not the means that the job's status shows."""
+        return name if np.array_equal(self.losses, self.capped_losses) else f"{name} without outliers"
 
     def select_values(self, selection: slice | NDArray[np.bool_]) -> "LossCurve":
         return LossCurve(*(array[selection] for array in self))
@@ -83,10 +89,10 @@ class LossCurve(NamedTuple):
     def get_level(self, index: int) -> Level:
         scatter = self.estimate_scatter(index)
         error = max(float(self.errors[index]), _SCATTER_WEIGHT * scatter)
-        return Level(float(self.losses[index]), error, scatter)
+        return Level(float(self.capped_losses[index]), error, scatter)
 
     def compute_mean_level(self) -> Level:
-        return Level(float(self.losses.mean()), float(np.linalg.norm(self.errors)) / self.size)
+        return Level(float(self.capped_losses.mean()), float(np.linalg.norm(self.errors)) / self.size)
 
     def find_best_level(self) -> Level | None:
         """Return an upper confidence bound of the lowest mean before the latest values."""
@@ -98,7 +104,7 @@ class LossCurve(NamedTuple):
             totals = [np.convolve(values, np.ones(length))[:count] for length in _LEVEL_WINDOWS]
             return np.asarray(totals / lengths)
 
-        means, variances = compute_means(self.losses), compute_means(self.errors**2)
+        means, variances = compute_means(self.capped_losses), compute_means(self.errors**2)
         scatter = self.estimate_scatter(int(means[0].argmin()))
         bounds = means + _LEVEL_ERRORS * np.sqrt(np.maximum(variances, scatter**2) / lengths)
         return Level(float(bounds.min()), 0.0, scatter)
@@ -124,6 +130,7 @@ def _create_curve(points: Sequence[tuple[int, float | None, LossDetail]], defaul
         (
             version,
             loss if detail.inlier_mean is None else detail.inlier_mean,
+            loss if detail.capped_mean is None else detail.capped_mean,
             detail.error or default_error,
             detail.max_shift,
         )
