@@ -4,9 +4,15 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from benchmarks.privacy.self_pause import plan_job
 from fedlap.aggregation.loss_decoding import decode_losses, estimate_loss_error
+from fedlap.aggregation.masked import MaskedScheme
+from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
+from fedlap.aggregation.range_check import compute_max_statistics_norm
 from fedlap.aggregation.statistics import compute_statistics_deviation, dither_losses, encode_losses
+from fedlap.codec.ring import centre_words
 from fedlap.protocol.losses import MeasuredLoss
 from tests.aggregation.test_masked import PRODUCTION, release_round
 from tests.support.masking import MaskedJob
@@ -130,21 +136,66 @@ def test_noise_shows_a_diverged_majority_and_rarely_a_loss_that_nobody_sent():
     assert sum(result != MeasuredLoss() for result in decode_with_noise(masking, 0 * levels, 2000, 1)) <= 3
 
 
-def decode_with_cancelling_words():
+def test_words_that_cancel_in_the_range_check_leave_the_loss_of_the_others():
     levels = sum_words(PRIVATE_JOB.masking, [(2.3,)] * 2000)
     levels[[0, 1]] -= 2 ** (PRIVATE_JOB.masking.ring_bits - 1)
-    return decode_losses(PRIVATE_JOB.masking, levels, 2000, 1)[0]
+    assert decode_losses(PRIVATE_JOB.masking, levels, 2000, 1)[0].value == pytest.approx(2.3, abs=0.2)
 
 
-def test_words_that_cancel_in_the_range_check_give_no_loss():
-    assert decode_with_cancelling_words() == MeasuredLoss()
-
-
-@pytest.mark.xfail(
-    strict=True, reason="one client can remove a round's losses, and so prevent the self-pause"
+@pytest.mark.parametrize(
+    ("cohort_size", "loss_count"), [(100, 1), (100, 2), (2000, 1), (2000, 2), (20_000, 1)]
 )
-def test_words_that_cancel_in_the_range_check_leave_the_loss_of_the_others():
-    assert decode_with_cancelling_words().value == pytest.approx(2.3, abs=0.2)
+def test_any_words_of_half_the_ring_change_no_noisy_loss(cohort_size, loss_count):
+    masking, generator = plan_job(cohort_size, True).masking, np.random.default_rng(0)
+    levels = cohort_size * encode_losses(masking, (2.3, 4.0)[:loss_count])
+    expected = decode_losses(masking, levels, cohort_size, loss_count)
+    assert expected[0].value == pytest.approx(2.3, abs=0.5)
+    levels += 2 ** (masking.ring_bits - 1) * generator.integers(2, size=levels.size)
+    levels = centre_words(levels.astype(np.uint32), masking.ring_bits).astype(np.int64)
+    assert decode_losses(masking, levels, cohort_size, loss_count) == expected
+
+
+@pytest.mark.parametrize("has_noise", [False, True])
+@pytest.mark.parametrize("loss_count", [1, 2])
+@pytest.mark.parametrize("indices", [[0, 1], [2, 7], [0, 32], [4, 10, 33, 62]])
+def test_a_few_words_of_any_size_leave_both_losses(has_noise, loss_count, indices):
+    masking, losses = plan_job(2000, has_noise).masking, (2.3, 4.0)[:loss_count]
+    levels = sum_words(masking, [losses] * 2000)
+    levels[indices] -= 2**masking.ring_bits // 5
+    results = decode_losses(masking, levels, 2000, loss_count)[:loss_count]
+    assert [result.value for result in results] == pytest.approx(losses, abs=0.2)
+
+
+@pytest.mark.parametrize(("cohort_size", "has_noise"), [(120, False), (2000, False), (1400, True)])
+@pytest.mark.parametrize("seed", range(4))
+def test_random_words_at_the_range_limit_leave_the_loss_of_the_others(cohort_size, has_noise, seed):
+    masking, words = plan_job(cohort_size, has_noise).masking, np.random.default_rng(seed).normal(size=64)
+    words *= compute_max_statistics_norm(masking) / np.linalg.norm(words)
+    levels = sum_words(masking, [(2.3,)] * (cohort_size - 1)) + np.rint(words).astype(int)
+    results = decode_with_noise(masking, levels, cohort_size, 1, 20)
+    assert None not in [result.value for result in results]
+    assert np.median([result.value for result in results]) == pytest.approx(2.3, abs=0.3)
+
+
+@pytest.mark.parametrize(("format_version", "expected_loss"), [(3, None), (4, pytest.approx(2.3, abs=0.05))])
+def test_only_a_job_that_gets_no_words_of_release_0_3_0_recovers_a_loss(format_version, expected_loss):
+    job = MaskedJob(100, clients_per_round=120)
+    job.descriptor = replace(job.descriptor, format_version=format_version)
+    scheme, masking = MaskedScheme(job.descriptor, "0" * 64), job.masking
+    sums = np.zeros(scheme.count_sums(job.parameter_count), scheme.sum_dtype)
+    sums[FIRST_STATISTICS_SUM:FIRST_VALUE_SUM] = sum_words(masking, [(2.3,)] * 120).astype(sums.dtype)
+    sums[FIRST_STATISTICS_SUM + 2] += 1
+    contribution = job.encode_update(np.zeros(job.parameter_count, np.float32))[1]
+    assert scheme.unmask_round(2, [contribution] * 120, sums, 0 * sums).train_loss.value == expected_loss
+
+
+def test_forged_digits_in_a_large_cohort_leave_the_mean_of_the_bins_with_an_error():
+    masking = plan_job(2000, False).masking
+    levels = sum_words(masking, [(2.3,)] * 2000)
+    levels[21] += 1
+    loss = decode_losses(masking, levels, 2000, 1)[0]
+    assert loss.value == pytest.approx(2.3, abs=0.05)
+    assert 0 < loss.detail.error < 0.1
 
 
 def test_forged_digits_give_no_loss():

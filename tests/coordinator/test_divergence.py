@@ -215,12 +215,13 @@ def test_a_constant_outlier_hides_no_rise_of_the_other_losses(name, inlier_count
     assert find_pause_without_noise(name, round_losses) == 11
 
 
-def find_pause_with_one_faulty_client(job, faulty_words):
-    """The other clients have a loss of 2. `faulty_words` replace the last one's from round 11 on."""
+def find_pause_with_one_faulty_client(job, faulty_words, later_loss=2.0):
+    """From round 11 on, one client sends `faulty_words`, and the others `later_loss` instead of 2."""
     cohort_size, words, history = job.spec.clients_per_round, encode_losses(job.masking, [2.0]), []
     generator, deviation = np.random.default_rng(0), compute_statistics_deviation(job.masking)
     for number in range(1, 50):
-        levels = (cohort_size - 1) * words + (faulty_words if number > 10 else words)
+        later_levels = (cohort_size - 1) * encode_losses(job.masking, [later_loss]) + faulty_words
+        levels = later_levels if number > 10 else cohort_size * words
         levels += np.rint(generator.normal(0, deviation, levels.size)).astype(int)
         loss = decode_losses(job.masking, levels, cohort_size, 1)[0]
         counts = {"assigned_count": cohort_size, "counted_count": cohort_size}
@@ -247,6 +248,18 @@ def test_one_client_with_large_words_does_not_pause_the_job(cohort_size, indices
     words, norm = encode_losses(job.masking, [2.0]), norm_share * compute_max_statistics_norm(job.masking)
     words[indices] = round(norm / math.sqrt(words[indices].size))
     assert find_pause_with_one_faulty_client(job, words) is None
+
+
+@pytest.mark.parametrize(("cohort_size", "has_noise"), [(120, False), (2000, False), (2000, True)])
+@pytest.mark.parametrize("indices", [slice(0, 16), slice(0, 64, 4), slice(2, 3), slice(21, 22)])
+@pytest.mark.parametrize(("later_loss", "is_diverged"), [(2.0, False), (5.0, True)])
+def test_invalid_words_neither_cause_nor_prevent_a_pause(
+    cohort_size, has_noise, indices, later_loss, is_diverged
+):
+    job = self_pause.plan_job(cohort_size, has_noise)
+    words = encode_losses(job.masking, [2.0])
+    words[indices] = -compute_max_statistics_norm(job.masking) // math.sqrt(words[indices].size)
+    assert (find_pause_with_one_faulty_client(job, words, later_loss) is not None) == is_diverged
 
 
 _UNBOUNDED = pytest.mark.xfail(

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedlap.aggregation import statistics as encoding
+from fedlap.aggregation.loss_recovery import recover_bins
 from fedlap.aggregation.range_check import compute_max_statistics_norm
 from fedlap.aggregation.statistics import BIN_COUNT, HADAMARD, PAIR_COUNT
+from fedlap.codec.ring import centre_words
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.losses import LossDetail, MeasuredLoss
 from fedlap.protocol.privacy import MaskingParameters
@@ -35,16 +37,52 @@ _Bins = NDArray[np.float64]
 
 
 class _LossDecoder:
-    def __init__(self, masking: MaskingParameters, loss_count: int) -> None:
+    def __init__(self, masking: MaskingParameters, loss_count: int, is_strict: bool = False) -> None:
+        self._is_strict = is_strict
+        self._loss_count = loss_count
+        self._ring_bits = masking.ring_bits
         self._has_noise = masking.guarantee is not None
         self.knots = encoding.get_knots(masking)
         self._amplitude = encoding.compute_amplitude(masking, loss_count)
         # Of the words that add one client to one bin.
         client_norm = self._amplitude * math.sqrt(2 * PAIR_COUNT if self._has_noise else PAIR_COUNT)
         self.bin_deviation = encoding.compute_statistics_deviation(masking) / client_norm
+        self._word_deviation = encoding.compute_statistics_deviation(masking) / self._amplitude
         self._forged_weight = compute_max_statistics_norm(masking) / client_norm
 
-    def read_bins(self, levels: NDArray[np.int64], update_count: int) -> _Bins | None:
+    def decode_levels(self, levels: NDArray[np.int64], update_count: int) -> list[MeasuredLoss]:
+        losses, levels = [MeasuredLoss(), MeasuredLoss()], self._remove_half_rings(levels, update_count)
+        if (bins := self._read_bins(levels, update_count)) is not None:
+            for index, digits in enumerate(levels[1::2].reshape(2, BIN_COUNT)[: self._loss_count]):
+                losses[index] = self._decode_loss(bins[index], digits, update_count)
+        elif (bins := self._recover_bins(levels, update_count)) is not None:
+            for index in range(self._loss_count):
+                if self._tolerates_forgery(bins[index].sum()):
+                    losses[index] = self._decode_loss(bins[index], None, update_count)
+        return losses
+
+    def _remove_half_rings(self, levels: NDArray[np.int64], update_count: int) -> NDArray[np.int64]:
+        """Any number of words of half the ring can cancel in a range check that a commitment fixes."""
+        max_word = self._amplitude * (
+            self._loss_count * update_count + _INVALID_DEVIATIONS * self._word_deviation
+        )
+        if not self._has_noise or max_word >= 2 ** (self._ring_bits - 2):
+            return levels
+        return centre_words(levels.astype(np.uint32), self._ring_bits - 1).astype(np.int64)
+
+    def _tolerates_forgery(self, count: float) -> bool:
+        """Return whether a loss of `count` clients is read from words that are known to be forged."""
+        return not self._is_strict and self._forged_weight <= _MAX_FORGED_SHARE * count
+
+    def _recover_bins(self, levels: NDArray[np.int64], update_count: int) -> _Bins | None:
+        if not self._tolerates_forgery(update_count):
+            return None
+        words = np.array([levels[::2], -levels[1::2]] if self._has_noise else [levels[::2]])
+        deviation = math.hypot(self._word_deviation, self._forged_weight)
+        max_totals = update_count * (np.arange(2) < self._loss_count)
+        return recover_bins(words / self._amplitude, deviation, max_totals)
+
+    def _read_bins(self, levels: NDArray[np.int64], update_count: int) -> _Bins | None:
         """Return one row of bins per loss, or None if no `update_count` valid updates have this sum."""
         even, odd = (HADAMARD @ words / PAIR_COUNT for words in (levels[::2], levels[1::2]))
         deviation = self.bin_deviation * self._amplitude
@@ -59,7 +97,9 @@ class _LossDecoder:
             return np.asarray(bins / self._amplitude)
         return None
 
-    def decode_loss(self, all_bins: _Bins, digits: NDArray[np.int64], update_count: int) -> MeasuredLoss:
+    def _decode_loss(
+        self, all_bins: _Bins, digits: NDArray[np.int64] | None, update_count: int
+    ) -> MeasuredLoss:
         is_significant = all_bins[-1] > _DIVERGED_DEVIATIONS * self.bin_deviation
         diverged_count = min(round(all_bins[-1]), update_count) if is_significant else 0
         bins = self._select_bins(all_bins[:-1]) if self._has_noise else all_bins[:-1]
@@ -75,21 +115,32 @@ class _LossDecoder:
         max_outlier_weight = max(_MAX_OUTLIER_SHARE * count, float(count > 2.5), forged_weight)
         max_knot = self._find_max_inlier_knot(bins, max_outlier_weight)
         inliers = np.where(self.knots <= max_knot, bins, 0.0)
-        mean = self._compute_mean(bins)
+        mean, max_shift = self._compute_mean(bins), self._compute_shift(inliers, forged_weight)
+        error = self.bin_deviation * float(np.linalg.norm(self.knots[bins != 0] - mean)) / count
         if not self._has_noise:
-            mean = encoding.sum_digits(digits) / count
-            # Forged digits can have any value. The first bin also holds the negative losses.
-            if not self._is_near_mean(mean, bins) and not (mean < self._compute_mean(bins) and bins[0]):
+            if (exact_mean := self._read_exact_mean(digits, bins)) is not None:
+                mean = exact_mean
+            elif self._tolerates_forgery(count):
+                mean, error = self._compute_mean(inliers), max_shift
+            else:
                 return MeasuredLoss(None, detail)
         is_typical = np.array_equal(inliers, bins) and self._is_near_mean(mean, bins)
         detail = replace(
             detail,
-            error=self.bin_deviation * float(np.linalg.norm(self.knots[bins != 0] - mean)) / count,
+            error=error,
             inlier_mean=None if is_typical else self._compute_mean(inliers),
             capped_mean=None if is_typical else float(bins @ np.minimum(self.knots, max_knot)) / count,
-            max_shift=self._compute_shift(inliers, forged_weight),
+            max_shift=max_shift,
         )
         return MeasuredLoss(mean, detail)
+
+    def _read_exact_mean(self, digits: NDArray[np.int64] | None, bins: _Bins) -> float | None:
+        """Return None if `digits` are forged or absent. The first bin also holds the negative losses."""
+        if digits is None:
+            return None
+        mean = encoding.sum_digits(digits) / float(bins.sum())
+        is_valid = self._is_near_mean(mean, bins) or (mean < self._compute_mean(bins) and bins[0])
+        return mean if is_valid else None
 
     def _is_majority_high(self, bins: _Bins, update_count: int) -> bool:
         min_weight = max(update_count / 2, self.bin_deviation * math.sqrt(bins[2:].size))
@@ -138,14 +189,15 @@ def estimate_loss_error(job: JobDescriptor) -> float:
 
 
 def decode_losses(
-    masking: MaskingParameters, levels: NDArray[np.int64], update_count: int, loss_count: int
+    masking: MaskingParameters,
+    levels: NDArray[np.int64],
+    update_count: int,
+    loss_count: int,
+    is_strict: bool = False,
 ) -> list[MeasuredLoss]:
     """Return the training and the held-out loss from the sum of `update_count` results of encode_losses.
 
-    A sum that valid updates cannot produce has no losses: it holds forged words, or those of release 0.3.0.
+    A sum that valid updates cannot produce has losses only if the cohort outweighs one client's forged words,
+    and never if `is_strict`, which is for a job that may get the words of release 0.3.0.
     """
-    decoder, losses = _LossDecoder(masking, loss_count), [MeasuredLoss(), MeasuredLoss()]
-    if (bins := decoder.read_bins(levels, update_count)) is not None:
-        for index, digits in enumerate(levels[1::2].reshape(2, BIN_COUNT)[:loss_count]):
-            losses[index] = decoder.decode_loss(bins[index], digits, update_count)
-    return losses
+    return _LossDecoder(masking, loss_count, is_strict).decode_levels(levels, update_count)

@@ -183,5 +183,6 @@ class MaskedScheme:
             divisor = job.spec.clients_per_round if masking.guarantee else max(update_count, 1)
             levels = unmask_range(start, stop).astype(np.float32).clip(-limit, limit)
             trained.place_stripe(stripe, levels * np.float32(masking.scale / divisor), mean)
-        losses = decode_losses(masking, statistics, len(contributions), count_losses(job, round_number))
+        loss_count, is_strict = count_losses(job, round_number), job.format_version < 4
+        losses = decode_losses(masking, statistics, len(contributions), loss_count, is_strict)
         return UnmaskedRound(mean[: trained.count], *losses)
