@@ -262,6 +262,17 @@ def test_invalid_words_neither_cause_nor_prevent_a_pause(
     assert (find_pause_with_one_faulty_client(job, words, later_loss) is not None) == is_diverged
 
 
+@pytest.mark.parametrize("cohort_size", [1500, 2000])
+@pytest.mark.parametrize("losses", [(96.0,), (24.0, 48.0), (96.0, 192.0, 384.0, 768.0)])
+@pytest.mark.parametrize("removed_share", [0, 0.5, 1])
+def test_one_client_that_fills_several_high_bins_does_not_pause_the_job(cohort_size, losses, removed_share):
+    job = self_pause.plan_job(cohort_size, True)
+    words = encode_losses(job.masking, [2.0])
+    change = np.mean([encode_losses(job.masking, [loss]) for loss in losses], axis=0) - removed_share * words
+    change *= compute_max_statistics_norm(job.masking) / np.linalg.norm(change)
+    assert find_pause_with_one_faulty_client(job, words + np.rint(change).astype(int)) is None
+
+
 _UNBOUNDED = pytest.mark.xfail(
     strict=True, reason="the range check lets one client weigh as much as this cohort"
 )

@@ -112,7 +112,11 @@ class _LossDecoder:
 
         forged_weight = self._forged_weight if self._forged_weight <= _MAX_FORGED_SHARE * count else 0.0
         # One of two clients is half of the cohort, and no outlier.
-        max_outlier_weight = max(_MAX_OUTLIER_SHARE * count, float(count > 2.5), forged_weight)
+        max_outlier_weight = max(_MAX_OUTLIER_SHARE * count, float(count > 2.5))
+        if forged_weight:
+            # Forged words move weight out of two bins at the least norm, or add it to the count.
+            movable_weight = math.sqrt(2) * forged_weight + max(count - update_count, 0)
+            max_outlier_weight = max(max_outlier_weight, min(movable_weight, count / 2))
         max_knot = self._find_max_inlier_knot(bins, max_outlier_weight)
         inliers = np.where(self.knots <= max_knot, bins, 0.0)
         mean, max_shift = self._compute_mean(bins), self._compute_shift(inliers, forged_weight)
