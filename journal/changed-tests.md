@@ -9,7 +9,7 @@ addition inside an existing function. Changes that only follow a renamed functio
 |---|---|---|
 | `coordinator/test_losses.py`: the noise of a small private cohort | Its successor allowed 30 rounds for a rise to 10, where it had allowed 15 for a rise to 8 | The old workload and limits are back in `test_divergence.py`, and pass |
 | `aggregation/test_masked.py`: the error of a noisy loss | The limit of 6% was dropped | Back for losses of 2.3 and 5. **At 1.0 the error is 11 to 15%,** a cost of [the linear mean](bugs/D1-masked-loss-not-mean.md), and the limit is 16% |
-| The same: words that cancel in the range check | They had left the loss within 0.2, and now remove it | **Open:** the old assertion is a strict xfail in `aggregation/test_losses.py`. One client can blank each round's losses, and the job then cannot pause itself |
+| The same: words that cancel in the range check | They had left the loss within 0.2, and the new decoder removed it | The old assertion passes again, in `aggregation/test_losses.py`. The test that expected no loss asserted the bug, and is gone |
 | `coordinator/test_job_view.py`: a halted job has no end time | Deleted when its function changed | Back with its three cases, in `operations/test_diagnosis.py` |
 | `deterministic/test_promises.py`: the deposed leader | Long leases keep the planted bug visible, but no run had the default ones | Both run |
 | `deterministic/test_partial_failures.py`: `cut_outgoing` | Accepted any of three problem codes | Requires the new, exact one |

@@ -11,7 +11,7 @@ losses that are not finite. Hadamard rows spread each bin over the words, within
 
 - Without noise, the other half of the words holds digits. The mean is exact to 1e-7, and the histogram vouches for it.
 - With noise, only the first two bins and the significant ones are read. Each value has its own error, which the status shows and the self-pause uses.
-- A sum that valid updates cannot produce gives no loss. That covers the tester's words, and updates of 0.3.0 in a job that was running.
+- A sum that valid updates cannot produce gives no loss, [except in a large cohort](new-forged-losses-in-large-cohorts.md). That covers the tester's words, and updates of 0.3.0 in a job that was running.
 - A true mean lets one honest client with a loss of 1e6 move it. So the self-pause uses the mean without a few far outliers, and a rise
   must exceed what the heaviest words that pass the range check can add.
 
@@ -20,9 +20,9 @@ in every cohort, which would switch the self-pause off below about 500 clients u
 tells the key holders more about each loss. A first decoder missed widely spread losses at 100 clients in 11 of 200 jobs, because no single bin stood out.
 
 **Still open.** Under a guarantee the range check lets one client weigh 35 times the noise multiplier. If it forges a *consistent* histogram, it
-can pause a job of fewer than about 1,300 updates a round, and without noise of fewer than 100. The held-out loss needs up to twice as many.
+can pause a job of fewer than about 1,500 updates a round, and without noise of fewer than 100. The held-out loss needs up to twice as many.
 No decoder can tell that sum from a real rise; it takes a proof of the words' range. The strict xfail of
-`one_client_that_forges_the_losses_of_many_does_not_pause_the_job` shows it. In any cohort, one client can blank a round's losses.
+`one_client_that_forges_the_losses_of_many_does_not_pause_the_job` shows it. In such a cohort, one client can also blank a round's losses.
 
 **Tests.** `tests/aggregation/test_losses.py`, `tests/coordinator/test_divergence.py`, and `masked_loss_is_the_mean_and_half_of_the_cohort_can_raise_it`
 in `test_reported_losses.py`, which fails on 4d3e2e4. The first file needs the new decoder, so it cannot run there. [D3](D3-self-pause-misses.md) has the rates on both.

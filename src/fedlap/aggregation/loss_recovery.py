@@ -1,6 +1,6 @@
 """The histogram of the other clients' losses, from statistics sums to which one client added forged words.
 
-Words and bins are in clients. See journal/bugs/D1-masked-loss-not-mean.md.
+Words and bins are in clients. See journal/bugs/new-forged-losses-in-large-cohorts.md.
 """
 
 import numpy as np
