@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.budget import Origin, create_origin
-from fedlap.aggregation.fleet_costs import JobRun, predict_costs
+from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, predict_costs
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
@@ -137,6 +137,19 @@ def test_a_finished_job_that_spent_less_than_its_plan_leaves_budget(min_noise, r
     job = create_descriptor("second", first.spec, first.layout)
     second = plan_job(job, PolicyReply(policy, (), costs=costs))
     assert second.masking.noise_multiplier < 1.1 * first.masking.noise_multiplier
+
+
+@pytest.mark.parametrize(
+    ("version", "enrolled_count", "expected_count"),
+    [(30, 20, 10), (15, 20, 0), (30, 40, 10), (30, 12, 2)],
+    ids=["half are absent", "few cohorts were needed", "more were enrolled", "absent ones were revoked"],
+)
+def test_only_clients_that_a_job_needed_count_as_absent(version, enrolled_count, expected_count):
+    spec = JobSpec(rounds=30, clients_per_round=4, privacy_epsilon=8.0)
+    job = create_descriptor("first", spec, MaskedJob(block_count=2).descriptor.layout)
+    runs = [JobRun(plan_job(job, PolicyReply(DEMO_POLICY, (), 20)), "cancelled", version)]
+    recorded = RecordedCosts((CostQuantile(10, 0.5),))
+    assert count_absent_clients(recorded, runs, None, enrolled_count) == expected_count
 
 
 def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_continuation():

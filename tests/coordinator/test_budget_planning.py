@@ -107,3 +107,21 @@ async def test_a_continuation_is_planned_for_clients_that_spent_more_than_the_me
         guarantee = (await load_descriptor(operator, tmp_path, "second")).guarantee
         assert guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
         await wait_for_phase(operator, "second", "finished")
+
+
+@pytest.mark.parametrize("has_total_limit", [False, True], ids=["continuation", "total limit"])
+async def test_a_second_job_is_not_planned_from_the_budgets_of_absent_clients(tmp_path, has_total_limit):
+    policy = {"policy": TOTAL_POLICY} if has_total_limit else {}
+    async with run_servers(tmp_path, **policy) as operator:
+        for index in range(2, 5):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        async with run_client_pair(tmp_path):
+            spec = replace(SPEC, tenure_rounds=2)
+            model = await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+            await wait_for_phase(operator, "first", "finished")
+        source = {"model": model} if has_total_limit else {"origin": VersionReference("first", 6)}
+        with pytest.raises(InvalidInputError, match=r"omits \d clients that did not train"):
+            await operator.submit_job(JobSubmission("second", SPEC, **source))
+        async with run_client_pair(tmp_path, first_index=2):
+            await operator.submit_job(JobSubmission("second", replace(SPEC, fleet_size=5), **source))
+            await wait_for_phase(operator, "second", "finished")

@@ -26,6 +26,7 @@ _UNUSED_ROUND_COUNT = 4
 _MAX_ROUND_MARGIN = 3.0
 # Without a stated fleet_size, 60% of the enrolled clients may never train.
 _ENROLLED_ROUND_MARGIN = 2.75
+_MAX_ABSENT_SHARE = 0.6
 _CORRELATIONS = [index / 20 for index in range(20)]
 # A client with less than this share of the budget left does not count.
 _MIN_REMAINING_SHARE = 0.05
@@ -77,9 +78,13 @@ def _choose_budget(
 ) -> _Budget:
     """Return the clients that the plan relies on. Those that have spent most are part of the fleet."""
     total_costs, total_epsilon = reply.costs.total_costs, reply.policy.total_epsilon
-    ranks = list_last_ranks([account_costs, total_costs, (CostQuantile(fleet_size, 0.0),)])
-    ranks = ranks[(ranks > 0) & (ranks <= fleet_size)]
-    client_counts = fleet_size - np.append(0, ranks[:-1])
+    # Absent clients have the last ranks, with budget that no job can use.
+    max_absent_count = min(int(_MAX_ABSENT_SHARE * fleet_size), max(fleet_size - job.max_cohort_size, 0))
+    absent_count = 0 if job.spec.fleet_size else min(reply.costs.absent_count, max_absent_count)
+    active_count = fleet_size - absent_count
+    ranks = list_last_ranks([account_costs, total_costs, (CostQuantile(active_count, 0.0),)])
+    ranks = ranks[(ranks > 0) & (ranks <= active_count)]
+    client_counts = active_count - np.append(0, ranks[:-1])
     max_cost, cohort_size = compute_max_cost(epsilon), job.spec.clients_per_round
     spent_costs = get_costs(account_costs, ranks)
     total_remainders = compute_max_cost(total_epsilon) - get_costs(total_costs, ranks)
@@ -93,10 +98,15 @@ def _choose_budget(
         if count_paying_clients(max_cost - spent_costs) >= cohort_size:
             cause = f"the policy's max_total_epsilon = {total_epsilon:g} covers all jobs of a client"
             option = "the key holders' --max-total-epsilon"
+        absent_note = (
+            f"The plan omits {absent_count:,} clients that did not train in earlier jobs: if they now run, "
+            "state fleet_size. "
+        )
         raise InvalidInputError(
             f"{cause}, so only {paying_count:,} clients of fleet_size = {fleet_size:,} have privacy budget "
             f"left, and clients_per_round is {cohort_size:,}: cancel the jobs that are no longer needed, "
-            f"enrol more clients and count them in fleet_size, or raise {option}. See {_RUNBOOK_LINK}"
+            f"enrol more clients and count them in fleet_size, or raise {option}. "
+            f"{absent_note if absent_count else ''}See {_RUNBOOK_LINK}"
         )
     min_count = max(cohort_size, min(_MIN_PAYING_SHARE * paying_count, _ROUND_MARGIN * cohort_size))
     is_eligible = (client_counts >= min_count) & (client_counts <= paying_count)

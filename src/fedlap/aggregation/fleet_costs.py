@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
+from fedlap.aggregation.tenure import NEW_CLIENT_CATCH_UP_RATIO, compute_tenure
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, RecordedCosts
 from fedlap.protocol.operator_messages import JobPhase
@@ -102,3 +103,22 @@ def predict_costs(recorded: RecordedCosts, runs: Iterable[JobRun], account: str 
         planned.append((min(inherited, key=lambda item: item.cost),))
     sums = [_combine_costs(np.add, items) for items in (planned, [recorded.quantiles, *reserved])]
     return _combine_costs(np.maximum, sums)
+
+
+def count_absent_clients(
+    recorded: RecordedCosts, runs: Iterable[JobRun], account: str | None, enrolled_count: int
+) -> int:
+    """Return the enrolled clients that did not train when the jobs in `account`, or all jobs, needed them.
+
+    A job invites new clients first, at least one cohort per tenure. If fewer have a recorded cost, the rest
+    of its fleet was absent. Only a default fleet_size records how many were enrolled then.
+    """
+    charged_count = max((item.last_rank for item in recorded.quantiles), default=0)
+    recorded_count, fleet_size = charged_count + recorded.revoked_count, 0
+    for run in runs:
+        job, version = run.job, run.latest_version
+        if job.guarantee and account in (None, job.guarantee.account) and job.spec.fleet_size is None:
+            cohort_count = version / compute_tenure(job, version, NEW_CLIENT_CATCH_UP_RATIO)
+            if recorded_count < cohort_count * job.spec.clients_per_round:
+                fleet_size = max(fleet_size, job.guarantee.fleet_size)
+    return max(min(fleet_size - recorded_count, enrolled_count - charged_count), 0)

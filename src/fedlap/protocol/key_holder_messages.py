@@ -62,6 +62,8 @@ class FleetCosts(Message, frozen=True):
     """Of the account that the request named."""
     total_costs: CostQuantiles = ()
     """In all jobs, with what those that have not ended reserve. Empty without a limit."""
+    absent_count: Count = 0
+    """Enrolled clients that earlier jobs would have invited, and that have no recorded cost."""
 
 
 class PolicyReply(Message, frozen=True):

@@ -5,7 +5,7 @@ import math
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.fleet_costs import JobRun, predict_costs
+from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, predict_costs
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
 
@@ -21,10 +21,15 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     """Return the key holders' reply with the costs that limit a new job, which continues `account`."""
     key_holders = leader.key_holders
     reply = await key_holders.get_policy()
-    costs = FleetCosts(RecordedCosts() if account is None else await key_holders.get_costs(account))
-    if reply.policy.total_epsilon < math.inf:
-        # In this order a round that commits in between counts twice, and not never.
-        runs = await list_runs(leader)
-        total_costs = await asyncio.to_thread(predict_costs, await key_holders.get_costs(None), runs, None)
-        costs = replace(costs, total_costs=total_costs)
-    return replace(reply, costs=costs)
+    has_total_limit = reply.policy.total_epsilon < math.inf
+    if account is None and not has_total_limit:
+        return replace(reply, costs=FleetCosts())
+    # In this order a round that commits in between counts twice, and not never.
+    runs = await list_runs(leader)
+    recorded = RecordedCosts() if account is None else await key_holders.get_costs(account)
+    costs = FleetCosts(recorded)
+    if has_total_limit:
+        account, recorded = None, await key_holders.get_costs(None)
+        costs = replace(costs, total_costs=await asyncio.to_thread(predict_costs, recorded, runs, None))
+    absent_count = count_absent_clients(recorded, runs, account, reply.enrolled_count)
+    return replace(reply, costs=replace(costs, absent_count=absent_count))

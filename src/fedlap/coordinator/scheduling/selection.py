@@ -9,17 +9,15 @@ from collections.abc import Collection, Iterable, Sequence
 from statistics import median
 
 from fedlap.aggregation.accounting import compute_round_cost
+from fedlap.aggregation.tenure import (
+    NEW_CLIENT_CATCH_UP_RATIO,
+    RETURNING_CLIENT_CATCH_UP_RATIO,
+    compute_tenure,
+)
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 
-# Limits on catch-up bytes / the bytes of the cohort's patches, for clients with no contribution and others.
-_NEW_CLIENT_CATCH_UP_RATIO = 1.5
-_RETURNING_CLIENT_CATCH_UP_RATIO = 0.75
-# A jump over n passes of the blocks is about n ** this times as large as a patch.
-_JUMP_EXPONENT = 0.3
-# A client's first round has no provisional block, so very short tenures cost quality.
-_MIN_TENURE_ROUNDS = 7
 _SATURATED_BUDGET_CUT = 0.8
 # Ready clients beyond the cohort, which replace dropouts at once.
 _STANDBY_SHARE = 0.05
@@ -41,26 +39,24 @@ class CatchUpBudget:
     def add_round(self, cohort: Collection[InvitedClient], version: int) -> None:
         """Add a round's assignments. Returning clients get only what new ones leave unspent."""
         self._reserve = (1 - _SATURATED_BUDGET_CUT * self.saturation) * len(cohort)
-        limit = 2 * self._reserve + self._compute_cost(version, _RETURNING_CLIENT_CATCH_UP_RATIO)
+        limit = 2 * self._reserve + compute_tenure(self._job, version, RETURNING_CLIENT_CATCH_UP_RATIO)
         self._balance = min(self._balance + self._reserve, limit) if cohort else 0.0
         self._median_contribution = median([client.report.contributed_rounds for client in cohort] or [0])
 
     def try_spend(self, check_in: CheckIn, version: int) -> bool:
         missed_count = version - min(max(check_in.manifest_version, 0), version)
         if check_in.contributed_rounds == 0:
-            cost, reserve = self._compute_cost(missed_count, _NEW_CLIENT_CATCH_UP_RATIO), 0.0
+            cost, reserve = compute_tenure(self._job, missed_count, NEW_CLIENT_CATCH_UP_RATIO), 0.0
         elif check_in.contributed_rounds < self._median_contribution:
-            cost, reserve = self._compute_cost(missed_count, _RETURNING_CLIENT_CATCH_UP_RATIO), self._reserve
+            cost, reserve = (
+                compute_tenure(self._job, missed_count, RETURNING_CLIENT_CATCH_UP_RATIO),
+                self._reserve,
+            )
         else:
             return False
         is_affordable = self._balance >= cost + reserve
         self._balance -= cost * is_affordable
         return is_affordable
-
-    def _compute_cost(self, missed_count: int, catch_up_ratio: float) -> float:
-        block_count = len(self._job.layout.blocks)
-        patch_count = min(missed_count, block_count * math.pow(missed_count / block_count, _JUMP_EXPONENT))
-        return self._job.spec.tenure_rounds or max(patch_count / catch_up_ratio, _MIN_TENURE_ROUNDS)
 
 
 def can_afford(job: JobDescriptor, check_in: CheckIn, rounds: Iterable[int]) -> bool:
