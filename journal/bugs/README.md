@@ -49,6 +49,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Three envelopes excluded a client from a round](C8-three-envelopes.md)
 - [One client set the pace of all](C9-one-client-sets-the-pace.md)
 - [Enrolled clients that never train used up the plan's margin](C10-absent-clients.md)
+- [A second job was planned from the budgets of absent clients](C10-absent-clients-in-later-jobs.md)
 - [Jobs were planned with budget that was already spent](C10-budget-that-does-not-exist.md)
 - [The default `fleet_size` counted the wrong clients](C10-fleet-size-miscounts.md)
 - [A job that waited for spent budgets did not say so](C10-spent-budgets-not-reported.md)

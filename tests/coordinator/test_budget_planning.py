@@ -125,3 +125,17 @@ async def test_a_second_job_is_not_planned_from_the_budgets_of_absent_clients(tm
         async with run_client_pair(tmp_path, first_index=2):
             await operator.submit_job(JobSubmission("second", replace(SPEC, fleet_size=5), **source))
             await wait_for_phase(operator, "second", "finished")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A stated fleet_size does not record the enrolled count"
+)
+async def test_absent_clients_are_omitted_after_a_job_that_stated_its_fleet_size(tmp_path):
+    async with run_servers(tmp_path) as operator:
+        for index in range(2, 5):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, fleet_size=2), "first")
+            await wait_for_phase(operator, "first", "finished")
+        with pytest.raises(InvalidInputError):
+            await operator.submit_job(JobSubmission("second", SPEC, origin=VersionReference("first", 6)))
