@@ -3,8 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from fedlap.replication.messages import Lineage
+from fedlap.replication.replica import Replica
 from tests.replication.simulation import disasters
+from tests.replication.simulation.environment import DiskImage
 from tests.replication.simulation.mutations import LINEAGE_MUTATIONS, apply_mutation
 from tests.replication.simulation.run import run_in_virtual_time
 
@@ -60,3 +64,36 @@ def test_last_commit_survives_a_return_beside_replicas_that_run_on_snapshots():
         return entry in disasters.list_entries(leader.image.record)
 
     assert run_in_virtual_time(run_schedule())
+
+
+@pytest.mark.parametrize("seed", range(0, 8, 2))
+def test_upgrade_beside_an_empty_replica_survives_restarts_between_its_first_writes(seed, monkeypatch):
+    async def run_schedule():
+        cluster, store_record = disasters.DisasterCluster(seed), Replica.store_record
+        await cluster.require_progress()
+        cluster.stop_machines()
+        history, (slow, other, empty) = cluster.latest_history, cluster.machines.values()
+        lineage_ids, writes_resumed = {}, asyncio.Event()
+
+        async def delay_write(replica, record, *arguments, **options):
+            lineage_ids[replica.membership.own_id] = record.lineage.id
+            await writes_resumed.wait()
+            await store_record(replica, record, *arguments, **options)
+
+        monkeypatch.setattr(Replica, "store_record", delay_write)
+        for machine in (slow, other):
+            machine.image.record = replace(machine.image.record, lineage=Lineage())
+        await cluster.restart_machines({slow: slow.image, other: other.image, empty: DiskImage()})
+        await asyncio.sleep(5)
+        await cluster.restart_machines({other: other.image, empty: empty.image})
+        await asyncio.sleep(5)
+        empty.process.kill()
+        writes_resumed.set()
+        await asyncio.sleep(5)
+        assert len(set(lineage_ids.values())) == 2
+        empty.start_process()
+        await cluster.require_progress(history)
+        cluster.stop_machines()
+        return cluster.violations
+
+    assert not run_in_virtual_time(run_schedule())

@@ -1,6 +1,6 @@
 """Which history a recovering replica continues, and whose data that may overwrite. No I/O and no clock."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -72,6 +72,14 @@ def is_member(record: Record, lineage: Lineage) -> bool:
     return record.lineage.id == lineage.id
 
 
+def _shares_upgrade(record: Record, lineage: Lineage) -> bool:
+    """A restart during an upgrade can give one history several ids. Without a leader, each is only a name."""
+    is_only_named = record.lineage.origin == "upgrade" and record.lineage.is_provisional
+    return is_member(record, lineage) or (
+        is_only_named and lineage.origin == "upgrade" and record.position <= lineage.forks[0].position
+    )
+
+
 def choose_record(
     records: Records, salvaged: Records, own_id: str, majority_count: int, new_id: str
 ) -> Choice | Conflict:
@@ -80,7 +88,8 @@ def choose_record(
     A `salvaged` record stands in for a lost one. It is protected like any other, but adds to no majority.
     """
     holdings = {key: record for key, record in sorted({**records, **salvaged}.items()) if record.payload}
-    if (choice := _find_majority(records, majority_count)) is None:
+    choice = _find_majority(records, majority_count)
+    if (choice := choice or _find_majority(records, majority_count, _shares_upgrade)) is None:
         return _found_lineage(holdings, own_id, new_id)
     chosen, own = choice.record, holdings.get(own_id, EMPTY_RECORD)
     if later := {node_id: record for node_id, record in holdings.items() if _shows_outdated(record, chosen)}:
@@ -97,7 +106,9 @@ def _replace_lineage(choice: Choice, lineage: Lineage) -> Choice:
     return Choice(replace(choice.record, lineage=lineage), choice.holder_id, choice.member_ids)
 
 
-def _find_majority(records: Records, majority_count: int) -> Choice | None:
+def _find_majority(
+    records: Records, majority_count: int, is_counted: Callable[[Record, Lineage], bool] = is_member
+) -> Choice | None:
     """Return the highest record of the lineage that a majority holds. It includes all of its commits."""
 
     def rank_holder(node_id: str) -> tuple[object, ...]:
@@ -106,7 +117,7 @@ def _find_majority(records: Records, majority_count: int) -> Choice | None:
 
     for holder_id in sorted(records, key=rank_holder, reverse=True):
         record = records[holder_id]
-        member_ids = tuple(node_id for node_id in records if is_member(records[node_id], record.lineage))
+        member_ids = tuple(node_id for node_id in records if is_counted(records[node_id], record.lineage))
         if holder_id in member_ids and len(member_ids) >= majority_count:
             return Choice(record, holder_id, member_ids)
     return None
