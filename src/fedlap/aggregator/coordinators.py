@@ -31,7 +31,8 @@ logger = logging.getLogger(__name__)
 class CoordinatorClient:
     def __init__(self, node: NodeContext) -> None:
         self._http = node.http
-        self._urls = {peer.node_id: peer.url for peer in node.config.coordinators}
+        self._configured_urls = {peer.node_id: peer.url for peer in node.config.coordinators}
+        self._urls = dict(self._configured_urls)
         """In the order in which they are asked."""
         self._offered_blobs: dict[str, bytes] = {}
         self._registration_errors: dict[str, str] = {}
@@ -97,17 +98,30 @@ class CoordinatorClient:
         self._fetch_failure = message, time.monotonic()
         raise UnavailableError(message)
 
+    async def _send_registration(self, node_id: str, address: AggregatorAddress) -> None:
+        """A notice may have come from a former machine, so the configured URL is tried after a failure."""
+
+        async def post_address(url: str) -> None:
+            await self._http.request_json(
+                "POST", url + REGISTER_PATH, address, timeout_seconds=_REGISTRATION_TIMEOUT_SECONDS
+            )
+
+        url, configured_url = self._urls[node_id], self._configured_urls[node_id]
+        try:
+            await post_address(url)
+        except FedlapError:
+            if url == configured_url:
+                raise
+            await post_address(configured_url)
+            logger.info("%s answers at its configured address %s again", node_id, configured_url)
+            self._urls[node_id] = configured_url
+
     async def _register_with(self, node_id: str, address: AggregatorAddress) -> None:
         # Short delays at first, because the nodes of a cluster often start together.
         backoff = Backoff(max_seconds=_REGISTRATION_INTERVAL_SECONDS)
         while True:
             try:
-                await self._http.request_json(
-                    "POST",
-                    self._urls[node_id] + REGISTER_PATH,
-                    address,
-                    timeout_seconds=_REGISTRATION_TIMEOUT_SECONDS,
-                )
+                await self._send_registration(node_id, address)
             except FedlapError as error:
                 self._registration_errors[node_id] = str(error)
                 await backoff.sleep()
