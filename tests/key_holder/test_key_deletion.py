@@ -216,3 +216,33 @@ async def test_key_is_deleted_although_one_listing_lacked_it(deployment, monkeyp
         await wait_until(lambda: outage.listing_count)
         outage.is_over = True
         await wait_until(lambda: not deployment.job_ids, 30)
+
+
+async def test_leader_on_an_old_copy_of_its_disk_spares_the_claimed_key_of_a_later_job(
+    deployment, tmp_path, monkeypatch
+):
+    clock, list_keys, listings = SimpleNamespace(now=0.0), KeyHolderClient.list_keys, []
+
+    async def record_listing(client, digests):
+        listings.append(await list_keys(client, digests))
+        return listings[-1]
+
+    def advance_clock_and_check_deletion():
+        clock.now += 1
+        return deployment.job_ids == {"earlier"}
+
+    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
+    monkeypatch.setattr(claims, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    data_directory = deployment.coordinator / "data"
+    async with deployment.run_coordinator():
+        await deployment.submit_job("earlier")
+    shutil.copytree(data_directory, tmp_path / "snapshot")
+    async with deployment.run_coordinator():
+        await deployment.submit_job("later")
+    shutil.rmtree(data_directory)
+    (tmp_path / "snapshot").rename(data_directory)
+    monkeypatch.setattr(KeyHolderClient, "list_keys", record_listing)
+    async with deployment.run_coordinator():
+        await wait_until(lambda: len(listings) >= 3)
+        assert deployment.job_ids == {"earlier", "later"}
+        await wait_until(advance_clock_and_check_deletion)

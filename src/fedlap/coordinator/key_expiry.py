@@ -1,7 +1,8 @@
 """Has the key holders delete the keys of this cluster's jobs that have ended, or that it no longer has.
 
 A restored cluster may be a copy beside the original. So it deletes a key of another lineage only once no
-leader has claimed that job for CLAIM_SECONDS.
+leader has claimed that job for CLAIM_SECONDS. A cluster on old copies of its disks keeps its lineage, so
+the same holds for the key of a job that it has never had.
 """
 
 import asyncio
@@ -90,5 +91,11 @@ class KeyExpiry:
 
     def _select_orphaned_keys(self, keys: Iterable[api.HeldKey]) -> list[EnvelopeKey]:
         """Return those whose jobs a restore, an expiry or a failed submission has removed."""
-        digests = {job.descriptor_digest for job in self._store.state.jobs}
-        return [key.envelope_key for key in keys if key.descriptor_digest not in digests]
+        state = self._store.state
+        digests = {job.descriptor_digest for job in state.jobs}
+        return [
+            key.envelope_key
+            for key in keys
+            if key.descriptor_digest not in digests
+            and (not key.is_claimed or key.job_id in state.ended_job_ids)
+        ]
