@@ -361,3 +361,22 @@ def test_cut_towards_a_draining_aggregator_blocks_no_round():
     check_schedule(
         run_schedule, dataclasses.replace(MASKED, aggregator_count=2, client_count=10, clients_per_round=10)
     )
+
+
+def test_aggregator_that_damages_every_spool_file_is_named():
+    async def run_schedule(cluster):
+        def read_damaged_bytes(*arguments):
+            data = os.pread(*arguments)
+            return bytes(len(data)) if get_current_process().host is host else data
+
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        host = cluster.list_hosts("aggregator")[0]
+        with mock.patch("fedlap.aggregator.upload.checksums.os", SimpleNamespace(pread=read_damaged_bytes)):
+            await wait_for_commits(cluster)
+            assert await list_problems(cluster) == [("aggregator_disk_failed", host.name)]
+        with mock.patch("fedlap.aggregator.upload.spool._DAMAGE_WINDOW_SECONDS", 1.0):
+            await asyncio.sleep(3)
+            assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule, dataclasses.replace(PLAIN, client_count=24, clients_per_round=20))

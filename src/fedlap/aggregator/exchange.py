@@ -79,7 +79,7 @@ class ExchangeService:
             reports, idle_count = self._check_ins.exchange_reports(message, received_at)
             status = replace(
                 self._state.get_status(message.cursors),
-                disk_problem=self._disk.problem,
+                disk_problem=self._disk.problem or self._state.spool.find_damage_problem(),
                 coordinator_problem=self._coordinators.find_problem(),
             )
             return create_response(

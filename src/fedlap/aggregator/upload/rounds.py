@@ -271,7 +271,7 @@ class OpenRound:
                 "the upload of %s to round %d is dropped: %s", upload.client_id, self.number, upload.error
             )
             self.redirections[upload.client_id] = "this aggregator's disk damaged the upload"
-        self._spool.corrupt_count += len(damaged)
+            self._spool.record_damage()
         self.drop_uploads(damaged)
 
     def _discard_upload(self, upload: SpooledUpload) -> None:

@@ -7,6 +7,7 @@ import hashlib
 import os
 import tempfile
 import threading
+import time
 import zlib
 from collections.abc import Callable
 from pathlib import Path
@@ -23,6 +24,9 @@ RETRY_AFTER_SECONDS = 1.0
 MAX_HELD_RANGES = 64
 _READ_BACK_BYTES = 2**19
 _MAX_HELD_WRITE_COUNT = 1024
+# This many damaged uploads within this time are reported as a failed disk.
+_REPORTED_DAMAGE_COUNT = 3
+_DAMAGE_WINDOW_SECONDS = 600.0
 
 
 class Spool:
@@ -46,8 +50,22 @@ class Spool:
         """The latest error and its time, unless an upload has been completed since."""
         self.report_lost_updates = report_lost_updates
         """Call it on the event loop after dropping updates whose clients may have been told "received"."""
+        self._damage_times: collections.deque[float] = collections.deque(maxlen=_REPORTED_DAMAGE_COUNT)
         self._directory = directory
         self._lock = threading.Lock()
+
+    def record_damage(self) -> None:
+        self.corrupt_count += 1
+        self._damage_times.append(time.monotonic())
+
+    def find_damage_problem(self) -> str | None:
+        start_time = time.monotonic() - _DAMAGE_WINDOW_SECONDS
+        if sum(damaged_at > start_time for damaged_at in self._damage_times) < _REPORTED_DAMAGE_COUNT:
+            return None
+        return (
+            f"its disk has damaged {self.corrupt_count} uploads, "
+            f"at least {_REPORTED_DAMAGE_COUNT} of them in the last {_DAMAGE_WINDOW_SECONDS:.0f} s"
+        )
 
     def has_capacity(self, size_bytes: int) -> bool:
         return self.reserved_bytes + size_bytes <= self.limit_bytes

@@ -36,7 +36,7 @@ def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterato
             yield Problem(
                 "aggregator_disk_failed",
                 health.node_id,
-                f"{health.node_id} can store no update: {health.disk_problem}.",
+                f"{health.node_id} fails to store updates: {health.disk_problem}.",
                 "Free space on its disk, or check its kernel log. Or stop it, and retire it with "
                 f"`fedlap cluster drain {health.node_id}`.",
             )
