@@ -129,3 +129,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A job of 0.2.0 stated an epsilon as if another party had held the keys](new-upgraded-job-hides-key-custody.md)
 - [Two submissions at once filled the followers' disks](new-concurrent-submissions-fill-followers.md)
 - [Under the fixed schedule, a failed correction counted as done](new-failed-correction-ignored.md)
+- [Restarts during an upgrade gave one history two lineage ids](new-upgrade-with-two-lineage-ids.md)
+- [A restored leader admitted revoked tokens before the aggregators started](new-restore-before-aggregators.md)
+- [A former leader's address notice outlasted its machine](new-notice-of-a-former-machine.md)
+- [A leader on old copies of its disks deleted later jobs' keys at once](new-old-disks-delete-later-keys.md)
+- [`token revoke` of the caller's own subject failed beside a silent aggregator](new-revocation-of-the-caller.md)
+- [Status did not name an aggregator that damaged every spool file](new-status-omits-spool-damage.md)

@@ -99,9 +99,16 @@ class OperatorClient:
         for covered_entry in list_covered_entries(entry):
             reply: api.RevocationReply | None = None
             while reply is None or reply.awaited_node_ids:
-                reply = await self._call_leader(
-                    "POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry), api.RevocationReply
-                )
+                try:
+                    reply = await self._call_leader(
+                        "POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry), api.RevocationReply
+                    )
+                except UnauthenticatedError:
+                    if reply is None:
+                        raise
+                    # The entry is committed and covers the caller, who therefore cannot ask again.
+                    await asyncio.sleep(api.MAX_LEASE_SECONDS)
+                    break
 
     async def get_policy(self, account: str | None = None) -> PolicyReply:
         """Return the policy of the cluster's key holders, and what clients have spent in `account`."""

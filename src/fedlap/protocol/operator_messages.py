@@ -167,6 +167,10 @@ class Revocation(Message, frozen=True):
     """Either token:ID or subject:NAME."""
 
 
+MAX_LEASE_SECONDS = 41.0
+"""No aggregator admits a token for longer after its revocation."""
+
+
 class RevocationReply(Message, frozen=True):
     awaited_node_ids: tuple[str, ...] = ()
     """Silent aggregators, which may admit the token until their lease ends. A repetition awaits them."""

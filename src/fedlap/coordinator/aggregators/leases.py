@@ -144,7 +144,7 @@ class LeaseKeeper:
         """After a restore, only the aggregators know the revocations that are newer than the backup."""
 
         def have_all_answered() -> bool:
-            return all(
+            return bool(self._acknowledged_counts) and all(
                 item.node_id in self._acknowledged_counts for item in self._pool.registry.list_addresses()
             )
 
