@@ -78,7 +78,10 @@ def limit_rate(cluster, sender_role, receiver_role, bytes_per_second):
 
 
 @pytest.mark.parametrize(("is_masked", "aggregator_count"), [(False, 1), (True, 1), (False, 2)])
-def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count):
+def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count, monkeypatch):
+    # Clients that choose different aggregators cause pads, with which three sums alone need 315 s.
+    monkeypatch.setattr("fedlap.aggregator.seal.service.MIN_UNPADDED_UPDATES", 0)
+
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(2)
