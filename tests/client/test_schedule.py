@@ -1,5 +1,6 @@
 """Under a guarantee, a trainer that measures its steps cannot change what the operator sees of its client."""
 
+import asyncio
 import threading
 import time
 from types import SimpleNamespace
@@ -8,6 +9,8 @@ import numpy as np
 import pytest
 
 from fedlap.client import events
+from fedlap.client.compute.learner import TrainerLearner
+from fedlap.client.state.pacing import Pacer
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
 from tests.support.cluster import wait_until
@@ -120,6 +123,61 @@ async def test_slow_steps_send_a_partial_update_and_do_not_lower_the_time_share(
     async with run_devices(device, peer):
         update = await device.wait_for_event(events.UpdateEncoded)
     assert 0 < update.metadata.weight < update.metadata.allowed_step_count
+
+
+class ThrottledTrainer(TinyTrainer):
+    """Steps take 0.1 s until the first measurement, and `throttled_step_seconds` after it."""
+
+    def __init__(self, throttled_step_seconds):
+        super().__init__(step_seconds=0.1)
+        self._throttled_step_seconds = throttled_step_seconds
+
+    def measure_steps(self):
+        seconds, self.step_seconds = self.step_seconds, self._throttled_step_seconds
+        return SimpleNamespace(step_seconds=seconds, longest_step_seconds=seconds)
+
+
+async def test_device_that_has_become_slower_runs_fewer_steps(job: TinyJob):
+    await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    # The round lasts 2.35 s. The measured reserve would admit a third step, which ends at 2.7 s.
+    device.trainer, peer.trainer = ThrottledTrainer(0.9), ThrottledTrainer(0.9)
+    async with run_devices(device, peer):
+        assert (await device.wait_for_event(events.UpdateEncoded)).metadata.weight > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a load measures the schedule")
+async def test_device_whose_step_has_become_longer_than_a_round_trains_again(job: TinyJob):
+    await job.submit_job(rounds=ROUND_COUNT, local_steps=2, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer = ThrottledTrainer(5.0)
+    async with run_devices(device, peer):
+        weights = [item.weight for item in await wait_for_uploads(job, device)]
+    assert any(weights)
+
+
+async def test_delay_of_the_event_loop_at_the_end_of_a_round_is_not_in_the_pace(job: TinyJob, monkeypatch):
+    train_round, record_round_end, paces = TrainerLearner.train_round, Pacer.record_round_end, []
+
+    async def train_delayed_round(self, plan):
+        result = await train_round(self, plan)
+        await asyncio.sleep(0.1)
+        return result
+
+    def record_paces(self, *arguments):
+        scheduled_pace = self.pace
+        record_round_end(self, *arguments)
+        paces.append((scheduled_pace, self.finished_pace))
+
+    monkeypatch.setattr(TrainerLearner, "train_round", train_delayed_round)
+    monkeypatch.setattr(Pacer, "record_round_end", record_paces)
+    await job.submit_job(rounds=1, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer, peer.trainer = MeasuredTrainer(), MeasuredTrainer()
+    async with run_devices(device, peer):
+        await device.wait_for_event(events.UpdateEncoded)
+    scheduled_pace, finished_pace = paces[0]
+    assert finished_pace == scheduled_pace
 
 
 async def test_corrupt_block_is_still_detected(job: TinyJob):

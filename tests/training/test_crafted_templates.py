@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +16,7 @@ from fedlap.operations.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.causal_model import load_encoder
 from fedlap.training.chats import read_chats
+from fedlap.training.history import load_history
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_messages, create_tokenizer
 from tests.support.cluster import run_cluster, wait_until
@@ -40,10 +43,10 @@ def write_questions(path, *questions):
     return path
 
 
-def load_private_trainer(directory, statement, *questions):
+def load_private_trainer(directory, statement, *questions, **options):
     checkpoint = create_crafted_checkpoint(directory / "model", statement)
     job = ImportedJob(checkpoint, directory, PrivacyPolicy(min_sum_size=2))
-    trainer = TransformersTrainer(write_questions(directory / "chats.jsonl", *questions))
+    trainer = TransformersTrainer(write_questions(directory / "chats.jsonl", *questions), **options)
     assert job.load_trainer(trainer) == len(questions)
     return job, trainer
 
@@ -91,6 +94,31 @@ def test_chat_that_exceeds_the_memory_limit_is_skipped(tmp_path):
     trainer.start_round(0, 0)
 
     assert len(trainer.dataset.draw_batch(2)) == 1
+
+
+def test_client_process_receives_a_bounded_number_of_windows(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "Hello")
+    messages = create_messages("Hello", "a " * 50_000)
+    (tmp_path / "long.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
+    [chat], encoder = read_chats(tmp_path / "long.jsonl"), trainer.dataset._encoder
+
+    assert len(encoder.encode_segment(chat, 0)) == 512
+    assert "over 512 windows" in encoder.skipped_replies.list_causes()[0]
+
+
+async def test_round_ends_while_the_history_waits_for_an_fsync(tmp_path, monkeypatch):
+    history_path, release = tmp_path / "training.json", threading.Event()
+    _, trainer = load_private_trainer(tmp_path, "", "Hello", history_path=history_path)
+    trainer.start_round(0, 0)
+    assert trainer.train_step()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: release.wait(20))
+    try:
+        assert trainer.finish_round().example_count == 1
+        assert not history_path.exists()
+    finally:
+        release.set()
+
+    await wait_until(lambda: load_history(history_path).trained_keys)
 
 
 def test_examples_equal_those_of_the_client_process_also_after_a_crash(tmp_path):

@@ -170,7 +170,7 @@ class Executor:
             nonlocal progress
             progress = progress.add_step(
                 step_count, end_time or time.monotonic(), operation.local_steps, self.training_stop_time
-            )
+            )._replace(is_scheduled=end_time is not None)
             loop.call_soon_threadsafe(self._feed_input, ops.StepFinished(operation, progress))
             return progress.should_continue
 

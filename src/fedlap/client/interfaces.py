@@ -189,7 +189,7 @@ class RoundPlan:
     should_continue: Callable[..., bool]
     """Takes the number of finished steps. The learner calls it before the first step and after every
     step, from any thread, and stops when it returns False. It also measures the pace, from the
-    current time or from an optional second argument, the monotonic time at which the step ended."""
+    current time or from an optional second argument, the step's end in a fixed schedule (monotonic)."""
     scheme: AggregationScheme
     metadata: UpdateMetadata
     """As far as it is known before the round. TrainedRound.encode_update gets the final one."""

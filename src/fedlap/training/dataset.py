@@ -15,6 +15,8 @@ from fedlap.training.memorisation import MemorisationGuard
 _HELD_OUT_INDEX = 3
 # At most 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
 _MAX_CACHED_TOKENS = 2**20
+# Many more objects would start full garbage collections, which pause the event loop.
+_MAX_CACHED_EXAMPLES = 4096
 _SEGMENT_DTYPE = np.dtype(
     [("key", np.int64), *((name, np.int32) for name in ("chat", "segment", "example_count", "draw_count"))]
 )
@@ -131,7 +133,7 @@ class ClientDataset:
             return None
         # A segment's share of the cache is its share of the draws, so a reply of any length is tokenised
         # about once per `capacity` draws.
-        capacity = _MAX_CACHED_TOKENS // self._encoder.max_length
+        capacity = min(_MAX_CACHED_TOKENS // self._encoder.max_length, _MAX_CACHED_EXAMPLES)
         cached_count = min(count, -(-capacity * count // int(self._segments["example_count"].sum())))
         for index in (offset % count for offset in range(position, position + cached_count)):
             self._cache.pop((key, count, index), None)

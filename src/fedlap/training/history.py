@@ -2,6 +2,7 @@
 
 import logging
 import math
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -38,10 +39,25 @@ def load_history(path: Path) -> TrainingHistory:
         return TrainingHistory()
 
 
-def save_history(path: Path, history: TrainingHistory) -> None:
+class HistoryWriter:
+    """Writes on its own thread, which the interpreter joins at exit."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._thread = ThreadPoolExecutor(1, "fedlap-history")
+        self._write: Future[None] = Future()
+
+    def save_history(self, history: TrainingHistory) -> Future[None]:
+        """Queue a snapshot of `history`, in place of an earlier one whose write has not started."""
+        losses = {key: loss for key, loss in history.first_relative_losses.items() if math.isfinite(loss)}
+        data = encode_with_checksum(msgspec.structs.replace(history, first_relative_losses=losses))
+        self._write.cancel()
+        self._write = self._thread.submit(_write_history_file, self._path, data)
+        return self._write
+
+
+def _write_history_file(path: Path, data: bytes) -> None:
     """A failure is only logged, because the round's update is valid without the file."""
-    losses = {key: loss for key, loss in history.first_relative_losses.items() if math.isfinite(loss)}
-    data = encode_with_checksum(msgspec.structs.replace(history, first_relative_losses=losses))
     try:
         replace_file(path, data, mode=SECRET_FILE_MODE, is_synced=True)
     except OSError as error:

@@ -26,6 +26,8 @@ from fedlap.training.examples import Example
 
 MAX_ENCODING_BYTES = 2**30
 """The address space that the child process may add to that of the loaded tokenizer."""
+MAX_SEGMENT_WINDOW_COUNT = 512
+"""The client's process converts each window of a segment while it holds the interpreter lock."""
 
 
 class IsolatedEncoder:
@@ -112,6 +114,12 @@ def _serve_requests(directory: Path, max_length: int) -> None:
     while True:
         encoder.skipped_replies = recorder = _CauseRecorder()
         examples = encoder.encode_segment(*request) if (request := requests.get()) else []
+        if len(examples) > MAX_SEGMENT_WINDOW_COUNT:
+            del examples[MAX_SEGMENT_WINDOW_COUNT:]
+            recorder.causes.append(
+                f"consecutive replies need over {MAX_SEGMENT_WINDOW_COUNT} windows of max_length tokens, "
+                "so their end is omitted"
+            )
         windows = [(item.token_ids.numpy(), item.target_positions.numpy()) for item in examples]
         pickle.dump((windows, recorder.causes), replies)
         replies.flush()

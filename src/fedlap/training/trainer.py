@@ -22,7 +22,7 @@ from fedlap.training.causal_model import choose_compute_dtype, load_encoder
 from fedlap.training.chats import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import Example, ExampleEncoder
-from fedlap.training.history import TrainingHistory, load_history, save_history
+from fedlap.training.history import HistoryWriter, TrainingHistory, load_history
 from fedlap.training.isolated_encoder import IsolatedEncoder
 from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
 from fedlap.training.update_rules import UpdateRule, create_update_rule
@@ -62,7 +62,7 @@ class TransformersTrainer:
 
         The file `history_path` keeps the held-out chat and the memorisation guard across restarts.
         """
-        self._history_path = history_path
+        self._history_writer = HistoryWriter(history_path) if history_path else None
         self._history = load_history(history_path) if history_path else TrainingHistory()
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
@@ -191,8 +191,10 @@ class TransformersTrainer:
     def finish_round(self) -> RoundResult:
         current, self._round = self._round, None
         assert current is not None
-        if self._history_path is not None:
-            save_history(self._history_path, self._history)
+        if self._history_writer is not None:
+            write = self._history_writer.save_history(self._history)
+            if self._job.guarantee is None:  # The fixed schedule has no time for an fsync.
+                write.result()
         delta = current.update_rule.compute_update().numpy()
         train_loss = None
         with self._hide_model_errors():

@@ -183,8 +183,8 @@ class TrainerLearner:
         if checksum != digest:
             raise IntegrityError(f"the trainer's block {block} has checksum {checksum}, not {digest}")
 
-    def _train_scheduled_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
-        result = self._train_round(plan, interruption)
+    def _train_scheduled_round(self, plan: RoundPlan) -> _TrainedRound:
+        result = self._train_round(plan, threading.Event())  # The schedule interrupts through `plan`.
         if result.step_count == 0:
             self._count_examples()
         return result

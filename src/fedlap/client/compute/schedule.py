@@ -6,9 +6,10 @@ import secrets
 import threading
 import time
 import timeit
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
 import numpy as np
@@ -56,6 +57,34 @@ async def sleep_until(monotonic_time: float) -> None:
     await asyncio.sleep(max(monotonic_time - time.monotonic(), 0.0))
 
 
+class _RealStepTimer:
+    """Times the real steps on the trainer's thread, since a device can become slower than it was measured.
+
+    These times depend on the data. They may decide the number of real steps, but never a scheduled time.
+    """
+
+    def __init__(self) -> None:
+        self._longest_step_seconds = deque([0.0], maxlen=2)
+        """Of the previous round and of this one."""
+        self._finish_seconds = self._last_step_time = 0.0
+
+    @property
+    def reserve_seconds(self) -> float:
+        """Suffices for one more step and the end of the round."""
+        return add_margin(max(self._longest_step_seconds) + self._finish_seconds)
+
+    def record_step(self, step_count: int) -> None:
+        previous_time, self._last_step_time = self._last_step_time, time.monotonic()
+        if step_count == 0:
+            self._longest_step_seconds.append(0.0)
+        else:
+            step_seconds = self._last_step_time - previous_time
+            self._longest_step_seconds[-1] = max(self._longest_step_seconds[-1], step_seconds)
+
+    def record_round_end(self) -> None:
+        self._finish_seconds = time.monotonic() - self._last_step_time
+
+
 @dataclass
 class FixedSchedule:
     """Runs calls on the trainer's thread, and returns at times that were measured without private data.
@@ -70,6 +99,7 @@ class FixedSchedule:
     encoding_seconds: float
     """Of one update, with the check of all blocks."""
     _error: BaseException | None = None
+    _timer: _RealStepTimer = field(default_factory=_RealStepTimer)
 
     @property
     def longest_call_seconds(self) -> float:
@@ -93,7 +123,7 @@ class FixedSchedule:
         return self._get_result(future)
 
     async def train_round(
-        self, train: Callable[[RoundPlan, threading.Event], ResultT], plan: RoundPlan, local_steps: int
+        self, train: Callable[[RoundPlan], ResultT], plan: RoundPlan, local_steps: int
     ) -> ResultT | None:
         """Report steps of constant duration to `plan`, while `train` runs as many real ones as fit."""
         step_seconds = self.steps.step_seconds + (self.longest_call_seconds + _MARGIN_SECONDS) / local_steps
@@ -102,15 +132,24 @@ class FixedSchedule:
 
         def should_continue(step_count: int) -> bool:
             """Keep time for the longest step, but at most half of a round that the deadline shortens."""
+            self._timer.record_step(step_count)
+            if interruption.is_set():
+                return False
             duration_seconds = local_steps * step_seconds
             if start_time + duration_seconds > (limit := plan.get_stop_time() - jitter_seconds):
                 duration_seconds = limit - step_seconds - start_time
             usable_seconds = max(duration_seconds - self.longest_call_seconds, duration_seconds / 2)
+            usable_seconds = min(usable_seconds, duration_seconds - self._timer.reserve_seconds)
             is_in_time = time.monotonic() <= start_time + usable_seconds
             return step_count == 0 or (step_count < local_steps and is_in_time)
 
+        def run_round() -> ResultT:
+            result = train(replace(plan, should_continue=should_continue))
+            self._timer.record_round_end()
+            return result
+
         interruption, step_count = threading.Event(), 0
-        future = self._submit_call(train, replace(plan, should_continue=should_continue), interruption)
+        future = self._submit_call(run_round)
         try:
             # A busy trainer delays timers, so the pace is computed from the scheduled times.
             while plan.should_continue(step_count, start_time + step_count * step_seconds):
@@ -120,7 +159,11 @@ class FixedSchedule:
             future.cancel()
             interruption.set()
         if (result := self._get_result(future)) is None:
-            logger.warning("round %d has no result at its scheduled end, so its update is zero", plan.round)
+            logger.warning(
+                "round %d has no result at its scheduled end, so its update is zero. If this repeats because "
+                "the device has become slower, restart the client, which measures its speed again",
+                plan.round,
+            )
         return result
 
     def _submit_call(self, function: Callable[..., ResultT], *arguments: Any) -> Future[ResultT | None]:

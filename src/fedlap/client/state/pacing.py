@@ -57,6 +57,8 @@ class StepProgress(NamedTuple):
     first_step_seconds: float = 0.0
     last_step_at: float = 0.0
     should_continue: bool = False
+    is_scheduled: bool = False
+    """The times come from a fixed schedule, in which the round ends with its last step."""
 
     @property
     def step_seconds(self) -> float:
@@ -111,7 +113,8 @@ class Pacer:
 
     def record_round_end(self, round_number: int, progress: StepProgress, now: float) -> None:
         if progress.step_count > 0:
-            self._finish_seconds = now - progress.last_step_at
+            # The delay of a schedule's last timer can depend on the data, and the operator sees the pace.
+            self._finish_seconds = 0.0 if progress.is_scheduled else now - progress.last_step_at
             is_exhausted = progress.should_continue and self._job.masking is None
             self._expected_steps = progress.step_count if is_exhausted else self._job.spec.local_steps
             self._project_pace(round_number, progress)
