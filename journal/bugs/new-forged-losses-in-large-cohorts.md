@@ -17,7 +17,7 @@ A job that 0.3.0 submitted still discards invalid sums, because that release's w
 | Before | 50 | 42 | 31 | 32 | 34 | 0 |
 | Now | 19 | 6 | 0 | 0 | 0 | 0 |
 
-So the bound of 1,300 that the documents gave was wrong. Random invalid words ran in 510 healthy and 510 diverging jobs of 120 to 2,000 clients, before the third fix. No healthy one paused, and all others did.
+So the bound of 1,300 that the documents gave was wrong. Random invalid words ran in 510 healthy and 510 diverging jobs of 120 to 2,000 clients. No healthy one paused, and all others did.
 At most 2 of 600 rounds had no loss, except with eight huge words among 250 clients without noise: 49 had none, and one job showed a loss of 314. By calculation such words almost never pass the range check.
 `benchmarks.privacy.self_pause` prints the same tables as before, with 40 seeds, and with 10 without noise.
 

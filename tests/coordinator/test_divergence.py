@@ -105,6 +105,22 @@ def test_a_job_that_is_worse_than_its_version_0_from_the_start_has_diverged(
     assert (reason is not None and "from 2.430 at version 0 to 3.500" in reason) == is_diverged
 
 
+@pytest.mark.parametrize("name", ["train_loss", "held_out_loss"])
+@pytest.mark.parametrize(
+    ("cohort_size", "change_round", "later_loss", "expected_round"),
+    [(2, 12, 3.3, None), (2, 12, 4.0, 15), (2, None, 3.3, 15), (2, 4, 3.3, 15), (30, 12, 3.3, 15)],
+)
+def test_a_change_of_a_small_cohort_explains_only_a_moderate_rise_at_that_change(
+    name, cohort_size, change_round, later_loss, expected_round
+):
+    losses = [2.0] * 12 + [later_loss] * 20
+    history = [
+        replace(item, is_cohort_changing=item.round == change_round)
+        for item in list_summaries(losses, name, counted_count=cohort_size, initial_held_out_loss=2.0)
+    ]
+    assert find_first_pause(history) == expected_round
+
+
 @pytest.mark.parametrize(("first_version", "expected_round"), [(1, 3), (0, None)])
 def test_held_out_loss_that_turns_not_finite_pauses_a_plain_job(first_version, expected_round):
     store = LossReportStore(create_job()[0])

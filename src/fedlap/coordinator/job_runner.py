@@ -57,6 +57,7 @@ class JobRunner:
         self._find_outage = find_outage
         self._progress_count = -1
         self._last_step_seconds: dict[str, float] = {}
+        self._last_client_ids: set[str] | None = None
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self._divergence_reason = find_divergence(self.job)
         self.feedback = FeedbackCollector(chain.descriptor)
@@ -235,7 +236,11 @@ class JobRunner:
 
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
-        is_changing = any(set(item.client_ids) != set(open_round.client_ids) for item in change.cohorts)
+        client_ids = set(open_round.client_ids)
+        # Replacements also change a cohort, between two commits.
+        is_changing = self._last_client_ids not in (None, client_ids) or any(
+            set(item.client_ids) != client_ids for item in change.cohorts
+        )
         summaries = self.feedback.losses.merge_into_summaries(
             (*self._list_recent_summaries(), replace(summary, is_cohort_changing=is_changing)),
             version.held_out_losses,
@@ -251,6 +256,7 @@ class JobRunner:
             return transitions.record_version(job, version.manifest_digest, version.change, summaries)
 
         await self._store.update_job(self.job_id, record_commit)
+        self._last_client_ids = client_ids
         self._last_step_seconds = compute_step_seconds(*open_round.attempt_times, step_times)
         self.chain.append_manifest(version.manifest_bytes)
         self.feedback.discard_reports(open_round.number)

@@ -1,7 +1,9 @@
 """Decides from a job's history whether it has diverged. No I/O. See journal/divergence.md."""
 
+import math
 import weakref
 from collections.abc import Sequence
+from statistics import fmean
 
 from fedlap.coordinator.feedback.loss_curve import (
     LATEST_COUNT,
@@ -14,8 +16,11 @@ from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.losses import HIGH_LOSS
 from fedlap.protocol.operator_messages import RoundSummary
 
-# Held-out loss is measured on the same examples every time, so this share of the margin suffices.
+# A client measures its held-out loss on the same examples every time, so this share of the margin suffices.
 _HELD_OUT_MARGIN_SHARE = 0.5
+# Two cohorts of n clients may differ by this share of the loss over sqrt(n). That is three standard
+# deviations if one client's is 30% of the loss.
+_COHORT_DIFFERENCE_SHARE = 1.3
 _POOLED_COUNT = 10
 _MIN_HIGH_ROUNDS, _HIGH_WINDOW_ROUNDS = 7, 10
 # Release 0.3.0 recorded this training loss for a round in which all clients diverged.
@@ -37,13 +42,28 @@ def find_divergence(job: JobRecord) -> str | None:
 
 def _judge_history(job: JobRecord) -> str | None:
     history = list(job.history)
-    summaries = history[job.get_accepted_version() :]
+    accepted_version = job.get_accepted_version()
+    summaries = history[accepted_version:]
+    # The latest cohort's own losses need no margin for the difference between cohorts.
+    change_version = max((item.round for item in history if item.is_cohort_changing), default=0)
+    margin, cohort_share = job.spec.divergence_factor - 1, _estimate_cohort_share(history)
+    is_train_widened = _estimate_cohort_share(summaries) > margin
+    is_held_out_widened = cohort_share > _HELD_OUT_MARGIN_SHARE * margin
     return (
         _find_diverged_majority(summaries, has_noise=job.loss_error > 0)
         or _find_train_rise(job, summaries)
-        or _find_diverged_held_out(history, job.get_accepted_version())
-        or _find_held_out_rise(job, history)
+        or (_find_train_rise(job, history[change_version:]) if is_train_widened else None)
+        or _find_diverged_held_out(history, accepted_version)
+        or _find_held_out_rise(job, history, accepted_version, cohort_share)
+        or (_find_latest_cohort_rise(job, history, change_version) if is_held_out_widened else None)
     )
+
+
+def _estimate_cohort_share(summaries: Sequence[RoundSummary]) -> float:
+    """Return the share by which a change of clients can raise the loss within `summaries`."""
+    if not any(item.is_cohort_changing for item in summaries):
+        return 0.0
+    return _COHORT_DIFFERENCE_SHARE / math.sqrt(max(fmean(item.counted_count for item in summaries), 1))
 
 
 def _find_diverged_majority(summaries: Sequence[RoundSummary], has_noise: bool) -> str | None:
@@ -68,7 +88,7 @@ def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary]) -> str |
     if (level := curve.find_best_level()) is None:
         return None
     name = curve.describe_loss("training loss")
-    if (loss := curve.find_rise(level, factor - 1)) is None:
+    if (loss := curve.find_rise(level, max(factor - 1, _estimate_cohort_share(summaries)))) is None:
         high_count = sum(item.train_detail.is_high for item in summaries[-_HIGH_WINDOW_ROUNDS:])
         if high_count < _MIN_HIGH_ROUNDS or factor * level.loss > HIGH_LOSS:
             return None
@@ -77,6 +97,16 @@ def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary]) -> str |
         f"the {name} rose from {level.loss:.3f} to {loss:.3f}, and stayed above "
         f"divergence_factor = {factor} times its best level for {LATEST_COUNT} rounds"
     )
+
+
+def _find_latest_cohort_rise(
+    job: JobRecord, history: Sequence[RoundSummary], change_version: int
+) -> str | None:
+    """The reference includes the first held-out loss that the latest cohort measured."""
+    versions = (item.round for item in history[change_version:] if item.held_out_loss is not None)
+    if (first_version := next(versions, None)) is None:
+        return None
+    return _find_held_out_rise(job, history, max(first_version, job.get_accepted_version()), 0.0)
 
 
 def _find_diverged_held_out(history: Sequence[RoundSummary], accepted_version: int) -> str | None:
@@ -92,14 +122,17 @@ def _find_diverged_held_out(history: Sequence[RoundSummary], accepted_version: i
     return f"most clients' held-out loss was not finite in the last {LATEST_COUNT} measurements"
 
 
-def _find_held_out_rise(job: JobRecord, history: Sequence[RoundSummary]) -> str | None:
+def _find_held_out_rise(
+    job: JobRecord, history: Sequence[RoundSummary], reference_version: int, min_share: float
+) -> str | None:
+    """The loss must exceed version 0's, and the last ones up to `reference_version`."""
     curve = create_held_out_curve(history, job.loss_error)
     # Noise can hide version 0's loss. The first one that is known then stands for it.
-    start = max(int((curve.versions <= job.get_accepted_version()).sum()), 1)
+    start = max(int((curve.versions <= reference_version).sum()), 1)
     if curve.size - start < LATEST_COUNT:
         return None
     level = max(map(curve.get_level, {0, *range(max(start - LATEST_COUNT, 0), start)}))
-    share = _HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1)
+    share = max(_HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1), min_share)
     levels, name = {start: level}, curve.describe_loss("held-out loss")
     if start == 1 and curve.errors[0] > share * level.loss / 4 and curve.size > _POOLED_COUNT:
         # Version 0's loss is too noisy to show this margin, so the first ones together also stand for it.
