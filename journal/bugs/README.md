@@ -130,6 +130,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A job of 0.2.0 stated an epsilon as if another party had held the keys](new-upgraded-job-hides-key-custody.md)
 - [Two submissions at once filled the followers' disks](new-concurrent-submissions-fill-followers.md)
 - [Under the fixed schedule, a failed correction counted as done](new-failed-correction-ignored.md)
+- [Under the fixed schedule, a slow device sent only zeros](new-schedule-empties-updates.md)
+- [A template's huge output showed a digit in the reported pace](new-pace-reveals-digit.md)
 - [Restarts during an upgrade gave one history two lineage ids](new-upgrade-with-two-lineage-ids.md)
 - [A restored leader admitted revoked tokens before the aggregators started](new-restore-before-aggregators.md)
 - [A former leader's address notice outlasted its machine](new-notice-of-a-former-machine.md)
