@@ -41,3 +41,11 @@ addition inside an existing function. Changes that only follow a renamed functio
 | `client/test_privacy.py`, `key_holder/test_budgets.py`: `fleet_size` | Larger, so that budgets still bind under the planner's wider margin. The same assertions |
 | `deterministic/checks.py`: an announcement | Also reads the blobs of a leader that resigned during its write. No check is removed |
 | `test_eviction.py`, `test_failover.py`, `test_fleet_model.py`, `test_liveness.py`, `test_untrusted_assets.py` | Stricter |
+
+## Later changes
+
+Checked by a model that had not written them.
+
+- `test_seal_that_needs_many_stall_timeouts_ends` passed only while its clients happened to choose one aggregator; padded sums cannot cross its link within its limit. It now disables pads,
+  and `test_padded_seal_that_needs_many_stall_timeouts_ends` covers them, with four times the bytes' own time.
+- `test_words_that_cancel_in_the_range_check_give_no_loss` asserted the bug. Its counterpart, which was expected to fail, now passes.

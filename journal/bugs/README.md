@@ -138,3 +138,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A leader on old copies of its disks deleted later jobs' keys at once](new-old-disks-delete-later-keys.md)
 - [`token revoke` of the caller's own subject failed beside a silent aggregator](new-revocation-of-the-caller.md)
 - [Status did not name an aggregator that damaged every spool file](new-status-omits-spool-damage.md)
+- [A job that needs its whole cohort ran out of budget with 60% absent clients](new-first-job-stalls-with-absent-clients.md)

@@ -121,6 +121,14 @@ def test_a_change_of_a_small_cohort_explains_only_a_moderate_rise_at_that_change
     assert find_first_pause(history) == expected_round
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two cohorts' losses are of other chats")
+def test_a_change_to_two_clients_with_twice_the_constant_loss_does_not_pause_the_job():
+    summaries = list_summaries([2.0] * 12 + [4.0] * 20, counted_count=2)
+    assert (
+        find_first_pause([replace(item, is_cohort_changing=item.round == 12) for item in summaries]) is None
+    )
+
+
 @pytest.mark.parametrize(("first_version", "expected_round"), [(1, 3), (0, None)])
 def test_held_out_loss_that_turns_not_finite_pauses_a_plain_job(first_version, expected_round):
     store = LossReportStore(create_job()[0])

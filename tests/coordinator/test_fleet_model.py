@@ -33,6 +33,16 @@ def test_clients_that_never_load_do_not_stop_the_job(share, job):
     assert figures["effective_ratio"] < 1.05
 
 
+def test_a_job_that_needs_its_whole_cohort_finishes_although_three_fifths_of_the_enrolled_never_load():
+    random.seed(1)
+    fleet = FleetTable(population=100, clients_per_round=10, train_seconds=12.0, compute_sigma=0.25)
+    model, job = ModelTable(block_count=30, block_parameters=100_000), {"min_updates": 10, "fleet_size": None}
+    figures = run_model(
+        Scenario(rounds=120, model=model, fleet=fleet, job=job), Assumptions(never_loading_share=0.6)
+    )
+    assert figures.get("rounds_committed", 120) == 120
+
+
 @pytest.mark.xfail(strict=True, reason="The noise is fixed before anybody knows how many clients will train.")
 def test_a_private_job_finishes_although_four_fifths_of_its_fleet_never_load():
     assert run_fleet(Assumptions(never_loading_share=0.8)).get("rounds_committed", 40) == 40

@@ -98,6 +98,21 @@ def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count, m
     check_schedule(run_schedule, settings)
 
 
+def test_padded_seal_that_needs_many_stall_timeouts_ends():
+    """A padded sum has 525 kB, so the three of them need 315 s on this link."""
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        limit_rate(cluster, "aggregator", "coordinator", 5000)
+        await wait_for_more_versions(cluster, 3, 4 * 315.0)
+
+    settings = Settings(
+        is_masked=False, rounds=9, train_seconds=2.0, aggregator_count=2, parameter_count=2**16
+    )
+    check_schedule(run_schedule, settings)
+
+
 def test_sum_of_masks_that_needs_many_stall_timeouts_arrives():
     async def run_schedule(cluster):
         await cluster.start()

@@ -2,7 +2,7 @@
 
 import json
 import re
-import select
+import selectors
 import subprocess
 import sys
 
@@ -38,8 +38,9 @@ def test_process_runs_and_exits_while_nobody_reads_its_log():
 
 
 def test_log_keeps_its_order_counts_dropped_lines_and_ends_with_the_last_one():
-    with start_program() as process:
-        assert select.select([process.stdout], [], [], 120)[0]
+    with start_program() as process, selectors.DefaultSelector() as selector:
+        selector.register(process.stdout, selectors.EVENT_READ)
+        assert selector.select(120)
         lines = [process.stderr.readline() for _ in range(10_000)]
         process.stdin.write("continue\n")
         process.stdin.close()

@@ -121,13 +121,16 @@ def _describe_shared_budget(epsilon: float) -> str:
     )
 
 
-def _count_budget_rounds(job: JobDescriptor, client_count: int) -> int:
+def _count_budget_rounds(job: JobDescriptor, client_count: int, min_sum_size: int) -> int:
     """Return the consecutive rounds that each of `client_count` clients must be able to pay for."""
     spec = job.spec
     mean_rounds = spec.rounds * spec.clients_per_round / client_count
     margin = min(_ROUND_MARGIN + _UNUSED_ROUND_COUNT / mean_rounds, _MAX_ROUND_MARGIN)
     if spec.fleet_size is None:
-        margin = max(margin, _ENROLLED_ROUND_MARGIN)
+        # A round that needs nearly all of clients_per_round cannot shrink when budgets end.
+        needed_share = max(job.min_updates, min_sum_size) / spec.clients_per_round
+        cohort_factor = max(needed_share * job.max_cohort_size / spec.clients_per_round, 1)
+        margin = max(margin, _ENROLLED_ROUND_MARGIN * cohort_factor)
     # A client that could not stay for one pass would download more to catch up than it uploads.
     tenure_rounds = spec.tenure_rounds or len(job.layout.blocks)
     # An invitation needs the budget for the open rounds and the next one.
@@ -148,7 +151,7 @@ def plan_guarantee(
             )
         account_costs = predict_costs(reply.costs.account_costs, origin.list_runs(), inherited.account)
     budget = _choose_budget(job, epsilon, fleet_size, account_costs, reply)
-    round_count = _count_budget_rounds(job, budget.client_count)
+    round_count = _count_budget_rounds(job, budget.client_count, reply.policy.min_sum_size)
     stay_costs = {key: compute_stay_cost(job, round_count, key) for key in _CORRELATIONS}
     correlation = min(stay_costs, key=lambda key: stay_costs[key] * estimate_noise_variance(job, key))
     # Rounded up, so that no platform's arithmetic finds the budget short.
