@@ -16,3 +16,6 @@ modes, at noise multipliers of 14.6 and 10.3, where the job that stalled had 4.6
 **Cost.** An optional field in the coordinators' policy reply. Busy aggregators slow the invitations, so running clients may count as absent, which costs noise or a refusal until `fleet_size` is stated.
 
 **Limit.** An earlier job gives no evidence if it stated `fleet_size`, or needed no more clients than were running. `absent_clients_are_omitted_after_a_job_that_stated_its_fleet_size` is expected to fail.
+
+**The first fix refused a healthy continuation,** as a model tester of it showed. After 8 rounds of 2 clients it expected 2.29 charged ones, and counted all others as absent, although two were catching up.
+The shortfall must now exceed half a cohort. `clients_that_were_still_catching_up_when_a_short_job_ended_are_not_absent` fails without that.

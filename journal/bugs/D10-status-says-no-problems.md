@@ -26,3 +26,5 @@ only `key_holder_no_leader`. `test_partial_failures.py` now also accepts `aggreg
 
 At first a round that waited for one slow client, while the others had delivered, was a problem. A rolling restart, which waits for exit status 0, then never went on, as a script of
 [another bug](B2-range-check-key.md) showed. It is now a notice: `a_round_that_awaits_some_clients_while_others_deliver_does_not_stop_a_rolling_restart`.
+
+An eviction hid `aggregator_cut_off`, so the report of one fault depended on whether the aggregator had happened to block a seal, and `cut_outgoing` of `test_partial_failures.py` failed on some commits. Both are now reported.

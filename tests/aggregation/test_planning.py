@@ -152,6 +152,22 @@ def test_only_clients_that_a_job_needed_count_as_absent(version, enrolled_count,
     assert count_absent_clients(recorded, runs, None, enrolled_count) == expected_count
 
 
+def test_clients_that_were_still_catching_up_when_a_short_job_ended_are_not_absent():
+    spec = JobSpec(rounds=8, clients_per_round=2, privacy_epsilon=8.0)
+    job = create_descriptor("first", spec, MaskedJob(block_count=12).descriptor.layout)
+    runs = [JobRun(plan_job(job, PolicyReply(DEMO_POLICY, (), 5)), "finished", 8)]
+    assert count_absent_clients(RecordedCosts((CostQuantile(2, 0.5),)), runs, None, 5) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan gets counts, not identities")
+def test_new_clients_that_replace_revoked_absent_ones_are_not_absent():
+    """Of 20 enrolled clients 10 trained. The others are revoked, and 10 new ones are enrolled."""
+    spec = JobSpec(rounds=30, clients_per_round=4, privacy_epsilon=8.0)
+    job = create_descriptor("first", spec, MaskedJob(block_count=2).descriptor.layout)
+    runs = [JobRun(plan_job(job, PolicyReply(DEMO_POLICY, (), 20)), "finished", 30)]
+    assert count_absent_clients(RecordedCosts((CostQuantile(10, 0.5),)), runs, None, 20 - 10 + 10) == 0
+
+
 def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_continuation():
     settings = {"policy": PrivacyPolicy(), "rounds": 8, "clients_per_round": 100, "fleet_size": 125}
     first = MaskedJob(**settings, privacy_epsilon=4).descriptor

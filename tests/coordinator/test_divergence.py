@@ -222,6 +222,11 @@ def find_pause_without_noise(name, round_losses):
     return find_first_pause(history)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the inliers' limit doubles at a knot")
+def test_an_unchanged_outlier_that_becomes_an_inlier_is_no_rise():
+    assert find_pause_without_noise("train", [[1.2, 1.95, 8.0]] * 8 + [[1.0, 2.15, 8.0]] * 12) is None
+
+
 @pytest.mark.parametrize("name", ["train", "held_out"])
 @pytest.mark.parametrize(
     ("inliers", "outlier_count", "last_loss"),

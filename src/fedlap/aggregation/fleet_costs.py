@@ -119,6 +119,7 @@ def count_absent_clients(
         job, version = run.job, run.latest_version
         if job.guarantee and account in (None, job.guarantee.account) and job.spec.fleet_size is None:
             cohort_count = version / compute_tenure(job, version, NEW_CLIENT_CATCH_UP_RATIO)
-            if recorded_count < cohort_count * job.spec.clients_per_round:
+            # The clients that were invited last may still have been catching up when the job ended.
+            if recorded_count < (cohort_count - 0.5) * job.spec.clients_per_round:
                 fleet_size = max(fleet_size, job.guarantee.fleet_size)
     return max(min(fleet_size - recorded_count, enrolled_count - charged_count), 0)

@@ -17,6 +17,15 @@ def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterato
             "restart the aggregators with their new directories.",
         )
     for health in aggregators:
+        # It may or may not have blocked a round too.
+        if health.coordinator_problem and not health.is_draining:
+            yield Problem(
+                "aggregator_cut_off",
+                health.node_id,
+                f"{health.node_id} answers the leader, but {health.coordinator_problem}.",
+                "Check its log, and its routes to the coordinators. If their addresses or keys have changed, "
+                "deploy its current directory and restart it.",
+            )
         if health.eviction_reason and not health.is_draining:
             yield Problem(
                 "aggregator_evicted",
@@ -39,14 +48,6 @@ def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterato
                 f"{health.node_id} fails to store updates: {health.disk_problem}.",
                 "Free space on its disk, or check its kernel log. Or stop it, and retire it with "
                 f"`fedlap cluster drain {health.node_id}`.",
-            )
-        elif health.coordinator_problem and not health.is_draining:
-            yield Problem(
-                "aggregator_cut_off",
-                health.node_id,
-                f"{health.node_id} answers the leader, but {health.coordinator_problem}.",
-                "Check its log, and its routes to the coordinators. If their addresses or keys have changed, "
-                "deploy its current directory and restart it.",
             )
         elif health.is_check_overdue:
             yield Problem(
