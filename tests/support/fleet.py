@@ -132,7 +132,8 @@ async def run_fleet(
     with (
         watch_replicas(directory / "history", {name: path / "data" for name, path in directories.items()}),
         HistoryWriter(directory / "history", "worker") as writer,
-        watch_spools(directory / "history", lambda: {"aggregators": os.getpid()}),
+        # This process may still hold the plain spool files of an earlier test's aggregators.
+        watch_spools(directory / "history", lambda: {"aggregators": os.getpid()}, directory.resolve()),
         mock.patch.dict(ENDPOINTS, create_recording_endpoints(writer)),
     ):
         async with run_tasks(servers), OperatorClient(profile, retry_seconds=120) as operator:

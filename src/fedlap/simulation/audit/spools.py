@@ -26,8 +26,12 @@ _INTERVAL_PER_SCAN_TIME = 50
 
 
 @contextmanager
-def watch_spools(history_directory: Path, get_pids: Callable[[], Mapping[str, int | None]]) -> Iterator[None]:
-    """Sample the payloads that the processes have open. `get_pids` returns their ids by node id."""
+def watch_spools(
+    history_directory: Path,
+    get_pids: Callable[[], Mapping[str, int | None]],
+    root_directory: Path = Path("/"),
+) -> Iterator[None]:
+    """Sample the payloads below `root_directory` that the processes of `get_pids`, by node id, have open."""
 
     def scan_until_stopped(is_stopped: threading.Event) -> None:
         start_time = time.monotonic()
@@ -36,19 +40,20 @@ def watch_spools(history_directory: Path, get_pids: Callable[[], Mapping[str, in
         ):
             start_time = time.monotonic()
             for node_id, pid in get_pids().items():
-                for sample in islice(_read_payloads(pid), _FILES_PER_SCAN) if pid else ():
+                for sample in islice(_read_payloads(pid, root_directory), _FILES_PER_SCAN) if pid else ():
                     writer.write_record(SpoolSampled(time.time(), node_id, compute_chi_squared(sample)))
 
     with HistoryWriter(history_directory, "spools") as writer, run_watcher_thread(scan_until_stopped):
         yield
 
 
-def _read_payloads(pid: int) -> Iterator[bytes]:
+def _read_payloads(pid: int, root_directory: Path) -> Iterator[bytes]:
     """Yield the written start of each open, unlinked file that holds a payload."""
     with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as entries:
         for entry in entries:
             with suppress(OSError):
-                if os.readlink(entry).endswith(" (deleted)"):
+                target = Path(os.readlink(entry))
+                if target.name.endswith(" (deleted)") and target.is_relative_to(root_directory):
                     with open(entry, "rb", buffering=0) as file:
                         prefix, values = (
                             file.read(PREFIX_SIZE_BYTES),
