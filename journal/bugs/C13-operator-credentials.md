@@ -10,3 +10,5 @@
 
 The tests fail on 4d3e2e4. The first two original scripts pass; the third needs Python 3.13 or later, and was not run. A cluster that an
 earlier release created keeps its ids, so create the target of such a restore with 0.4.0.
+
+**Cost.** Node token ids of new clusters have a random suffix. No fix touches the data path, and none was timed.

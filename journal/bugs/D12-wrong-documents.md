@@ -17,3 +17,5 @@
 | A device holds three connections, and a load balancer must check `/healthz` | It holds up to 17 on a lossy link. Each node has its own URL, so a check is optional |
 
 Two statements about [assignments](D12-assignments.md) were wrong too.
+
+**Cost.** None: only documents changed.

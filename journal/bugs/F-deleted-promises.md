@@ -7,3 +7,5 @@ survives a full disk, etcd recovers by itself, no text reaches a server's file o
 the limits of a plain update, and that `job status` says why a job waits.
 
 **Tests.** Those of the five had stayed, and [their index](../../tests/README.md#privacy-access-and-progress) names them. No code changed.
+
+**Cost.** None: only documents changed.

@@ -8,3 +8,5 @@
 **Fix.** The audit accepts that answer only if the client had started to send a valid update of that round to that aggregator. The contributor lists are checked as before.
 
 **Test.** `tests/audit/test_answers.py`, whose first case fails without the fix.
+
+**Cost.** One check of the audit is narrower. The servers and clients are unchanged.

@@ -8,3 +8,5 @@
 
 **Tests.** `tests/client/test_job_changes.py`: `blobs_of_the_previous_job_are_deleted_before_the_first_download`, and `test_rounds.py`: `model_is_unloaded_before_the_next_job_is_downloaded`.
 Both fail without the fix. The original script passes.
+
+**Cost.** The client unloads the previous model before the next job's first download. Not measured.

@@ -15,3 +15,5 @@ The cache's limit has no test.
 
 **What is left.** The trainer's thread still shares the interpreter lock with the event loop, and the pace includes the real time of the corrections before a round.
 What an operator can read from many delays of milliseconds, or from the times of garbage collections, was not measured.
+
+**Cost.** A private job omits the windows beyond 512 for each 16 replies, and the client logs that. The cache holds at most 4,096 examples. Not timed.

@@ -5,3 +5,5 @@
 **Fix.** A body that is the blob is verified, synced and renamed.
 
 **Test.** `tests/client/test_disk_store.py`: `raw_download_is_verified_and_needs_no_space_for_a_copy`, which fails without the fix.
+
+**Cost.** Not measured.

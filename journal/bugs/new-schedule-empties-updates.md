@@ -16,3 +16,5 @@ A device on which one step takes longer than a whole round therefore still sends
 
 **The original scripts** pass, in one run each on a busy machine. With the slow fsync, all 30 updates have 6 to 20 steps. A SmolLM2-135M client that shares its core with three
 busy loops from round 2 on loses that round, and then runs one step of ten in each.
+
+**Cost.** In a private job, a crash can lose the latest rounds of the training history, and a slowed device runs fewer steps. Not timed.
