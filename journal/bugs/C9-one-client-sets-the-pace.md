@@ -14,8 +14,13 @@ that withdrew and returned spent the whole catch-up budget, which ended the rota
 
 Not chosen: caching the compressed pages, since a client can vary the first version.
 
-**Limit.** A client that claims to be slow cannot be told from one that is. By the planner's objective it can lengthen the period about
-3.5 times with 4 clients a round, 6 times with 3, and 30 times with 2. One of two can also shorten it.
+**The first fix was incomplete.** The slowest client's time remained a candidate period, so a false report lengthened the period up to 3.5 times with 4 clients a round
+and 6 times with 3. It also entered the window through an interpolated quantile, with 8 clients too. From 3 clients a round, the plan now lowers the largest time to the second largest,
+so every candidate is at most an honest client's time. `one_client_that_claims_to_be_slower_lengthens_no_deadline` fails without that, by longer periods and windows.
+A round that needs the slowest client still waits, by its extensions. That client trains fewer steps than before.
+
+**Limit.** With 2 clients a round, one can lengthen the period 30 times, or shorten it. No plan prevents the delay: `min_updates` is at least 2, so no round closes without that
+client, and withholding its update for a time T delays the round by T. To the leader it is then identical to an honest client that needs T, for which the job must wait.
 
 **Tests.** `test_faulty_clients.py`, `tests/aggregator/test_check_ins.py` and `test_nginx_cache.py`. None depends on timing. Before the fix, all 20 cases of
 false paces failed, another client had to wait 51 s, long replies caused no delay, and the cache answered 500.

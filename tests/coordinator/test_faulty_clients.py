@@ -106,14 +106,56 @@ def test_one_client_sets_no_deadline_of_a_small_cohort(seed, clients_per_round):
         return replace(check_in, pace=pace, upload_bytes_per_second=rate, download_bytes_per_second=rate)
 
     fleet.create_check_in = create_check_in
-    # One of two or three clients cannot be told from a slow one, for which a round would wait this long.
-    max_factor = {2: 30, 3: 7}.get(clients_per_round, 4)
+    # One of two clients cannot be told from a slow one, for which a round would wait this long.
+    max_factor = 30 if clients_per_round == 2 else 1.1
     for _ in range(35):
         fleet.commit_round()
         for machine in filter(lambda machine: machine.plan, fleet.scheduler.open_rounds):
             seconds = (machine.plan.period_seconds, machine.plan.train_seconds, machine.plan.transfer_seconds)
             assert max(seconds) < max_factor * TRAIN_SECONDS
             assert clients_per_round < 4 or machine.plan.period_seconds > 0.9 * TRAIN_SECONDS
+
+
+@pytest.mark.parametrize("has_slow_link", [False, True], ids=["training", "link"])
+@pytest.mark.parametrize("factor", [1.2, 2.0, 5.0])
+@pytest.mark.parametrize("clients_per_round", [3, 4, 5, 8])
+def test_one_client_that_claims_to_be_slower_lengthens_no_deadline(clients_per_round, factor, has_slow_link):
+    def get_longest_times(slowness):
+        fleet = ScheduledFleet(clients_per_round, clients_per_round=clients_per_round)
+        create_honest_check_in, plans = fleet.create_check_in, []
+
+        def create_check_in(client_id):
+            check_in = create_honest_check_in(client_id)
+            if client_id != "client-0" or check_in.pace is None:
+                return check_in
+            if has_slow_link:
+                return replace(check_in, upload_bytes_per_second=5e5 / slowness**4)
+            return replace(check_in, pace=replace(check_in.pace, train_seconds=slowness * TRAIN_SECONDS))
+
+        fleet.create_check_in = create_check_in
+        for _ in range(10):
+            fleet.commit_round()
+            plans += [machine.plan for machine in fleet.scheduler.open_rounds if machine.plan]
+        return max(plan.period_seconds for plan in plans), max(plan.window_seconds for plan in plans)
+
+    assert get_longest_times(factor) == pytest.approx(get_longest_times(1.0))
+
+
+def test_a_round_that_needs_its_slowest_client_waits_for_it():
+    fleet = ScheduledFleet(4, clients_per_round=4, min_updates=4)
+    create_check_in = fleet.create_check_in
+    fleet.create_check_in = lambda client_id: replace(
+        create_check_in(client_id), upload_bytes_per_second=1e3 if client_id == "client-0" else 5e5
+    )
+    fleet.advance_time(0)
+    scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]
+    scheduler.record_progress(oldest, ProgressReported(set(oldest.client_ids) - {"client-0"}, 1), fleet.now)
+    while fleet.now < 30 * TRAIN_SECONDS:
+        fleet.advance_time(0)
+        assert scheduler.decide_action(fleet.now) in ("wait", "announce")
+    assert "client-0" in oldest.client_ids and oldest.deadline > fleet.now
+    scheduler.record_progress(oldest, ProgressReported(set(oldest.client_ids)), fleet.now)
+    assert scheduler.decide_action(fleet.now) == "seal"
 
 
 def test_a_client_that_keeps_withdrawing_does_not_spend_the_catch_up_budget_of_others():

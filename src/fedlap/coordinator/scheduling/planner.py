@@ -121,7 +121,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
     )
     # The lowest quantile of three clients would be the fastest one.
     quantiles = np.maximum(_CANDIDATE_QUANTILES, 0.5 if len(required_seconds) == 3 else 0.0)
-    periods = np.quantile(required_seconds, quantiles, method="lower")[:, np.newaxis]
+    periods = np.quantile(_clip_maximum(job, required_seconds), quantiles, method="lower")[:, np.newaxis]
     max_windows = window_periods * periods - fleet.commit_seconds
     compute_seconds = np.minimum(periods / _PERIOD_FACTOR, max_windows - transfer_seconds)
     link_shares = np.minimum(periods / link_seconds, 1)
@@ -130,7 +130,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
     works = _compute_counted_work(job, step_shares, job.max_cohort_size, fleet.delivery_share, 1.0)
     index = int(np.argmax((works * np.minimum(works / _LOW_WORK, 1)) ** _WORK_EXPONENT / periods[:, 0]))
     period_seconds = float(periods[index, 0])
-    lead_seconds = float(np.quantile(preferred_seconds, _PREFERRED_WIDTH_QUANTILE))
+    lead_seconds = float(np.quantile(_clip_maximum(job, preferred_seconds), _PREFERRED_WIDTH_QUANTILE))
     window_seconds = min(float(max_windows[index, 0]), (1 + _MARGIN_SHARE) * period_seconds + lead_seconds)
     if not job.spec.overlap:
         # With overlap, the margin lies between the window and the deadline that the period gives.
@@ -199,6 +199,17 @@ def _count_releasable_stripes(
     seconds = np.quantile(fleet.preferred_upload_seconds, min(masking.min_sum_size / cohort_size, 1))
     share = LARGER_WIDTH_FACTOR * period_seconds / float(seconds)
     return math.ceil(share * masking.max_stripes) if share < 1 else None
+
+
+def _clip_maximum(job: JobDescriptor, seconds: Seconds) -> Seconds:
+    """Lower the largest value to the second largest, because one client controls it.
+
+    That client trains fewer steps. A round that needs its update extends the deadline, and with
+    clients_per_round = 2 every round would.
+    """
+    if job.spec.clients_per_round == 2 and np.size(seconds) == 2:
+        return seconds
+    return np.minimum(seconds, float(np.sort(seconds, axis=None)[-2:].min()))
 
 
 def _compute_median(seconds: Seconds) -> float:
