@@ -375,6 +375,52 @@ def test_a_damaged_record_of_an_array_costs_only_itself(tmp_path):
     assert [chat_file.read_chat(row).messages[0]["content"] for row in chat_file.index] == ["first", "third"]
 
 
+@pytest.mark.parametrize("separator", [", ", "", ",\n"])
+@pytest.mark.parametrize(
+    "damaged_record",
+    [
+        '{"messages": [{"role": "user", "content": second}, {"role": "assistant", "content": "b"}]}',
+        '{"messages": [{"role": "user", "content": "sec"ond"}, {"role": "assistant", "content": "b"}]}',
+        '{"messages": [{"role": "user", "content": "second"}, {"role": "assistant", "content": "b"}]',
+        '{"messages": [{"role": "user", "content": "second"}, {"role": "assistant", "content": "b"}',
+        '{"prompt": second, "examples": [{"prompt": "x"}, {"prompt": "x", "completion": "y"}]}',
+        "null, null,",
+    ],
+)
+def test_a_damaged_record_costs_no_later_one_of_its_line(tmp_path, caplog, damaged_record, separator):
+    records = [json.dumps({"messages": create_messages(text, "b")}) for text in ("first", "third", "fourth")]
+    (path := tmp_path / "chats.json").write_text(
+        f"[{separator.join([records[0], damaged_record, *records[1:]])}]"
+    )
+
+    chat_file = ChatFile(path)
+
+    texts = [chat_file.read_chat(row).messages[0]["content"] for row in chat_file.index]
+    assert texts == ["first", "third", "fourth"]
+    assert "invalid lines" in caplog.text
+    with pytest.raises(InvalidInputError, match=" 2: "):
+        read_chats(path)
+
+
+def test_a_damaged_record_costs_no_later_one_that_begins_on_its_last_line(tmp_path):
+    records = [
+        json.dumps({"prompt": text, "completion": "b"}, indent=2) for text in ("first", "second", "third")
+    ]
+    (path := tmp_path / "chats.json").write_text(f"[ {', '.join(records)} ]".replace('"second"', "second"))
+
+    chat_file = ChatFile(path)
+
+    assert [chat_file.read_chat(row).messages[0]["content"] for row in chat_file.index] == ["first", "third"]
+
+
+def test_the_only_record_after_a_cut_first_line_is_read(tmp_path):
+    (path := tmp_path / "chats.jsonl").write_text(f'{{"messages": [\n{LINES[0]}\n')
+
+    chat_file = ChatFile(path)
+
+    assert [chat_file.read_chat(row).messages for row in chat_file.index] == CONVERSATIONS[:1]
+
+
 @pytest.mark.parametrize("indent", [None, 0, 2])
 @pytest.mark.parametrize("is_array", [False, True])
 def test_a_last_record_is_skipped_wherever_it_is_cut(tmp_path, indent, is_array):

@@ -11,11 +11,13 @@ from typing import BinaryIO
 import msgspec
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.training.record_fields import DIALOGUE_NAMES
 
 _PREFIX_BYTES = 4096
 # The json module counts the preceding lines for every error, so the cost of errors is quadratic.
 _MAX_SYNTAX_ERRORS = 1000
 _RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
+_LATER_ELEMENT = re.compile(r'[,}\]][ \t]*(?=\{\s*("|\Z))')
 _LAST_TOKEN = re.compile(rb"(?<![-+.\w])[-+.\w]{1,32}\Z")
 
 
@@ -52,29 +54,77 @@ def _encode_line(text: str) -> bytes:
     return text.encode(errors="surrogateescape").translate(None, b"\r\n")
 
 
-def _split_records(path: Path, text: str) -> Iterator[tuple[int, bytes]]:
-    """Yield the offset and the line of each record, and of each part of `text` that is none."""
-    stop, error_count = 0, 0
-    while (match := _RECORD_SEPARATORS.match(text, stop)) and (start := match.end()) < len(text):
-        if text[start] != "{":
-            stop = text.find("\n", start) + 1 or len(text)
-        else:
+class _RecordSplitter:
+    """Finds the records of a text that has syntax errors."""
+
+    def __init__(self, path: Path, text: str) -> None:
+        self._path, self._text, self._error_count = path, text, 0
+
+    def _count_error(self) -> None:
+        self._error_count += 1
+        if self._error_count > _MAX_SYNTAX_ERRORS:
+            raise InvalidInputError(
+                f"{self._path}: more than {_MAX_SYNTAX_ERRORS} parts are not valid JSON objects"
+            )
+
+    def _decode_object(self, start: int) -> tuple[dict[str, object], int] | None:
+        """Return the object at `start` and its end, or None if there is no valid one."""
+        if self._text.startswith("{", start):
             try:
-                _, stop = json.JSONDecoder().raw_decode(text, start)
+                return json.JSONDecoder().raw_decode(self._text, start)
             except (ValueError, RecursionError):
-                if (error_count := error_count + 1) > _MAX_SYNTAX_ERRORS:
-                    raise InvalidInputError(
-                        f"{path}: more than {_MAX_SYNTAX_ERRORS} records are not valid JSON"
-                    ) from None
-                # The objects inside a record are indented further than the next record.
-                column = start - text.rfind("\n", 0, start) - 1
-                next_record = re.compile(rf"\n(?=[ \t]{{0,{column}}}\{{)").search(text, start)
-                stop = next_record.end() if next_record else len(text)
-                line = _encode_line(text[start:stop])
-                if is_truncated_record(line) and is_truncated_record(rest := _encode_line(text[start:])):
-                    yield start, rest
-                    return
-        yield start, _encode_line(text[start:stop]) + b"\n"
+                self._count_error()
+        return None
+
+    def _skip_separators(self, start: int) -> int:
+        match = _RECORD_SEPARATORS.match(self._text, start)
+        return match.end() if match else start
+
+    def _is_dialogue(self, start: int) -> bool:
+        decoded = self._decode_object(start)
+        return decoded is not None and any(isinstance(decoded[0].get(name), list) for name in DIALOGUE_NAMES)
+
+    def _find_adjacent_record(self, start: int, stop: int, is_truncated: bool) -> int | None:
+        """Return the offset of the first record after `start` and before `stop` that begins inside a line."""
+        while match := _LATER_ELEMENT.search(self._text, start, stop):
+            start = match.end()
+            while start < stop and (decoded := self._decode_object(start)):
+                if self._is_dialogue(start):
+                    return start if is_truncated else match.end()
+                start = self._skip_separators(decoded[1])
+            # A list inside the damaged record is followed by that record's next key or by its end.
+            if start > match.end() and not is_truncated and not self._text.startswith(('"', "}"), start):
+                return match.end()
+        return None
+
+    def _find_next_record(self, start: int) -> int | None:
+        """Return where the damaged part at `start` ends, or None if it is an incomplete last record."""
+        text = self._text
+        if text[start] == "{":
+            # The objects inside a record are indented further than the next record.
+            column = start - text.rfind("\n", 0, start) - 1
+            next_line = re.compile(rf"\n[ \t]{{0,{column}}}(?=\{{)").search(text, start)
+            stop = next_line.end() if next_line else len(text)
+            is_truncated = is_truncated_record(_encode_line(text[start:stop]))
+        else:
+            stop, is_truncated = text.find("\n", start) + 1 or len(text), False
+        if adjacent_start := self._find_adjacent_record(start, stop, is_truncated):
+            self._count_error()
+            return adjacent_start
+        if is_truncated and is_truncated_record(_encode_line(text[start:])) and not self._is_dialogue(stop):
+            return None
+        return stop
+
+    def iterate_records(self) -> Iterator[tuple[int, bytes]]:
+        """Yield the offset and the line of each record, and of each part of the text that is none."""
+        start = self._skip_separators(0)
+        while start < len(self._text):
+            decoded = self._decode_object(start)
+            if (stop := decoded[1] if decoded else self._find_next_record(start)) is None:
+                yield start, _encode_line(self._text[start:])
+                return
+            yield start, _encode_line(self._text[start:stop]) + b"\n"
+            start = self._skip_separators(stop)
 
 
 def _convert_to_lines(path: Path, content: bytes) -> ConvertedLines:
@@ -88,7 +138,7 @@ def _convert_to_lines(path: Path, content: bytes) -> ConvertedLines:
         return ConvertedLines(content)
     text, file = content.decode(errors="surrogateescape"), ConvertedLines()
     line_numbers, line_number, previous_start = [], 1, 0
-    for start, line in _split_records(path, text):
+    for start, line in _RecordSplitter(path, text).iterate_records():
         line_number, previous_start = line_number + text.count("\n", previous_start, start), start
         line_numbers.append(line_number)
         file.write(line)

@@ -27,7 +27,7 @@ _LABEL_NAMES = ("category", "dataset", "finish_reason", "license", "model", "spl
 _DIALOGUE_LABEL_NAMES = ("date", "lang", "language", "source", "time", "title", "tool_choice", "topic")
 _MEASURE_NAME = re.compile(r"(?:^|[\W_])(?:score|rating|reward|tokens|length)s?(?:$|[\W_])")
 _REPLY_NAMES = ("answer", "completion", "output", "response", "chosen")
-_DIALOGUE_NAMES = ("messages", "conversations", "conversation")
+DIALOGUE_NAMES = ("messages", "conversations", "conversation")
 # What a formatted copy of a chat adds: the Alpaca preamble, tags and the names of speakers.
 _PREAMBLE = re.compile(r"^Below is an instruction that describes a task[^#]{0,200}completes the request\.")
 _MARKUP = re.compile(r"<[^<>\s]*>|\[/?\w+\]|\b(?i:instruction|input|response|system|user|human|assistant)\b")
@@ -70,7 +70,7 @@ def iterate_leaves(value: Any, skipped_keys: Collection[str] = ()) -> Iterator[A
 def restore_number_texts(record: dict[str, Any], line: bytes) -> dict[str, Any]:
     """Replace a number that stands for a text, such as an `output` of 2.50, with its characters in `line`."""
     paths: list[tuple[Any, ...]] = [(name,) for name in ("instruction", "prompt", "input", *_REPLY_NAMES[1:])]
-    for name in (name for name in (*_DIALOGUE_NAMES, *_REPLY_NAMES) if isinstance(record.get(name), list)):
+    for name in (name for name in (*DIALOGUE_NAMES, *_REPLY_NAMES) if isinstance(record.get(name), list)):
         indexes = (index for index, item in enumerate(record[name]) if isinstance(item, dict))
         paths += [(name, index, key) for index in indexes for key in ("content", "value")]
     literals = None
@@ -110,7 +110,7 @@ class Fields:
         """`is_strict` objects are part of a message's text, so they have no labels."""
         self.unread = dict(values)
         self._is_strict = is_strict
-        self._is_dialogue = parent is not None or any(values.get(name) for name in _DIALOGUE_NAMES)
+        self._is_dialogue = parent is not None or any(values.get(name) for name in DIALOGUE_NAMES)
         self._requested_names: set[str] = set()
         self._children: list[Fields] = []
         self._read_texts: list[tuple[str, bool]] = parent._read_texts if parent else []
@@ -175,7 +175,7 @@ class Fields:
         leaf, texts = leaf.strip(), self._read_texts
         if any(_contains_words(text, leaf) for text, is_reply in texts if not is_reply):
             return True
-        if key in (*_REPLY_NAMES, *_DIALOGUE_NAMES, "value", "reasoning", "thinking"):
+        if key in (*_REPLY_NAMES, *DIALOGUE_NAMES, "value", "reasoning", "thinking"):
             return (leaf, True) in texts
         if key == "prompt":
             texts = [item for item in texts if not item[1] or item[0] in leaf]

@@ -1,0 +1,11 @@
+# A spreadsheet's row of totals got a token
+
+**Found by** a model tester of device lists, as a lead. The last row `Total,3` became the client `Total`, or `3`, and counted towards the default `fleet_size`.
+
+**Cause.** Both are valid client ids.
+
+**Fix.** A row that starts with such a label is refused by name if its id is that label or a number. It is not skipped, because a device could have that id.
+
+**Test.** Four cases of `invalid_list_of_devices_writes_no_profile` in `tests/operations/test_provisioning.py` wrote profiles without the fix.
+
+**Cost.** A device named `total` needs `token issue` with its name. Only English labels are known.
