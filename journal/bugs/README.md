@@ -143,3 +143,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New clients count as absent once the absent ones are revoked (open)](new-replaced-clients-count-as-absent.md)
 - [A damaged record of a JSON array cost all later ones](new-damaged-record-costs-later-ones.md)
 - [A spreadsheet's row of totals got a token](new-row-of-totals-gets-a-token.md)
+- [After a rotation, clients trusted the stolen authority, and a stolen directory kept its grant](new-rotation-leaves-old-trust.md)

@@ -376,3 +376,12 @@ def test_concurrent_command_waits_and_undoes_no_change(tmp_path, monkeypatch, is
         may_write.set()
         future.result()
     assert load_config(tmp_path, "key-holder-1").key_holder_policy.min_sum_size == 100
+
+
+def test_retiring_an_authority_names_those_who_still_trust_it(tmp_path):
+    provision_cluster(tmp_path)
+    messages = [changes.rotate_key(tmp_path, "certificate", step) for step in ("add", "activate", "retire")]
+
+    assert (tmp_path / "ca.pem").read_text().count("BEGIN CERTIFICATE") == 1
+    assert "ca.pem" in messages[-1]
+    assert "trust the old key until then" in messages[-1]

@@ -116,3 +116,13 @@ def test_cluster_has_no_identity_key_to_rotate(tmp_path):
     provision_cluster(tmp_path)
     with pytest.raises(InvalidInputError, match="no identity key"):
         changes.rotate_key(tmp_path, "identity", "add")
+
+
+@pytest.mark.parametrize("is_granted", [False, True])
+def test_rotation_of_the_token_key_says_what_still_opens_the_key_holders(tmp_path, is_granted):
+    cluster = tmp_path / "cluster"
+    create_granted_cluster(cluster, tmp_path / "holders") if is_granted else provision_cluster(cluster)
+
+    messages = [changes.rotate_key(cluster, "token", step) for step in ("add", "activate", "retire")]
+
+    assert ("key-holder grant --replace" if is_granted else "key-holder rotate") in messages[-1]

@@ -160,6 +160,27 @@ def renew_credentials(directory: Path) -> None:
     write_cluster(directory, load_topology(directory), load_authority(directory))
 
 
+def _describe_remaining_trust(directory: Path, kind: KeyKind) -> str:
+    """Return the steps for those whom the retirement of a key in `directory` does not reach."""
+    if kind == "certificate":
+        return (
+            "Then put the new ca.pem in every profile, cache, load balancer and scraper, and restart them: "
+            "they trust the old key until then."
+        )
+    message = f"That completes the rotation of the {kind} key."
+    if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
+        return (
+            f"{message} If this directory was stolen, it has the key holders' keys too: "
+            "cancel the jobs, and run `fedlap key-holder rotate` for token, certificate and identity."
+        )
+    if (directory / KEY_HOLDER_GRANT_NAME).exists():
+        return (
+            f"{message} If this directory was stolen, it has the key holders' grant: "
+            "have them run `fedlap key-holder grant --replace`, which prints the further steps."
+        )
+    return message
+
+
 @serialise_changes
 def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     """Apply one step of a rotation. Return what the operator does after restarting the nodes."""
@@ -167,7 +188,7 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     authority = load_authority(directory).rotate_key(kind, step)
     write_cluster(directory, topology, authority)
     if step == "retire":
-        return f"That completes the rotation of the {kind} key."
+        return _describe_remaining_trust(directory, kind)
     next_step = authority.rings[kind].next_step
     prerequisite = _ROTATION_PREREQUISITES.get((kind, next_step), "")
     return f"Then {prerequisite}run `fedlap cluster rotate {kind} {next_step}`."
