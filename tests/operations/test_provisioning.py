@@ -382,6 +382,6 @@ def test_retiring_an_authority_names_those_who_still_trust_it(tmp_path):
     provision_cluster(tmp_path)
     messages = [changes.rotate_key(tmp_path, "certificate", step) for step in ("add", "activate", "retire")]
 
-    assert (tmp_path / "ca.pem").read_text().count("BEGIN CERTIFICATE") == 1
+    assert load_access_profile(tmp_path / "operator.toml").ca_certificate.count("BEGIN CERTIFICATE") == 1
     assert "ca.pem" in messages[-1]
     assert "trust the old key until then" in messages[-1]
