@@ -47,7 +47,7 @@ addition inside an existing function. Changes that only follow a renamed functio
 Checked by a model that had not written them.
 
 - `test_seal_that_needs_many_stall_timeouts_ends` passed only while its clients happened to choose one aggregator; padded sums cannot cross its link within its limit. It now disables pads,
-  and `test_padded_seal_that_needs_many_stall_timeouts_ends` covers them, with four times the bytes' own time.
+  and `test_padded_seal_that_needs_many_stall_timeouts_ends` covers them. It asserts that the sums were padded, and allows three times the bytes' own time: 872 s were measured, of which 265 s went to attempts while the timeout doubled.
 - `test_words_that_cancel_in_the_range_check_give_no_loss` asserted the bug. Its counterpart, which was expected to fail, now passes.
 - Tests that run aggregators in their own process sampled all of its unlinked files. After a test that had left plain spool files open, four tests of one worker failed with "a spool file does not look
   random". They now sample only their own directory; the planted unmasked update is still found. The author of this change checked it alone.

@@ -1,10 +1,12 @@
 """Slow disks and links cost time, and nothing else. Leaders hand over to the replica with better links."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from fedlap.coordinator.commit import attempt
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.runtime.config import load_node_config, update_node_settings
 from tests.deterministic import faults
@@ -98,14 +100,18 @@ def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count, m
     check_schedule(run_schedule, settings)
 
 
-def test_padded_seal_that_needs_many_stall_timeouts_ends():
+def test_padded_seal_that_needs_many_stall_timeouts_ends(monkeypatch):
     """A padded sum has 525 kB, so the three of them need 315 s on this link."""
+    pad_spy = Mock(wraps=attempt.generate_pad)
+    monkeypatch.setattr(attempt, "generate_pad", pad_spy)
 
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(2)
         limit_rate(cluster, "aggregator", "coordinator", 5000)
-        await wait_for_more_versions(cluster, 3, 4 * 315.0)
+        pad_spy.reset_mock()
+        await wait_for_more_versions(cluster, 3, 3 * 315.0)
+        assert pad_spy.call_count >= 3
 
     settings = Settings(
         is_masked=False, rounds=9, train_seconds=2.0, aggregator_count=2, parameter_count=2**16
