@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Budget } from "./budget.mjs";
 import { computeDigest, ManifestChain } from "./chain.mjs";
+import { CredentialStatus } from "./credential.mjs";
 import { decodeBlock } from "./floats.mjs";
 import { encodeMaskedUpdate } from "./masked.mjs";
 import { Model } from "./model.mjs";
@@ -45,6 +46,7 @@ export class Client extends EventEmitter {
   #aggregators = [];
   #job = null;
   #uploadSeconds = 0;
+  #credentialStatus;
 
   /** `trainer` has `exampleCount` and `async trainStep(weights, { blocks, assignment, descriptor })`. */
   constructor(profile, trainer, ledgerPath, transport = new Transport(profile)) {
@@ -56,6 +58,7 @@ export class Client extends EventEmitter {
     this.#ledgerPath = ledgerPath;
     this.#trainer = trainer;
     this.#transport = transport;
+    this.#credentialStatus = new CredentialStatus(`${ledgerPath}.credential`);
     try {
       this.#position = readRecord(`${ledgerPath}.position`).position ?? null;
     } catch {
@@ -225,7 +228,9 @@ export class Client extends EventEmitter {
       // The header truncates a fractional round, for which the budget would count no overlap.
       const canTrain = ({ round }) =>
         Number.isInteger(round) && !job.trainedRounds.has(round) && (job.budget?.canAfford(round) ?? true);
-      const assignment = reply.assignments?.find(canTrain);
+      const isRefused = job.budget && this.#credentialStatus.isUnusable(this.#privacy.credential);
+      const assignment = isRefused ? undefined : reply.assignments?.find(canTrain);
+      if (isRefused) this.emit("retry", new Error("the credential has expired: the key holders must renew it"));
       const isBehind = job.model.version < job.chain.latestVersion;
       if (assignment) return this.#trainRound(job, assignment);
       if (isBehind && (reply.is_invited || reply.job.is_finished)) {
@@ -307,6 +312,7 @@ export class Client extends EventEmitter {
       throw new RequestError("the key holders' verdict is pending", undefined, answer);
     const isEnvelopeRefused = answer.status === "invalid" && answer.reason === "envelope";
     if (isEnvelopeRefused && upload.credential === this.#privacy.credential) {
+      this.#credentialStatus.recordRefusal(upload.credential);
       const reply = { retry_after_seconds: this.#stallSeconds };
       throw new RequestError(`the key holders refuse the envelope: ${answer.message}`, undefined, reply);
     }

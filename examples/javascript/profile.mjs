@@ -22,3 +22,11 @@ export function readProfile(path, enrolmentPath = path) {
   if (missingKey) throw new Error(`${path} has no ${missingKey}`);
   return { ...profile, privacy };
 }
+
+/** Like readProfile, but throw if the enrolment is incomplete, as while its file is being copied. */
+export function readRenewedProfile(path, enrolmentPath = path) {
+  const profile = readProfile(path, enrolmentPath);
+  const missingKey = ["credential", "identity_keys"].find((key) => !profile.privacy?.[key]);
+  if (missingKey) throw new Error(`the [privacy] table of ${enrolmentPath} has no ${missingKey}`);
+  return profile;
+}

@@ -99,7 +99,6 @@ def test_refused_credential_that_has_expired_makes_the_client_refuse_masked_jobs
     assert driver.train_round() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart forgets the key holders' refusal")
 def test_restarted_client_is_not_charged_for_a_credential_that_has_expired_and_was_refused() -> None:
     credential = jwt.encode({"sub": "client", "exp": -time.time()}, None, "none")
     driver = start_upload(replace(ENROLMENT, credential=credential))

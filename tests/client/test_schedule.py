@@ -84,7 +84,6 @@ async def test_error_of_a_step_is_an_update_of_zeros(job: TinyJob, error_type):
         assert {item.weight for item in await wait_for_uploads(job, device)} == {0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only measure_steps enables the schedule")
 async def test_error_of_a_step_does_not_end_a_client_whose_trainer_lacks_measure_steps(job: TinyJob):
     class FailingTrainer(TinyTrainer):
         def train_step(self):
@@ -146,14 +145,39 @@ async def test_device_that_has_become_slower_runs_fewer_steps(job: TinyJob):
         assert (await device.wait_for_event(events.UpdateEncoded)).metadata.weight > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a load measures the schedule")
 async def test_device_whose_step_has_become_longer_than_a_round_trains_again(job: TinyJob):
     await job.submit_job(rounds=ROUND_COUNT, local_steps=2, privacy_epsilon=8.0)
     device, peer = job.create_devices()
-    device.trainer = ThrottledTrainer(5.0)
+    device.trainer = ThrottledTrainer(1.5)
     async with run_devices(device, peer):
         weights = [item.weight for item in await wait_for_uploads(job, device)]
     assert any(weights)
+
+
+async def test_short_deadline_leaves_time_for_the_longest_step(job: TinyJob, monkeypatch):
+    class SlowTrainer(TinyTrainer):
+        def measure_steps(self):
+            return SimpleNamespace(step_seconds=0.01, longest_step_seconds=2.0)
+
+    monkeypatch.setattr(Pacer, "can_fit_step", lambda *arguments: True)
+    monkeypatch.setattr(Pacer, "compute_stop_time", lambda *arguments: 0.0)
+    await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer, peer.trainer = SlowTrainer(step_seconds=1.0), SlowTrainer(step_seconds=1.0)
+    async with run_devices(device, peer):
+        assert (await device.wait_for_event(events.UpdateEncoded)).metadata.weight > 0
+
+
+async def test_measurement_may_return_numpy_numbers(job: TinyJob):
+    class NumpyTrainer(TinyTrainer):
+        def measure_steps(self):
+            return SimpleNamespace(step_seconds=np.float64(0.05), longest_step_seconds=np.float32(0.1))
+
+    await job.submit_job(rounds=ROUND_COUNT, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    device.trainer = NumpyTrainer()
+    async with run_devices(device, peer):
+        await wait_for_uploads(job, device)
 
 
 async def test_delay_of_the_event_loop_at_the_end_of_a_round_is_not_in_the_pace(job: TinyJob, monkeypatch):

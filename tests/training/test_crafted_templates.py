@@ -6,12 +6,14 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import psutil
 import pytest
 
 from fedlap.client import events
 from fedlap.client.runner import serve_client
+from fedlap.client.trainer import CallCancelledError
 from fedlap.operations.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.causal_model import load_encoder
@@ -121,7 +123,7 @@ async def test_round_ends_while_the_history_waits_for_an_fsync(tmp_path, monkeyp
     await wait_until(lambda: load_history(history_path).trained_keys)
 
 
-def test_examples_equal_those_of_the_client_process_also_after_a_crash(tmp_path):
+def test_examples_equal_those_of_the_client_process_also_after_a_kill(tmp_path):
     previous_children = set(psutil.Process().children())
     job, trainer = load_private_trainer(tmp_path, "", "Hello " * 30)
     [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
@@ -131,8 +133,61 @@ def test_examples_equal_those_of_the_client_process_also_after_a_crash(tmp_path)
     [child] = set(psutil.Process().children()) - previous_children
     child.kill()
 
-    assert encoder.encode_segment(chat, 0) == []
     assert [item.key for item in encoder.encode_segment(chat, 0)] == expected_keys
+
+
+def test_chat_is_encoded_again_if_the_process_is_killed_while_it_works(tmp_path):
+    previous_children = set(psutil.Process().children())
+    _, trainer = load_private_trainer(tmp_path, "", "Hello")
+    [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
+    [child] = set(psutil.Process().children()) - previous_children
+    send_request = encoder._send_request
+
+    def kill_and_send_request(request):
+        encoder._send_request = send_request
+        child.kill()
+        return send_request(request)
+
+    encoder._send_request = kill_and_send_request
+
+    assert len(encoder.encode_segment(chat, 0)) == 1 and not child.is_running()
+
+
+async def test_cancelled_call_frees_the_thread_and_suspends_the_template(tmp_path):
+    previous_children = set(psutil.Process().children())
+    _, trainer = load_private_trainer(tmp_path, ENDLESS_LOOP, "PIN 7381")
+    [child] = set(psutil.Process().children()) - previous_children
+    trainer.set_cancel_event(cancel_event := threading.Event())
+    trainer.start_round(0, 0)
+    step = asyncio.create_task(asyncio.to_thread(trainer.train_step))
+    try:
+        await wait_until(lambda: trainer.dataset._encoder._replies)
+        cancel_event.set()
+        with pytest.raises(CallCancelledError):
+            await step
+        await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
+    finally:
+        trainer.interrupt_call()
+
+
+def test_cancelled_choice_of_the_held_out_chat_is_repeated(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", *(f"Hello {index}" for index in range(5)))
+    trainer.set_cancel_event(cancel_event := threading.Event())
+    cancel_event.set()
+    with pytest.raises(CallCancelledError):
+        trainer.evaluate_held_out()
+    cancel_event.clear()
+    trainer.start_round(0, 0)
+
+    assert len(trainer.dataset.draw_batch(5)) == 4 and trainer.evaluate_held_out() > 0
+
+
+def test_error_of_the_model_fails_the_measurement(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "Hello")
+    trainer.model.accumulate_gradients = mock.Mock(side_effect=MemoryError)
+
+    with pytest.raises(MemoryError):
+        trainer.measure_steps()
 
 
 def test_interruption_ends_a_step_that_waits_for_the_template(tmp_path):
@@ -145,7 +200,6 @@ def test_interruption_ends_a_step_that_waits_for_the_template(tmp_path):
         assert isinstance(step.exception(), RuntimeError)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the template's use of memory is only limited")
 def test_peak_memory_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp_path):
     previous_children = set(psutil.Process().children())
     allocation = "{% if ('a' * (messages | length * 100000000)) == '' %}{% endif %}"
@@ -158,3 +212,17 @@ def test_peak_memory_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp_pa
         peak_sizes_kib.append(int(status.partition("VmHWM:")[2].split()[0]))
 
     assert peak_sizes_kib[1] - peak_sizes_kib[0] < 50_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a template's processor time is only limited")
+def test_processor_time_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp_path):
+    previous_children = set(psutil.Process().children())
+    loop = "{% for i in range(100) %}{% for j in range(100000) %}{% endfor %}{% endfor %}"
+    _, trainer = load_private_trainer(tmp_path, loop * 5, "Hello", "PIN 7381")
+    [child], durations = set(psutil.Process().children()) - previous_children, []
+    for chat in read_chats(tmp_path / "chats.jsonl"):
+        start_seconds = child.cpu_times().user
+        trainer.dataset._encoder.encode_segment(chat, 0)
+        durations.append(child.cpu_times().user - start_seconds)
+
+    assert durations[1] - durations[0] < 0.05

@@ -11,6 +11,8 @@ from .runner import run_client as run_client
 from .runner import serve_client as serve_client
 from .store.disk_store import DiskStore as DiskStore
 from .trainer import BlockBits as BlockBits
+from .trainer import CallCancelledError as CallCancelledError
 from .trainer import ModelLoadError as ModelLoadError
 from .trainer import RoundResult as RoundResult
+from .trainer import StepTimes as StepTimes
 from .trainer import Trainer as Trainer

@@ -166,11 +166,11 @@ class Executor:
     async def _train_round(self, operation: ops.TrainRound) -> object:
         loop, progress = asyncio.get_running_loop(), StepProgress()
 
-        def should_continue(step_count: int, end_time: float | None = None) -> bool:
+        def should_continue(step_count: int, end_time: float | None = None, min_step_count: int = 1) -> bool:
             nonlocal progress
             progress = progress.add_step(
                 step_count, end_time or time.monotonic(), operation.local_steps, self.training_stop_time
-            )._replace(is_scheduled=end_time is not None)
+            )._replace(is_scheduled=end_time is not None, min_step_count=min_step_count)
             loop.call_soon_threadsafe(self._feed_input, ops.StepFinished(operation, progress))
             return progress.should_continue
 
@@ -182,7 +182,8 @@ class Executor:
         )
         result = await self._learner.train_round(plan)
         step_seconds = progress.step_seconds if progress.step_count else operation.padding_step_seconds
-        while operation.padding_step_seconds is not None and step_seconds and progress.should_continue:
+        is_padded = operation.padding_step_seconds is not None and not progress.is_scheduled
+        while is_padded and step_seconds and progress.should_continue:
             await asyncio.sleep(step_seconds)
             should_continue(progress.step_count + 1)
         return result, progress

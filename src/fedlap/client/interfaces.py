@@ -138,6 +138,8 @@ class ClientRecord(Message, frozen=True):
     """The stored job is from another cluster than `position`. Only its blobs are used."""
     ending_digest: Digest | None = None
     """The job whose end was announced, until its final version is installed."""
+    refused_credential_digest: Digest | None = None
+    """Of the last credential that the key holders refused after its expiry."""
 
 
 class ModelStore(Protocol):
@@ -189,7 +191,8 @@ class RoundPlan:
     should_continue: Callable[..., bool]
     """Takes the number of finished steps. The learner calls it before the first step and after every
     step, from any thread, and stops when it returns False. It also measures the pace, from the
-    current time or from an optional second argument, the step's end in a fixed schedule (monotonic)."""
+    current time or from an optional second argument, the step's end in a fixed schedule (monotonic).
+    An optional third is the number of steps that run even after the stop time."""
     scheme: AggregationScheme
     metadata: UpdateMetadata
     """As far as it is known before the round. TrainedRound.encode_update gets the final one."""

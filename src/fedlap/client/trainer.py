@@ -21,6 +21,10 @@ class ModelLoadError(Exception):
     """
 
 
+class CallCancelledError(Exception):
+    """A call of a trainer has ended early, because the event of its `set_cancel_event` is set."""
+
+
 @dataclass(frozen=True)
 class RoundResult:
     delta: NDArray[np.float32]
@@ -57,8 +61,13 @@ class Trainer(Protocol):
 
     A trainer whose speed depends on its data should have `measure_steps(self) -> StepTimes`. Under
     job.guarantee it is called after load_model, neither may run the job's assets on private data, and every
-    later time that the operator sees follows from its result. If a call can hang, the trainer should also
-    have `interrupt_call(self)`, which another thread calls before the model is unloaded or loaded again.
+    later time that the operator sees follows from its results. It is called again before each round, where
+    it should take about one typical step.
+
+    If the data can prolong a call beyond longest_step_seconds, the trainer should also have
+    `set_cancel_event(self, event: threading.Event)`, which precedes each such round and evaluation. Once
+    `event` is set, a call must return or raise CallCancelledError within that time, and leave no work
+    running. Its `interrupt_call(self)` is called by another thread before the model is unloaded.
     """
 
     def load_model(

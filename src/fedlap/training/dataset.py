@@ -49,6 +49,13 @@ class ClientDataset:
         self._chat_file.refresh_index()
         if self._index is self._chat_file.index:
             return
+        try:
+            self._apply_index()
+        except BaseException:  # The encoder's call may be cancelled, and the next refresh must start again.
+            self._index = self._index[:0]
+            raise
+
+    def _apply_index(self) -> None:
         index = self._index = self._chat_file.index
         if index.size:  # A file may be empty or missing for a moment while it is rewritten.
             self._history.trained_keys.intersection_update(index["key"].tolist())

@@ -9,7 +9,9 @@ from typing import Literal
 import msgspec
 
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.job import JobDescriptor
 from fedlap.storage.durable import SECRET_FILE_MODE, replace_file
 
 logger = logging.getLogger(__name__)
@@ -22,11 +24,18 @@ class TrainingHistory(msgspec.Struct):
     """Chats that were drawn in any job, and so cannot be held out."""
     job_digest: str = ""
     first_relative_losses: dict[bytes, float] = msgspec.field(default_factory=dict)
-    """The memorisation guard's, in the job `job_digest`."""
+    """The memorisation guard's, in the job `job_digest` and those that it continues."""
+    model_digest: str = ""
+    """Identifies the imported model from which that job descends."""
 
-    def select_job(self, job_digest: str) -> None:
-        if job_digest != self.job_digest:
-            self.job_digest, self.first_relative_losses = job_digest, {}
+    def select_job(self, job: JobDescriptor) -> None:
+        """A continuation's model has already learnt the examples, so their first losses still apply."""
+        job_digest = compute_digest(encode_message(job))
+        model_digest = compute_digest(encode_message((job.layout.weight_rms, job.layout.assets)))
+        is_continuation = job.origin is not None and model_digest == self.model_digest
+        if job_digest != self.job_digest and not is_continuation:
+            self.first_relative_losses = {}
+        self.job_digest, self.model_digest = job_digest, model_digest
 
 
 def load_history(path: Path) -> TrainingHistory:

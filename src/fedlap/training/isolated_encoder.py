@@ -9,16 +9,20 @@ import os
 import pickle
 import queue
 import resource
+import signal
 import subprocess
 import sys
 import threading
 import weakref
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
 import psutil
 import torch
 
+from fedlap.client.trainer import CallCancelledError
 from fedlap.training.causal_model import load_encoder
 from fedlap.training.chat_formats import Chat
 from fedlap.training.chats import SkippedReplies
@@ -26,6 +30,12 @@ from fedlap.training.examples import Example
 
 MAX_ENCODING_BYTES = 2**30
 """The address space that the child process may add to that of the loaded tokenizer."""
+_BASE_ENCODING_BYTES = 32 * 2**20
+_ENCODING_BYTES_PER_CHAT_BYTE = 2048
+"""Within MAX_ENCODING_BYTES, one request may add _BASE_ENCODING_BYTES, and this much per byte of its chat."""
+_MAX_ATTEMPT_COUNT = 3
+_MAX_PENDING_REQUEST_COUNT = 16
+_CANCEL_POLL_SECONDS = 0.01
 MAX_SEGMENT_WINDOW_COUNT = 512
 """The client's process converts each window of a segment while it holds the interpreter lock."""
 
@@ -36,18 +46,33 @@ class IsolatedEncoder:
     def __init__(self, directory: Path, max_length: int) -> None:
         self.max_length, self.skipped_replies = max_length, SkippedReplies()
         self._command = [sys.executable, "-P", "-m", __name__, str(directory), str(max_length)]
-        self._lock, self._is_closed = threading.Lock(), False
+        self.cancel_event = threading.Event()
+        """Once it is set, encode_segment suspends the child process and raises CallCancelledError."""
+        self._lock, self._is_closed, self._is_suspended = threading.Lock(), False, False
+        self._pipe_thread = ThreadPoolExecutor(1, "fedlap-encoder")
+        self._replies: dict[bytes, Future[Any]] = {}
+        """By request. That of a cancelled call stays, so that a chat may take longer than one call."""
         self._start_process()
 
     def wait_until_ready(self) -> None:
-        self._send_request(None)
+        self._send_request(b"")
 
     def encode_segment(self, chat: Chat, segment: int) -> list[Example]:
-        try:
-            windows, causes = self._send_request((chat, segment))
-        except (EOFError, OSError, pickle.UnpicklingError):
-            self._start_process()
-            windows, causes = [], ["the chat template or the tokenizer crashes, or exceeds its memory limit"]
+        if self.cancel_event.is_set():
+            raise CallCancelledError
+        request = pickle.dumps((chat, segment))
+        self._set_suspended(False)
+        if request not in self._replies:
+            if len(self._replies) >= _MAX_PENDING_REQUEST_COUNT:
+                del self._replies[next(iter(self._replies))]
+            self._replies[request] = self._pipe_thread.submit(self._fetch_reply, request)
+        while not wait([self._replies[request]], _CANCEL_POLL_SECONDS).done:
+            if self.cancel_event.is_set():
+                self._set_suspended(True)
+                if self._replies[request].cancel():
+                    del self._replies[request]
+                raise CallCancelledError
+        windows, causes = self._replies.pop(request).result()
         for cause in causes:
             self.skipped_replies.record_cause(cause, chat.line_number)
         return [Example(*map(torch.tensor, window)) for window in windows]
@@ -57,6 +82,28 @@ class IsolatedEncoder:
         with self._lock:
             self._is_closed = True
             self._process.kill()
+
+    def _set_suspended(self, is_suspended: bool) -> None:
+        """A template that ran outside its call would slow down the measurement of the device's speed."""
+        with self._lock:
+            self._is_suspended = is_suspended
+            self._process.send_signal(signal.SIGSTOP if is_suspended else signal.SIGCONT)
+
+    def _fetch_reply(self, request: bytes) -> Any:
+        """Repeat `request` if the process was killed, as by the OOM killer, rather than having crashed."""
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            if self._process.poll() is not None:
+                self._start_process()
+            try:
+                return self._send_request(request)
+            except (OSError, EOFError, pickle.UnpicklingError):
+                self._process.kill()  # This does not change the status of a process that is exiting.
+                exit_status = self._process.wait()
+            if self._is_closed:
+                raise RuntimeError("the encoder is closed")
+            if -exit_status not in (signal.SIGKILL, signal.SIGTERM):
+                return [], ["the chat template or the tokenizer crashes, or exceeds its memory limit"]
+        return [], [f"the tokenizer's process was killed {_MAX_ATTEMPT_COUNT} times, as for lack of memory"]
 
     def _start_process(self) -> None:
         with self._lock:
@@ -72,8 +119,10 @@ class IsolatedEncoder:
                 process_group=0,  # A terminal's SIGINT is for the client.
             )
             self._finalizer: Any = weakref.finalize(self, _stop_process, self._process)
+            if self._is_suspended:
+                self._process.send_signal(signal.SIGSTOP)
 
-    def _send_request(self, request: tuple[Chat, int] | None) -> Any:
+    def _send_request(self, request: bytes) -> Any:
         assert self._process.stdin is not None and self._process.stdout is not None
         pickle.dump(request, self._process.stdin)
         self._process.stdin.flush()
@@ -93,7 +142,7 @@ class _CauseRecorder(SkippedReplies):
         self.causes.append(cause)
 
 
-def _read_requests(requests: queue.SimpleQueue[tuple[Chat, int] | None]) -> None:
+def _read_requests(requests: queue.SimpleQueue[bytes]) -> None:
     """End the process with its parent, also during a template's endless loop."""
     try:
         while True:
@@ -102,10 +151,21 @@ def _read_requests(requests: queue.SimpleQueue[tuple[Chat, int] | None]) -> None
         os._exit(0)
 
 
+@contextlib.contextmanager
+def _limit_memory_growth(size_bytes: int) -> Iterator[None]:
+    limits = resource.getrlimit(resource.RLIMIT_AS)
+    limit_bytes = psutil.Process().memory_info().vms + size_bytes
+    with contextlib.suppress(ValueError):  # The hard limit is lower.
+        resource.setrlimit(resource.RLIMIT_AS, (limit_bytes, limits[1]))
+    yield
+    with contextlib.suppress(ValueError):
+        resource.setrlimit(resource.RLIMIT_AS, limits)
+
+
 def _serve_requests(directory: Path, max_length: int) -> None:
     replies, sys.stdout = sys.stdout.buffer, sys.stderr
     encoder = load_encoder(directory, max_length)
-    requests: queue.SimpleQueue[tuple[Chat, int] | None] = queue.SimpleQueue()
+    requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
     threading.Thread(target=_read_requests, args=(requests,), daemon=True).start()
     limit_bytes = psutil.Process().memory_info().vms + MAX_ENCODING_BYTES
     with contextlib.suppress(ValueError):  # The inherited limit is lower.
@@ -113,7 +173,9 @@ def _serve_requests(directory: Path, max_length: int) -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     while True:
         encoder.skipped_replies = recorder = _CauseRecorder()
-        examples = encoder.encode_segment(*request) if (request := requests.get()) else []
+        request = requests.get()
+        with _limit_memory_growth(_BASE_ENCODING_BYTES + _ENCODING_BYTES_PER_CHAT_BYTE * len(request)):
+            examples = encoder.encode_segment(*pickle.loads(request)) if request else []
         if len(examples) > MAX_SEGMENT_WINDOW_COUNT:
             del examples[MAX_SEGMENT_WINDOW_COUNT:]
             recorder.causes.append(

@@ -4,6 +4,7 @@ import contextlib
 import gc
 import logging
 import math
+import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -15,7 +16,6 @@ import torch
 from fedlap.client.trainer import BlockBits, ModelLoadError, RoundResult, StepTimes
 from fedlap.model.checkpoint import FROZEN_FILE_NAME
 from fedlap.model.tensor_file import list_tensors
-from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.training.causal_model import choose_compute_dtype, load_encoder
@@ -24,6 +24,7 @@ from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import Example, ExampleEncoder
 from fedlap.training.history import HistoryWriter, TrainingHistory, load_history
 from fedlap.training.isolated_encoder import IsolatedEncoder
+from fedlap.training.step_meter import StepMeter
 from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 from fedlap.training.working_copy import WorkingCopy
@@ -31,8 +32,6 @@ from fedlap.training.working_copy import WorkingCopy
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
 _MIN_DIVERGENCE_NATS = 2.0
-# The typical example of measure_steps has a quarter of max_length tokens, and at least this many.
-_MIN_TYPICAL_LENGTH = 128
 
 logger = logging.getLogger(__name__)
 
@@ -86,9 +85,9 @@ class TransformersTrainer:
             logger.error("%s", error)
             step, error_name = str(error).partition(":")[0], type(error.__cause__).__name__
             raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
-        self._history.select_job(compute_digest(encode_message(job)))
+        self._history.select_job(job)
         self.dataset = ClientDataset(self._chat_file, encoder, self._history)
-        self._max_length = encoder.max_length
+        self._step_meter = StepMeter(self._time_synthetic_round, encoder.max_length)
         if isinstance(encoder, IsolatedEncoder):
             encoder.wait_until_ready()  # The operator sees the time of the load, so it encodes no chat.
         else:
@@ -97,12 +96,8 @@ class TransformersTrainer:
 
     def measure_steps(self) -> StepTimes:
         """Time the first block, whose backward pass is the longest. This reads no chat."""
-        typical_length = min(max(self._max_length // 4, _MIN_TYPICAL_LENGTH), self._max_length)
-        # One of two runs may include a warm-up, or a suspension of the process.
-        return StepTimes(
-            min(self._time_synthetic_round(typical_length)[0] for _ in range(2)),
-            min(self._time_synthetic_round(self._max_length)[1] for _ in range(2)),
-        )
+        self._round = None  # That of a cancelled call.
+        return self._step_meter.measure_steps()
 
     def _time_synthetic_round(self, token_count: int) -> tuple[float, float]:
         """Return the seconds of a step on random tokens, and those of the whole round of that step."""
@@ -113,12 +108,16 @@ class TransformersTrainer:
         round_start_time = time.monotonic()
         current = self._create_round(0)
         step_start_time = time.monotonic()
-        with self._hide_model_errors():
-            self.model.accumulate_gradients(batch, current.working_copy)
-            current.update_rule.apply_gradient(1.0)
+        self.model.accumulate_gradients(batch, current.working_copy)
+        current.update_rule.apply_gradient(1.0)
         step_seconds = time.monotonic() - step_start_time
         current.update_rule.compute_update()
         return step_seconds, time.monotonic() - round_start_time
+
+    def set_cancel_event(self, event: threading.Event) -> None:
+        """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError."""
+        if self._isolated_encoder is not None:
+            self._isolated_encoder.cancel_event = event
 
     def interrupt_call(self) -> None:
         """End a call that waits for the job's chat template. The model must then be loaded again."""
@@ -129,6 +128,7 @@ class TransformersTrainer:
         """Free the model's memory, and the disk space of the files that it maps."""
         self.interrupt_call()
         self._round = self._isolated_encoder = None
+        vars(self).pop("dataset", None)  # The time to free its cache depends on the chats.
         if vars(self).pop("model", None) is not None:
             gc.collect()  # Its modules have reference cycles.
 

@@ -1,9 +1,12 @@
 """Runs a blocking Trainer on a worker thread, behind the Learner interface."""
 
 import asyncio
+import gc
+import logging
 import math
 import threading
 import time
+import timeit
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
@@ -14,14 +17,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.aggregation.scheme import UpdateMetadata
-from fedlap.client.compute.payload import MemoryPayload, encode_payload
-from fedlap.client.compute.schedule import (
-    FixedSchedule,
+from fedlap.client.compute.measurement import (
     add_margin,
     measure_encoding_seconds,
     measure_seconds,
-    sleep_until,
+    measure_step_times,
 )
+from fedlap.client.compute.payload import MemoryPayload, encode_payload
+from fedlap.client.compute.schedule import FixedSchedule, call_hiding_errors, sleep_until
 from fedlap.client.compute.tensor_check import ModelCheck, compute_checksums, compute_fingerprint
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.store.disk_store import DiskStore
@@ -30,6 +33,8 @@ from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -66,6 +71,10 @@ class _TrainedRound:
         return await encode_payload(self.plan.scheme, metadata, self.delta)
 
 
+def _create_empty_round(plan: RoundPlan) -> _TrainedRound:
+    return _TrainedRound(0, 0, None, True, np.empty(0, np.float32), plan)
+
+
 class TrainerLearner:
     """Implements Learner. Leaving the context waits for the trainer's running call.
 
@@ -97,7 +106,10 @@ class TrainerLearner:
         await self._end_schedule()
         self._example_count = await self._call_trainer(self._load_model, job, block_digests)
         if job.guarantee is not None and (measure_steps := getattr(self._trainer, "measure_steps", None)):
+            measure_steps = partial(measure_step_times, measure_steps)
             self._schedule = await self._call_trainer(self._measure_schedule, measure_steps, block_digests)
+        elif job.guarantee is not None:
+            logger.warning("the trainer has no measure_steps, so the operator sees how long its calls take")
         return self._example_count
 
     async def count_examples(self) -> int | None:
@@ -106,8 +118,9 @@ class TrainerLearner:
         return await self._call_trainer(self._count_examples)
 
     async def unload_model(self) -> None:
+        if self._schedule is None:
+            await self._call_trainer(self._unload_model)
         await self._end_schedule()
-        await self._call_trainer(self._unload_model)
 
     async def write_block(self, block: int, digest: str) -> str:
         if self._schedule is None:
@@ -119,12 +132,14 @@ class TrainerLearner:
 
     async def train_round(self, plan: RoundPlan) -> _TrainedRound:
         if (schedule := self._schedule) is not None:
-            result = await schedule.train_round(self._train_scheduled_round, plan, self._job.spec.local_steps)
-            result = result or _TrainedRound(0, 0, None, True, np.empty(0, np.float32), plan)
-            return replace(result, encoding_end_time=time.monotonic() + schedule.encoding_seconds)
+            result = await schedule.train_round(self._train_scheduled_round, plan) or _create_empty_round(
+                plan
+            )
+            return replace(result, encoding_end_time=time.monotonic() + add_margin(schedule.encoding_seconds))
         interruption = threading.Event()
+        train = self._train_round if self._job.guarantee is None else self._train_round_hiding_errors
         try:
-            return await self._call_trainer(self._train_round, plan, interruption)
+            return await self._call_trainer(train, plan, interruption)
         finally:
             interruption.set()
 
@@ -132,18 +147,19 @@ class TrainerLearner:
         def map_blocks() -> dict[int, BlockBits]:
             return {block: self._map_block(block, digest) for block, digest in committed_blocks.items()}
 
-        if (schedule := self._schedule) is None:
+        if self._job.guarantee is None:
             return await self._call_trainer(lambda: self._evaluate_held_out(map_blocks()))
-        return await schedule.evaluate_model(
-            partial(self._evaluate_held_out, await asyncio.to_thread(map_blocks))
-        )
+        evaluate = partial(self._evaluate_held_out, await asyncio.to_thread(map_blocks))
+        if self._schedule is None:
+            return await self._call_trainer(call_hiding_errors, evaluate)
+        return await self._schedule.evaluate_model(evaluate)
 
     async def _end_schedule(self) -> None:
-        """Free the thread in a fixed time, so that the next load does not show whether it was busy."""
+        """Unload in a fixed time, so that the next request does not show what the trainer was doing."""
         if self._schedule is not None:
             self._queued_blocks.clear()
             self._interrupt_trainer()
-            await asyncio.sleep(self._schedule.longest_call_seconds)
+            await self._schedule.unload_model(self._unload_model)
             self._schedule = None
 
     def _interrupt_trainer(self) -> None:
@@ -162,8 +178,17 @@ class TrainerLearner:
         encoding_seconds = measure_encoding_seconds(self._job) + measure_seconds(
             lambda: ModelCheck(self._trainer.read_block, self._fingerprints).check_all_blocks()
         )
+        steps = measure_steps()
         return FixedSchedule(
-            self._trainer_thread, measure_steps(), write_seconds, add_margin(encoding_seconds)
+            thread=self._trainer_thread,
+            local_steps=self._job.spec.local_steps,
+            measure_steps=measure_steps,
+            set_cancel_event=getattr(self._trainer, "set_cancel_event", None),
+            steps=steps,
+            probe_seconds=steps.step_seconds,
+            write_seconds=write_seconds,
+            encoding_seconds=encoding_seconds,
+            collection_seconds=timeit.timeit(gc.collect, number=1),
         )
 
     def _write_queued_block(self, block: int) -> None:
@@ -188,6 +213,11 @@ class TrainerLearner:
         if result.step_count == 0:
             self._count_examples()
         return result
+
+    def _train_round_hiding_errors(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
+        plan.should_continue(0)  # An error of start_round must not look like a round that has closed.
+        result = call_hiding_errors(partial(self._train_round, plan, interruption))
+        return result or _create_empty_round(plan)
 
     def _count_examples(self) -> int | None:
         if not hasattr(self._trainer, "count_examples"):

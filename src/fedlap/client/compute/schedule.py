@@ -2,87 +2,44 @@
 
 import asyncio
 import logging
-import secrets
+import math
 import threading
 import time
-import timeit
-from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
-from typing import Any, TypeVar
+from typing import TypeVar
 
-import numpy as np
-
-from fedlap.aggregation import create_scheme
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.client.compute.measurement import MARGIN_SECONDS, RealStepTimer, SpeedProbe, add_margin
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.state.pacing import add_jitter
-from fedlap.client.trainer import StepTimes
-from fedlap.codec.stripes import get_block_values
+from fedlap.client.trainer import CallCancelledError, StepTimes
 from fedlap.protocol.errors import IntegrityError
-from fedlap.protocol.job import JobDescriptor
 
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
-_MARGIN_FACTOR = 1.5
-_MARGIN_SECONDS = 0.1
-"""For the operating system's scheduling, which dominates the calls of a small model."""
-
-
-def add_margin(duration_seconds: float) -> float:
-    return _MARGIN_FACTOR * duration_seconds + _MARGIN_SECONDS
-
-
-def measure_seconds(function: Callable[[], object]) -> float:
-    """Return the shorter of two runs: one may include a warm-up, or a suspension of the process."""
-    return min(timeit.repeat(function, number=1, repeat=2))
-
-
-def measure_encoding_seconds(job: JobDescriptor) -> float:
-    """Encode a random update of the largest block at the largest width, and discard it."""
-    number = max(range(1, min(job.spec.rounds, len(job.layout.blocks)) + 1), key=job.count_parameters)
-    scheme, terms = create_scheme(job, "0" * 64), UpdateTerms(round=number, base_digest="0" * 64)
-    metadata = UpdateMetadata(terms=terms, width=scheme.widths[0], step_count=1, weight=1)
-    value_count = get_block_values(job, job.get_block(number)).count
-    delta = np.random.default_rng(0).standard_normal(value_count, np.float32)
-    return measure_seconds(
-        lambda: scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(delta)
-    )
+# Within these factors on a round's duration a probe changes nothing, so that its noise stays invisible.
+_MAX_SLOWDOWN_FACTOR = 2.0
+_MAX_SPEEDUP_FACTOR = 1.5
 
 
 async def sleep_until(monotonic_time: float) -> None:
     await asyncio.sleep(max(monotonic_time - time.monotonic(), 0.0))
 
 
-class _RealStepTimer:
-    """Times the real steps on the trainer's thread, since a device can become slower than it was measured.
-
-    These times depend on the data. They may decide the number of real steps, but never a scheduled time.
-    """
-
-    def __init__(self) -> None:
-        self._longest_step_seconds = deque([0.0], maxlen=2)
-        """Of the previous round and of this one."""
-        self._finish_seconds = self._last_step_time = 0.0
-
-    @property
-    def reserve_seconds(self) -> float:
-        """Suffices for one more step and the end of the round."""
-        return add_margin(max(self._longest_step_seconds) + self._finish_seconds)
-
-    def record_step(self, step_count: int) -> None:
-        previous_time, self._last_step_time = self._last_step_time, time.monotonic()
-        if step_count == 0:
-            self._longest_step_seconds.append(0.0)
-        else:
-            step_seconds = self._last_step_time - previous_time
-            self._longest_step_seconds[-1] = max(self._longest_step_seconds[-1], step_seconds)
-
-    def record_round_end(self) -> None:
-        self._finish_seconds = time.monotonic() - self._last_step_time
+def call_hiding_errors(function: Callable[[], ResultT]) -> ResultT | None:
+    """Log an error that the data may have caused, and return None. Raise IntegrityError and OSError."""
+    try:
+        return function()
+    except (IntegrityError, OSError):
+        raise
+    except CallCancelledError:
+        pass
+    except BaseException as error:  # A Rust panic is not an Exception.
+        logger.error("the trainer raised %s", type(error).__name__, exc_info=error)
+    return None
 
 
 @dataclass
@@ -93,13 +50,22 @@ class FixedSchedule:
     """
 
     thread: ThreadPoolExecutor
+    local_steps: int
+    measure_steps: Callable[[], StepTimes]
+    set_cancel_event: Callable[[threading.Event], None] | None
+    """That of the trainer. With it, no call outlasts its scheduled end by more than the longest step."""
     steps: StepTimes
+    probe_seconds: float
+    """Precedes the steps of every round."""
     write_seconds: float
     """Of one block, with its checksum."""
     encoding_seconds: float
     """Of one update, with the check of all blocks."""
+    collection_seconds: float
+    """Of a full garbage collection."""
     _error: BaseException | None = None
-    _timer: _RealStepTimer = field(default_factory=_RealStepTimer)
+    _timer: RealStepTimer = field(default_factory=RealStepTimer)
+    _probe: tuple[SpeedProbe, Future[StepTimes | None]] | None = None
 
     @property
     def longest_call_seconds(self) -> float:
@@ -113,31 +79,43 @@ class FixedSchedule:
         await sleep_until(end_time)
         self._raise_error()
 
+    async def unload_model(self, unload: Callable[[], None]) -> None:
+        """The time covers a running call, a probe, the check of all blocks and the release of the memory."""
+        seconds = self.longest_call_seconds + self.probe_seconds
+        end_time = time.monotonic() + seconds + add_margin(self.encoding_seconds + self.collection_seconds)
+        await asyncio.wrap_future(self._submit_call(unload))
+        await sleep_until(end_time)
+
     async def evaluate_model(self, evaluate: Callable[[], float | None]) -> float | None:
-        end_time = time.monotonic() + self.longest_call_seconds
-        future = self._submit_call(evaluate)
+        end_time, cancel_event = time.monotonic() + self.longest_call_seconds, threading.Event()
+        future = self._submit_call(evaluate, cancel_event)
         try:
             await sleep_until(end_time)
         finally:
             future.cancel()
+            cancel_event.set()
         return self._get_result(future)
 
-    async def train_round(
-        self, train: Callable[[RoundPlan], ResultT], plan: RoundPlan, local_steps: int
-    ) -> ResultT | None:
-        """Report steps of constant duration to `plan`, while `train` runs as many real ones as fit."""
-        step_seconds = self.steps.step_seconds + (self.longest_call_seconds + _MARGIN_SECONDS) / local_steps
+    async def train_round(self, train: Callable[[RoundPlan], ResultT], plan: RoundPlan) -> ResultT | None:
+        """Report steps of constant duration to `plan`, while `train` runs as many real ones as fit.
+
+        If a probe shows that no step could fit, `plan` is reset to 0 steps, so that no update is sent.
+        """
+        local_steps = self.local_steps
+        step_seconds = self._compute_round_seconds(self.steps) / local_steps
         jitter_seconds = add_jitter(step_seconds, local_steps) - step_seconds
-        start_time = time.monotonic()
+        # A shorter round could spend budget on zeros, so it misses its deadline instead.
+        min_step_count = math.ceil(self.longest_call_seconds / step_seconds)
+        start_time = time.monotonic() + self.probe_seconds
 
         def should_continue(step_count: int) -> bool:
             """Keep time for the longest step, but at most half of a round that the deadline shortens."""
             self._timer.record_step(step_count)
-            if interruption.is_set():
+            if cancel_event.is_set():
                 return False
             duration_seconds = local_steps * step_seconds
             if start_time + duration_seconds > (limit := plan.get_stop_time() - jitter_seconds):
-                duration_seconds = limit - step_seconds - start_time
+                duration_seconds = max(limit - step_seconds - start_time, min_step_count * step_seconds)
             usable_seconds = max(duration_seconds - self.longest_call_seconds, duration_seconds / 2)
             usable_seconds = min(usable_seconds, duration_seconds - self._timer.reserve_seconds)
             is_in_time = time.monotonic() <= start_time + usable_seconds
@@ -148,32 +126,76 @@ class FixedSchedule:
             self._timer.record_round_end()
             return result
 
-        interruption, step_count = threading.Event(), 0
-        future = self._submit_call(run_round)
+        cancel_event, step_count = threading.Event(), 0
+        self._submit_probe()
+        future = self._submit_call(run_round, cancel_event)
         try:
+            await sleep_until(start_time)
             # A busy trainer delays timers, so the pace is computed from the scheduled times.
-            while plan.should_continue(step_count, start_time + step_count * step_seconds):
+            while plan.should_continue(step_count, start_time + step_count * step_seconds, min_step_count):
                 step_count += 1
                 await sleep_until(start_time + step_count * step_seconds)
         finally:
             future.cancel()
-            interruption.set()
-        if (result := self._get_result(future)) is None:
-            logger.warning(
-                "round %d has no result at its scheduled end, so its update is zero. If this repeats because "
-                "the device has become slower, restart the client, which measures its speed again",
-                plan.round,
-            )
+            cancel_event.set()
+        result, available_seconds = self._get_result(future), self.probe_seconds + step_count * step_seconds
+        if await self._apply_probe() > available_seconds:
+            plan.should_continue(0, time.monotonic())
+            return None
+        if result is None and step_count:
+            logger.warning("round %d has no result at its scheduled end, so its update is zero", plan.round)
         return result
 
-    def _submit_call(self, function: Callable[..., ResultT], *arguments: Any) -> Future[ResultT | None]:
+    def _compute_round_seconds(self, steps: StepTimes) -> float:
+        reserve_seconds = add_margin(steps.longest_step_seconds + 2 * self.write_seconds) + MARGIN_SECONDS
+        return self.local_steps * steps.step_seconds + reserve_seconds
+
+    def _submit_probe(self) -> None:
+        if self._probe is None:
+            seconds = self.steps.longest_step_seconds + 2 * self.write_seconds + self.probe_seconds
+            probe = SpeedProbe(self.measure_steps, _MAX_SLOWDOWN_FACTOR * seconds + MARGIN_SECONDS)
+            self._probe = probe, self._submit_call(probe.measure_steps)
+
+    async def _apply_probe(self) -> float:
+        """Follow a change of the device's speed. Return the seconds of a probe and a step after one, or 0.
+
+        The probe's start depends on the data, so neither the time of this check nor that of its return does.
+        """
+        if self._probe is None or not self._probe[0].is_due:
+            return 0.0
+        probe, future = self._probe
+        is_end_bounded = self.set_cancel_event is not None
+        if not (future.done() or probe.is_slow or is_end_bounded):
+            return 0.0  # An earlier call may hang, and waiting for it would show that.
+        steps = await asyncio.shield(asyncio.wrap_future(future))
+        if steps is None:
+            self._probe = None
+            return 0.0
+        factor = self._compute_round_seconds(steps) / self._compute_round_seconds(self.steps)
+        has_changed = not 1 / _MAX_SPEEDUP_FACTOR <= factor <= _MAX_SLOWDOWN_FACTOR
+        if has_changed or is_end_bounded:
+            await sleep_until(probe.compute_latest_end_time(steps))
+        self._probe = None
+        if not has_changed:
+            return 0.0
+        logger.info("the device's speed has changed, so a round now takes %.2f times as long", factor)
+        speed_factor = steps.step_seconds / self.steps.step_seconds if self.steps.step_seconds else 1.0
+        self.write_seconds *= speed_factor
+        self.encoding_seconds *= speed_factor
+        self.steps, self.probe_seconds = steps, min(probe.duration_seconds, steps.step_seconds)
+        self._timer = RealStepTimer()
+        return probe.duration_seconds + steps.step_seconds
+
+    def _submit_call(
+        self, function: Callable[[], ResultT], cancel_event: threading.Event | None = None
+    ) -> Future[ResultT | None]:
         def call_function() -> ResultT | None:
+            if cancel_event is not None and self.set_cancel_event is not None:
+                self.set_cancel_event(cancel_event)
             try:
-                return function(*arguments)
+                return call_hiding_errors(function)
             except (IntegrityError, OSError) as error:
                 self._error = error
-            except BaseException as error:  # The data may cause it. A Rust panic is not an Exception.
-                logger.error("the trainer raised %s", type(error).__name__)
             return None
 
         return self.thread.submit(call_function)

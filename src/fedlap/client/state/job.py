@@ -308,7 +308,12 @@ class JobState:
         self, training: ops.TrainRound, result: TrainedRound, progress: StepProgress, now: float
     ) -> None:
         assignment, encoding = training.assignment, ops.EncodeUpdate(result, self.scheme, None)
-        if self._find_discard_reason(assignment.round, result) is None:
+        reason = self._find_discard_reason(assignment.round, result)
+        if reason is None and progress.is_skipped and self.chain.descriptor.guarantee:
+            self.assignments.release_round(assignment.round)
+            self._report_event(events.UpdateDiscarded(assignment.round, "no_steps"))
+            return
+        if reason is None:
             self.privacy.charge_round(assignment.round)
             encoding.metadata = dataclasses.replace(
                 training.metadata,

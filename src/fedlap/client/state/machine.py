@@ -22,6 +22,7 @@ from fedlap.client.state.privacy import PrivacyAccount, has_expired
 from fedlap.client.state.reports import create_check_in, has_urgent_report
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import Enrolment
@@ -54,8 +55,7 @@ class ClientMachine:
         self.job: JobState | None = None
         self._client_id = client_id
         self._enrolment = enrolment
-        self._is_credential_expired = False
-        """The key holders have refused the credential, and the local clock is past its expiry."""
+        self._refused_credential_digest: str | None = None
         self._stop_after_job = stop_after_job
         self._suspension_seconds = suspension_seconds
         self._check_ins = CheckIns(coordinator_urls)
@@ -128,18 +128,23 @@ class ClientMachine:
 
     def _adopt_enrolment(self, enrolment: Enrolment, snapshot: ops.Snapshot) -> None:
         previous, self._enrolment = self._enrolment, enrolment
-        self._is_credential_expired &= previous is not None and previous.credential == enrolment.credential
         if (job := self.job) is None:
             return
-        job.replace_privacy(self._create_account(job.chain, job.privacy.ledger))
+        job.replace_privacy(self._create_account(job.chain, job.privacy.ledger, snapshot))
         is_limit_lower = previous is not None and enrolment.total_epsilon < previous.total_epsilon
         if self.phase == "participating" and (job.privacy.violation or is_limit_lower):
             # The running round and uploads were admitted by the previous policy.
             self._leave(snapshot, 0.0, should_release=True)
 
-    def _create_account(self, chain: ManifestChain, ledger: PrivacyLedger) -> PrivacyAccount:
+    def _create_account(
+        self, chain: ManifestChain, ledger: PrivacyLedger, snapshot: ops.Snapshot
+    ) -> PrivacyAccount:
         cluster_id = position.cluster_id if (position := self._check_ins.position) else ""
-        return PrivacyAccount(chain, self._enrolment, ledger, cluster_id, self._is_credential_expired)
+        credential = self._enrolment.credential if self._enrolment else ""
+        # The local clock and that of the key holders must agree, because either may be wrong.
+        is_refused = compute_digest(credential.encode()) == self._refused_credential_digest
+        is_expired = is_refused and has_expired(credential, snapshot.unix_time)
+        return PrivacyAccount(chain, self._enrolment, ledger, cluster_id, is_expired)
 
     # Ends of operations
 
@@ -168,7 +173,7 @@ class ClientMachine:
             job.handle(ended, snapshot, self._servers)
             is_refused = snapshot.now < job.credential_retry_at
             if is_refused and self._enrolment and has_expired(job.privacy.credential, snapshot.unix_time):
-                self._is_credential_expired = True
+                self._refused_credential_digest = job.privacy.credential_digest
                 self._adopt_enrolment(self._enrolment, snapshot)
 
     def _handle_check_in_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
@@ -191,6 +196,7 @@ class ClientMachine:
                 self._check_ins.position, self.phase = self._record.position, "idle"
                 self._has_foreign_job = self._record.has_foreign_job
                 self._ending_digest = self._record.ending_digest
+                self._refused_credential_digest = self._record.refused_credential_digest
                 if stored_job is not None and not self._has_foreign_job:
                     self._open_job(stored_job, snapshot)
             case "opening", ops.OpenChain(descriptor_digest=digest):
@@ -256,7 +262,7 @@ class ClientMachine:
         stale_blocks = {block for block, digest in enumerate(digests) if digest not in snapshot.blob_digests}
         if record.descriptor_digest == chain.descriptor_digest:
             stale_blocks |= record.stale_blocks
-        privacy = self._create_account(chain, record.ledger)
+        privacy = self._create_account(chain, record.ledger, snapshot)
         self.job = JobState(self._client_id, stored_job, stale_blocks, privacy, self._report_event)
 
     # New operations
@@ -369,6 +375,7 @@ class ClientMachine:
             position=self._check_ins.position,
             has_foreign_job=self._has_foreign_job,
             ending_digest=self._ending_digest,
+            refused_credential_digest=self._refused_credential_digest,
         )
         if job is not None:
             digest = job.chain.descriptor_digest if job.sync.stale_blocks else None

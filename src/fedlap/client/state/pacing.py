@@ -59,6 +59,13 @@ class StepProgress(NamedTuple):
     should_continue: bool = False
     is_scheduled: bool = False
     """The times come from a fixed schedule, in which the round ends with its last step."""
+    min_step_count: int = 1
+    """These run even after the stop time. In a fixed schedule they last as long as one real step may."""
+
+    @property
+    def is_skipped(self) -> bool:
+        """The round had time for no step, whatever the data: it had closed, or its schedule was too short."""
+        return self.step_count == 0 and (self.is_scheduled or not self.should_continue)
 
     @property
     def step_seconds(self) -> float:
@@ -75,8 +82,11 @@ class StepProgress(NamedTuple):
         if step_count == 0:
             return StepProgress(0, now, 0.0, now, stop_at > -math.inf)
         first_step_seconds = now - self.started_at if step_count == 1 else self.first_step_seconds
-        progress = StepProgress(step_count, self.started_at, first_step_seconds, now)
+        progress = self._replace(
+            step_count=step_count, first_step_seconds=first_step_seconds, last_step_at=now
+        )
         fits = now + add_jitter(progress.step_seconds, local_steps) <= stop_at
+        fits |= step_count < self.min_step_count and stop_at > -math.inf
         return progress._replace(should_continue=fits and step_count < local_steps)
 
 
@@ -97,6 +107,7 @@ class Pacer:
         self._expected_steps = job.spec.local_steps
         """Fewer than local_steps if the last round of a plain job exhausted the client's examples."""
         self.step_seconds = 0.0
+        self._min_step_count = 1
         self._finish_seconds = 0.0
         self._encode_seconds = (0.0, 0.0)
         self._started_at = 0.0
@@ -148,6 +159,7 @@ class Pacer:
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
         step_seconds = add_jitter(self.step_seconds, self._job.spec.local_steps)
+        step_seconds += (self._min_step_count - 1) * self.step_seconds
         return step_seconds <= self.compute_stop_time(block, remaining_seconds, None)
 
     def choose_width(
@@ -177,7 +189,7 @@ class Pacer:
         return self._scheme.widths[-1]
 
     def _project_pace(self, round_number: int, progress: StepProgress) -> None:
-        self.step_seconds = progress.step_seconds
+        self.step_seconds, self._min_step_count = progress.step_seconds, progress.min_step_count
         remaining_seconds = self.step_seconds * max(self._expected_steps - progress.step_count, 0)
         train_seconds = progress.last_step_at - self._started_at + remaining_seconds + self._finish_seconds
         self.pace = PaceReport(round_number, min(max(train_seconds, 1e-6), 1e7))

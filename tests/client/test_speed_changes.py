@@ -1,0 +1,131 @@
+"""A fixed schedule follows the device's speed, at times that do not depend on the data."""
+
+import asyncio
+import contextlib
+import threading
+import time
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregation import create_scheme
+from fedlap.aggregation.planning import add_masking
+from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.client import events
+from fedlap.client.compute.learner import TrainerLearner
+from fedlap.client.interfaces import RoundPlan
+from fedlap.client.state import operations as ops
+from fedlap.client.state.pacing import StepProgress
+from fedlap.client.store.disk_store import DiskStore
+from fedlap.client.trainer import StepTimes
+from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.privacy import PrivacyPolicy
+from tests.client.machine import Driver
+from tests.client.test_privacy import ENROLMENT, RESULT, create_private_chain
+from tests.support.masking import MaskedJob
+from tests.support.trainer import TinyTrainer, create_tiny_model
+
+LOCAL_STEPS = 4
+
+
+class VariableTrainer(TinyTrainer):
+    """Real steps take `step_seconds`, which stands for the data. The device's speed is `measured_seconds`."""
+
+    measured_seconds = 0.05
+
+    def measure_steps(self):
+        return StepTimes(self.measured_seconds, self.measured_seconds)
+
+    def set_cancel_event(self, event):
+        self.cancel_event = event
+
+
+@contextlib.asynccontextmanager
+async def load_learner(directory, trainer):
+    """Yield the learner, and a function that trains a round and returns its result and scheduled times."""
+    with DiskStore(directory) as store, TrainerLearner(trainer, store) as learner:
+        model = create_tiny_model(store.blobs, 2, 5000)
+        spec = JobSpec(rounds=4, clients_per_round=2, local_steps=LOCAL_STEPS, fleet_size=10)
+        job = create_descriptor("job", replace(spec, privacy_epsilon=8.0), model.layout)
+        job = add_masking(job, PrivacyPolicy(min_sum_size=2), MaskedJob().masking.envelope_key)
+        await learner.load_model(job, model.block_digests)
+        metadata = UpdateMetadata(terms=UpdateTerms(round=1, base_digest=""), width=4, step_count=0, weight=0)
+
+        async def train_round():
+            end_times = []
+
+            def should_continue(step_count, end_time=None, min_step_count=1):
+                end_times[step_count:] = [end_time or time.monotonic()]
+                return step_count < LOCAL_STEPS
+
+            plan = RoundPlan(1, 1, 0, "", 0, should_continue, create_scheme(job, "0" * 64), metadata)
+            return await learner.train_round(plan), end_times
+
+        yield learner, train_round
+
+
+@pytest.mark.parametrize("real_step_seconds", [0.0, 1.9])
+async def test_round_that_a_slowdown_empties_is_skipped_at_a_time_that_hides_the_running_step(
+    tmp_path, real_step_seconds
+):
+    trainer = VariableTrainer()
+    async with load_learner(tmp_path, trainer) as (_, train_round):
+        await train_round()
+        trainer.measured_seconds, trainer.step_seconds = 2.0, real_step_seconds
+        start_time = time.monotonic()
+        _, end_times = await train_round()
+        assert len(end_times) == 1 and time.monotonic() - start_time >= 1.5 * trainer.measured_seconds
+        result, end_times = await train_round()
+
+    assert result.step_count > 0 and end_times[-1] - end_times[0] > LOCAL_STEPS * trainer.measured_seconds
+
+
+@pytest.mark.parametrize(("speed_factor", "is_followed"), [(0.1, True), (0.8, False), (1.7, False)])
+async def test_only_a_large_change_of_speed_changes_the_schedule(tmp_path, speed_factor, is_followed):
+    trainer = VariableTrainer()
+    trainer.measured_seconds = 0.5
+    async with load_learner(tmp_path, trainer) as (_, train_round):
+        trainer.measured_seconds *= speed_factor
+        first_times, second_times = [(await train_round())[1] for _ in range(2)]
+
+    ratio = (second_times[-1] - second_times[0]) / (first_times[-1] - first_times[0])
+    assert ratio < 0.6 if is_followed else ratio == pytest.approx(1)
+
+
+async def test_model_is_unloaded_within_the_scheduled_time(tmp_path, monkeypatch):
+    trainer, is_unloaded = VariableTrainer(), threading.Event()
+    trainer.unload_model = is_unloaded.set
+    async with load_learner(tmp_path, trainer) as (learner, _):
+        sleep, observations = asyncio.sleep, []
+
+        async def record_sleep(seconds):
+            await sleep(seconds)
+            observations.append(is_unloaded.is_set())
+
+        monkeypatch.setattr(asyncio, "sleep", record_sleep)
+        await learner.unload_model()
+
+    assert observations == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing else tells how long a step takes")
+async def test_duration_of_a_round_without_measure_steps_does_not_depend_on_the_data(tmp_path):
+    durations = []
+    for step_seconds in (0.0, 1.0):
+        async with load_learner(tmp_path / str(step_seconds), TinyTrainer(100, step_seconds)) as (_, train):
+            _, end_times = await train()
+            durations.append(end_times[-1] - end_times[0])
+
+    assert durations[0] == pytest.approx(durations[1], abs=0.1)
+
+
+@pytest.mark.parametrize("should_continue", [False, True])
+def test_round_without_a_scheduled_step_is_not_charged_and_is_trained_again(should_continue):
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
+    driver.announce(0, {1: None})
+    ledger, result = driver.record.ledger, SimpleNamespace(**RESULT | {"step_count": 0, "weight": 0})
+    driver.end(ops.TrainRound, (result, StepProgress(should_continue=should_continue, is_scheduled=True)))
+
+    assert driver.record.ledger == ledger and not driver.list_actions(events.UpdateEncoded)
+    assert driver.train_round() == 1

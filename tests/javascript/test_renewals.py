@@ -1,0 +1,80 @@
+"""examples/javascript while its enrolment expires or is replaced."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+
+import jwt
+import pytest
+from msgspec.structs import replace
+
+from fedlap.protocol.job import JobSpec
+from fedlap.transport.config import EnrolmentFile, write_access_profile, write_toml_file
+from tests.javascript.test_example_client import MAIN_SCRIPT, start_script
+from tests.support.cluster import run_cluster
+from tests.support.trainer import submit_tiny_job
+
+pytestmark = pytest.mark.skipif(shutil.which("node") is None, reason="needs Node.js")
+
+
+@contextlib.asynccontextmanager
+async def start_client(*arguments):
+    """Yield a function that returns the next line of output that contains one of its arguments."""
+    process = await asyncio.create_subprocess_exec(
+        "node", MAIN_SCRIPT, *arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    )
+
+    async def wait_for_line(*texts):
+        async with asyncio.timeout(120):
+            async for line in process.stdout:
+                if any(text in line.decode() for text in texts):
+                    return line.decode()
+        raise AssertionError(f"the client exited without printing one of {texts}")
+
+    try:
+        yield wait_for_line
+    finally:
+        if process.returncode is None:
+            process.kill()
+        await process.communicate()
+
+
+async def test_restarted_client_is_not_charged_for_a_credential_that_has_expired_and_was_refused(tmp_path):
+    profile_path, ledger_path = tmp_path / "first.toml", tmp_path / "first.toml.ledger.json"
+    async with (
+        run_cluster(tmp_path / "cluster", 1, 1) as cluster,
+        start_script(MAIN_SCRIPT, cluster.directory, "second"),
+    ):
+        profile = cluster.create_profile("device", "first")
+        privacy = replace(profile.privacy, credential=jwt.encode({"sub": "first", "exp": 1}, None, "none"))
+        write_access_profile(profile_path, replace(profile, privacy=privacy))
+        spec = JobSpec(rounds=5, clients_per_round=2, privacy_epsilon=8.0, fleet_size=2)
+        await submit_tiny_job(cluster.operator, tmp_path / "model", spec)
+        async with start_client(profile_path) as wait_for_line:
+            await wait_for_line("refuse the envelope")
+        ledger_path.unlink()
+
+        async with start_client(profile_path) as wait_for_line:
+            await wait_for_line("the credential has expired", "round 1", "refuse the envelope")
+            assert not ledger_path.exists()
+            write_access_profile(profile_path, profile)
+            await wait_for_line("finished at version 5")
+
+
+async def test_client_keeps_its_enrolment_while_the_file_is_empty(tmp_path):
+    profile_path, enrolment_path = tmp_path / "first.toml", tmp_path / "enrolment.toml"
+    async with (
+        run_cluster(tmp_path / "cluster", 1, 1) as cluster,
+        start_script(MAIN_SCRIPT, cluster.directory, "second"),
+    ):
+        write_access_profile(profile_path, profile := cluster.create_profile("device", "first"))
+        write_toml_file(enrolment_path, EnrolmentFile(profile.privacy))
+        await submit_tiny_job(
+            cluster.operator, tmp_path / "model", JobSpec(rounds=10_000, clients_per_round=2)
+        )
+        async with start_client(profile_path, "--enrolment", enrolment_path) as wait_for_line:
+            await wait_for_line("installed version")
+            enrolment_path.write_text("")
+            await wait_for_line("cannot follow the profile")
+            assert "received" in await wait_for_line("received", "refused job")
