@@ -215,7 +215,7 @@ class TrainerLearner:
         return result
 
     def _train_round_hiding_errors(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
-        plan.should_continue(0)  # An error of start_round must not look like a round that has closed.
+        plan.should_continue(0)  # The executor then pads a round whose start_round fails.
         result = call_hiding_errors(partial(self._train_round, plan, interruption))
         return result or _create_empty_round(plan)
 

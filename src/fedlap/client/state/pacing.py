@@ -65,7 +65,8 @@ class StepProgress(NamedTuple):
     @property
     def is_skipped(self) -> bool:
         """The round had time for no step, whatever the data: it had closed, or its schedule was too short."""
-        return self.step_count == 0 and (self.is_scheduled or not self.should_continue)
+        was_stopped = self.started_at > 0 and not self.should_continue
+        return self.step_count == 0 and (self.is_scheduled or was_stopped)
 
     @property
     def step_seconds(self) -> float:
