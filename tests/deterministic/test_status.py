@@ -93,6 +93,23 @@ def test_idle_replicas_without_free_space_are_named():
     check_schedule(run_schedule)
 
 
+def test_idle_leader_resigns_if_its_disk_fails_but_not_if_all_do():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        leader = cluster.find_leader()
+        for host in cluster.list_hosts("coordinator"):
+            host.is_disk_full = True
+        await asyncio.sleep(10)
+        assert cluster.find_leader() is leader
+        for host in cluster.list_hosts("coordinator"):
+            host.is_disk_full = host is leader
+        await asyncio.sleep(10)
+        assert cluster.find_leader() not in (None, leader)
+
+    check_schedule(run_schedule)
+
+
 def test_follower_that_cannot_download_is_named():
     async def run_schedule(cluster):
         await cluster.start()

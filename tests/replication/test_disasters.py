@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from fedlap.protocol.operator_messages import Resignation
 from fedlap.replication.messages import Lineage
 from fedlap.replication.replica import Replica
 from tests.replication.simulation import disasters
@@ -43,9 +44,6 @@ def test_disaster_catches_mutation(name):
     pytest.fail(f"no seed caught {name}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a disk cannot tell its last commit from a replaced write"
-)
 def test_last_commit_survives_a_return_beside_replicas_that_run_on_snapshots():
     async def run_schedule():
         cluster = disasters.DisasterCluster(0)
@@ -64,6 +62,84 @@ def test_last_commit_survives_a_return_beside_replicas_that_run_on_snapshots():
         return entry in disasters.list_entries(leader.image.record)
 
     assert run_in_virtual_time(run_schedule())
+
+
+async def start_on_snapshots(cluster, commit_count=1):
+    """Stop `commit_count` announcements after the snapshots. Return the history and the detached disks."""
+    snapshots = None
+    await cluster.require_progress()
+    for _ in range(commit_count + 1):
+        history = cluster.latest_history
+        while len(cluster.latest_history) == len(history):
+            await asyncio.sleep(0.0001)
+        snapshots = snapshots or {machine: machine.image.copy() for machine in cluster.machines.values()}
+    cluster.stop_machines()
+    history, volumes = cluster.latest_history, {machine: machine.image for machine in snapshots}
+    cluster.allow_branch(max((image.record for image in snapshots.values()), key=lambda each: each.position))
+    await cluster.restart_machines(snapshots)
+    await cluster.require_progress()
+    return history, volumes
+
+
+async def change_leaders(cluster, election_count):
+    end_count = cluster.event_counts["commit"] + election_count
+    while cluster.event_counts["commit"] < end_count:
+        await cluster.wait_for_commits(1)
+        for leader in cluster.list_leaders():
+            await leader.participant.resign(Resignation("handover_requested", "a test asked for it"))
+
+
+@pytest.mark.parametrize("election_count", [0, 40])
+@pytest.mark.parametrize("seed", range(6))
+def test_majority_keeps_the_last_commit_if_the_current_disks_return_one_at_a_time(seed, election_count):
+    async def run_schedule():
+        cluster = disasters.DisasterCluster(seed)
+        history, volumes = await start_on_snapshots(cluster)
+        await change_leaders(cluster, election_count)
+        for machine, volume in volumes.items():
+            await cluster.restart_machines({machine: volume})
+            await asyncio.sleep(disasters.HALT_SECONDS)
+        holders = [each for each in volumes.values() if history[-1] in disasters.list_entries(each.record)]
+        assert len(holders) > cluster.tolerated_count
+        await cluster.restore_cluster(holders[0])
+        cluster.stop_machines()
+        return cluster.violations
+
+    assert not run_in_virtual_time(run_schedule())
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_restored_backup_of_the_snapshots_history_does_not_overwrite_a_current_disk(seed):
+    async def run_schedule():
+        cluster = disasters.DisasterCluster(seed)
+        _, volumes = await start_on_snapshots(cluster, 4)
+        await change_leaders(cluster, 3)
+        machine = max(volumes, key=lambda each: volumes[each].committed_record.position)
+        await cluster.restore_cluster(cluster.create_backup(machine))
+        await cluster.restart_machines({machine: volumes[machine]})
+        await cluster.require_conflict([machine])
+        cluster.stop_machines()
+        return cluster.violations
+
+    assert not run_in_virtual_time(run_schedule())
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_follower_that_missed_many_elections_catches_up_and_records_stay_small(seed):
+    async def run_schedule():
+        cluster = disasters.DisasterCluster(seed)
+        await cluster.require_progress()
+        await change_leaders(cluster, 3)
+        machine = cluster.machines["coordinator-1"]
+        machine.process.kill()
+        await change_leaders(cluster, 40)
+        machine.start_process()
+        await cluster.require_progress()
+        cluster.stop_machines()
+        assert len(machine.image.record.terms) < 20
+        return cluster.violations
+
+    assert not run_in_virtual_time(run_schedule())
 
 
 @pytest.mark.parametrize("seed", range(0, 8, 2))

@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 from collections import Counter
+from unittest import mock
 
 import pytest
 
@@ -42,7 +43,7 @@ async def start_cluster(replica_count):
     cluster = Cluster(0, replica_count)
     assert await wait_for_healing(cluster)
     (leader,) = cluster.list_leaders()
-    while len({machine.image.record.position for machine in cluster.machines.values()}) > 1:
+    while any(each.image.record.position != cluster.committed_position for each in cluster.machines.values()):
         await asyncio.sleep(0.001)
     return cluster, leader, [machine for machine in cluster.machines.values() if machine is not leader]
 
@@ -75,11 +76,13 @@ async def finish_schedule(cluster):
     return cluster.violations
 
 
-async def wipe_follower_before_the_leader_has_written():
+async def wipe_follower_before_the_leader_has_written(delay_seconds=0.1):
+    """Within `delay_seconds` after its first acknowledgement, the follower also saves the commit."""
     cluster, leader, (fast, slow) = await start_cluster(3)
     cluster.blocked_links = {(leader, slow)}
     leader.record_write_delay_seconds = 0.5
     await wait_for_acknowledgement(cluster, fast)
+    await asyncio.sleep(delay_seconds)
     replace_disk(fast, DiskImage())
     cluster.blocked_links = set()
     return await finish_schedule(cluster)
@@ -88,6 +91,8 @@ async def wipe_follower_before_the_leader_has_written():
 async def wipe_one_of_five_before_the_second_acknowledgement():
     cluster, leader, (fast, slow, *others) = await start_cluster(5)
     cluster.blocked_links = {(leader, other) for other in others}
+    # A staggered commit could defer the Accept of `fast` until `slow` has written.
+    leader.participant.replica.measure_added_blobs = mock.AsyncMock(return_value=0)
     slow.record_write_delay_seconds = 0.5
     position = leader.image.record.position
     while fast.image.record.position == position:
@@ -143,6 +148,8 @@ async def leave_a_corrupt_blob_that_no_record_references():
 async def wipe_a_promise_before_the_candidate_has_written():
     cluster, leader, followers = await start_cluster(3)
     cluster.blocked_links = {link for other in followers for link in [(leader, other), (other, leader)]}
+    # With two candidates, the first promise may be for the epoch that loses.
+    followers[1].participant._acquire_lease = mock.AsyncMock(return_value=False)
     promised = asyncio.get_running_loop().create_future()
 
     def observe_reply(machine, request):
@@ -181,6 +188,10 @@ SCHEDULES_BY_MUTATION = {
     "no_discard_of_lost_record": corrupt_the_only_copy_of_an_uncommitted_blob,
     "any_lost_blob_discards_a_record": lose_every_copy_of_an_old_blob,
 }
+
+
+def test_commit_survives_the_wipe_of_a_follower_between_its_two_acknowledgements():
+    assert not run_in_virtual_time(wipe_follower_before_the_leader_has_written(0.0))
 
 
 def test_commit_survives_the_wipe_of_both_followers_that_stored_it():

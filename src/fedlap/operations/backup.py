@@ -60,7 +60,9 @@ def create_backup(
                 if str(error) in missing_blob_errors:
                     raise
                 missing_blob_errors.add(str(error))
-        state_files.write_record(backup_directory, replace(ended_record, lineage=record.lineage))
+        state_files.write_record(
+            backup_directory, replace(ended_record, lineage=record.lineage, terms=record.terms)
+        )
         store = BlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
         for digest in store.list_digests() - live_blobs:
             store.delete_blob(digest)
@@ -87,7 +89,8 @@ def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState
                 backup, backup_directory, config.data_directory, config.node_id
             )
             state_files.write_record(
-                config.data_directory, replace(record, lineage=create_restored_lineage(backup))
+                config.data_directory,
+                replace(record, lineage=create_restored_lineage(backup), terms=backup.terms),
             )
     return state
 

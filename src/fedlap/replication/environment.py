@@ -50,6 +50,8 @@ class Disk(Protocol):
 
     async def write_record(self, record: Record) -> None: ...
 
+    async def write_committed_record(self, record: Record) -> None: ...
+
     async def write_probe(self) -> None:
         """Make a small write durable, to learn whether the disk makes progress."""
 

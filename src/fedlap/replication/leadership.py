@@ -11,6 +11,7 @@ from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.replication.followers import FollowerWatch
+from fedlap.replication.lineage import append_term
 from fedlap.replication.messages import (
     Accept,
     Heartbeat,
@@ -24,7 +25,7 @@ from fedlap.replication.messages import (
 from fedlap.replication.quorum import Broadcaster, DeferralRule, Replies, open_broadcaster, try_request
 from fedlap.replication.replica import Replica
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.runtime.tasks import run_all, run_until_first_exit
 
 HEARTBEAT_SECONDS = 0.2
 MAX_SILENT_HEARTBEATS = 15
@@ -37,6 +38,8 @@ MIN_DISK_STALL_RATIO = 4
 MAX_EXTENDED_TIMEOUT_SECONDS = 64.0
 MAX_UNREACHABLE_HEARTBEATS = 5
 """Intervals for which too few followers may be able to download from the leader."""
+MAX_FAILED_PROBE_HEARTBEATS = 10
+"""Intervals for which only the leader's disk may refuse writes. An idle leader writes nothing but probes."""
 MAX_SKEWED_HEARTBEATS = 15
 """Intervals for which the leader's clock may be far from a majority's. All clocks may be stepping."""
 
@@ -46,9 +49,6 @@ STAGGERED_BYTES_PER_SECOND = 80e6
 """The other followers start when a transfer at this rate would have ended, or after MAX_STAGGER_SECONDS."""
 MAX_STAGGER_SECONDS = 8.0
 _MAX_STAGGERED_SILENT_HEARTBEATS = 5
-
-_KEPT_TERM_COUNT = 16
-"""A returning disk recognises another history for this many elections after it has branched off."""
 
 logger = logging.getLogger(__name__)
 
@@ -133,11 +133,6 @@ class Leadership:
                 raise
             self._observe_commit(asyncio.get_running_loop().time() - start_time)
 
-    async def save_commit(self) -> None:
-        """Note on this disk that the latest write is committed, so that a backup of it alone includes it."""
-        for save_commit in self._replica.commit_savers:
-            await run_until_first_exit(save_commit(), self.wait_until_lost())
-
     async def confirm(self) -> None:
         """Return once a majority has shown that no later epoch had committed anything before this call.
 
@@ -216,7 +211,9 @@ class Leadership:
         promises = await self._collect_majority(request, lambda reply: True)
         highest, holder_id = _find_highest_record(self._replica, promises)
         index = highest.index + 1
-        self._terms = (*highest.terms, Term(index, secrets.token_hex(4)))[-_KEPT_TERM_COUNT:]
+        voters: list[Replica | ReplicaState] = [self._replica, *promises.values()]
+        follows_restart = bool(promises) and not all(voter.has_followed_leader for voter in voters)
+        self._terms = append_term(highest.terms, Term(index, secrets.token_hex(4), follows_restart))
         record = replace(highest, epoch=self.epoch, index=index, lineage=self.lineage, terms=self._terms)
         await self._store_locally(record, holder_id)
         await self._store_on_majority(record)
@@ -256,8 +253,17 @@ class Leadership:
 
         replies = await self._collect_majority(Accept(record), is_applied, is_deferred)
         self._preferred_ids = [peer_id for peer_id, reply in replies.items() if is_applied(reply)]
-        self.payload, self._committed_index = record.payload, record.index
-        self._replica.observe_commit(self.lineage.id, record.position)
+        self._committed_index = record.index
+        # Nothing is announced before a majority of the disks would refuse a history that lacks it.
+        await run_until_first_exit(
+            run_all(
+                self._replica.confirm_commit(record),
+                self._collect_majority(Accept(record, is_committed=True), is_applied),
+            ),
+            self.wait_until_lost(),
+        )
+        self._check_not_lost()
+        self.payload = record.payload
 
     async def _collect_majority(
         self,
@@ -283,8 +289,10 @@ class Leadership:
             return applied_count >= self._required_peer_count
 
         # The local replica is alive throughout, so a single acknowledgement is simultaneous with it.
+        is_known_commit = isinstance(request, Accept) and request.is_committed
+        needs_confirmation = self._required_peer_count > 1 and not is_known_commit
         replies = await self._broadcaster.collect_replies(
-            request, is_sufficient, needs_confirmation=self._required_peer_count > 1, is_deferred=is_deferred
+            request, is_sufficient, needs_confirmation=needs_confirmation, is_deferred=is_deferred
         )
         return select_members(replies)
 
@@ -307,7 +315,7 @@ class Leadership:
 
     async def _watch_progress(self) -> None:
         """Resign if this node cannot commit although the followers could form a majority without it."""
-        unreachable_count = skewed_count = 0
+        unreachable_count = skewed_count = failed_count = 0
         while True:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             stall_limit_seconds = max(MIN_DISK_STALL_SECONDS, DISK_STALL_TIMEOUTS * self.timeout_seconds)
@@ -323,6 +331,11 @@ class Leadership:
                 if peer_id not in self.list_unresponsive_peers()
                 and reply.disk_stall_seconds < stall_limit_seconds / 2
             }
+            intact_count = sum(not reply.has_disk_error for reply in working_replies.values())
+            error = self._replica.probe_error if intact_count > self._required_peer_count else None
+            failed_count = failed_count + 1 if error else 0
+            if failed_count > MAX_FAILED_PROBE_HEARTBEATS:
+                await self.resign(Resignation("disk_failed", f"its disk failed: {error}"))
             if len(working_replies) <= self._required_peer_count:
                 continue
             is_unreachable = (

@@ -6,10 +6,12 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fedlap.protocol.operator_messages import ConflictReason
-from fedlap.replication.messages import EMPTY_RECORD, Fork, Lineage, Record
+from fedlap.replication.messages import EMPTY_RECORD, Fork, Lineage, Record, Term
 
 RESTORED_ID = "restored"
 """The lineage id between `cluster restore` and the recovery that draws one. It identifies no history."""
+
+RECENT_TERM_COUNT = 16
 
 Records = Mapping[str, Record]
 """By node id."""
@@ -52,15 +54,27 @@ def contains_record(record: Record, other: Record) -> bool:
     )
 
 
-def lacks_commit(record: Record, commit: Record) -> bool:
-    """Return whether `record` follows the committed `commit` in its lineage, but does not descend from it.
+def append_term(terms: tuple[Term, ...], term: Term) -> tuple[Term, ...]:
+    """Beyond RECENT_TERM_COUNT, keep only the terms at which the history may have branched."""
+    terms = (*terms, term)
+    return (*_select_restart_terms(terms[:-RECENT_TERM_COUNT]), *terms[-RECENT_TERM_COUNT:])
 
-    That happens only after a majority has run on outdated disks. It shows only within the kept terms.
+
+def _select_restart_terms(terms: tuple[Term, ...]) -> tuple[Term, ...]:
+    return tuple(term for term in terms if term.follows_restart)
+
+
+def lacks_commit(record: Record, commit: Record) -> bool:
+    """Return whether `record` follows the committed `commit` by position, but does not descend from it.
+
+    That happens only after a majority has run on outdated disks.
     """
-    if record.lineage.id != commit.lineage.id or record.position < commit.position or not commit.terms:
+    if not (commit.terms and contains_record(record, commit)):
         return False
     terms = [term for term in record.terms if term.first_index <= commit.index]
-    return bool(terms) and (terms[-1] != commit.terms[-1] or record.index < commit.index)
+    is_recent = bool(terms) and terms[-1] in record.terms[-RECENT_TERM_COUNT:]
+    commit_terms = commit.terms if is_recent else _select_restart_terms(commit.terms)
+    return bool(terms) and (commit_terms[-1:] != (terms[-1],) or record.index < commit.index)
 
 
 def is_member(record: Record, lineage: Lineage) -> bool:

@@ -35,6 +35,8 @@ class Term(Message, frozen=True):
     first_index: Count
     id: str
     """Random, because replicas that were all rolled back use their epochs again."""
+    follows_restart: bool = False
+    """A voter had followed no leader since its start. Only such a term can continue an outdated record."""
 
 
 class Record(Message, frozen=True):
@@ -48,7 +50,7 @@ class Record(Message, frozen=True):
     """Index blobs. Whatever they reference, transitively, is live like `blobs`."""
     lineage: Lineage = Lineage()
     terms: tuple[Term, ...] = ()
-    """The latest terms that led to this record, its own last."""
+    """The latest terms that led to this record, its own last, and all earlier ones with `follows_restart`."""
 
     @property
     def links(self) -> Links:
@@ -81,6 +83,8 @@ class Accept(Message, frozen=True, tag="accept"):
     """Fetch the blobs of `record`, then store it durably."""
 
     record: Record
+    is_committed: bool = False
+    """A majority has stored `record`. The replica saves that fact durably too."""
 
 
 class Prefetch(Message, frozen=True, tag="prefetch"):
@@ -148,6 +152,9 @@ class ReplicaState(Message, frozen=True):
     """The replica's clock. Only the choice of a leader depends on it."""
     disk_latency_seconds: Seconds = 0.0
     """The highest `disk_stall_seconds` during the latest probes."""
+    has_followed_leader: bool = False
+    """Since its start, the process has led or followed an epoch whose takeover was committed."""
+    has_disk_error: bool = False
 
 
 class EtcdGeneration(Message, frozen=True):

@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import contextmanager
 
 from fedlap.protocol.errors import UnavailableError
@@ -47,6 +47,10 @@ class Replica:
         self.record = EMPTY_RECORD
         self.committed_record = EMPTY_RECORD
         """The latest record that this process has stored and knows to be committed."""
+        self.saved_commit = EMPTY_RECORD
+        """The latest `committed_record` that is durable as such."""
+        self.commit_lock = asyncio.Lock()
+        self.has_followed_leader = False
         self._inherited_commit = EMPTY_RECORD
         self.disk_stall_seconds = 0.0
         """For this long a probe has waited, and no exclusive disk operation has ended."""
@@ -62,7 +66,6 @@ class Replica:
         self.missing_blobs: set[str] = set()
         """Live blobs that are absent from the disk."""
         self.change_observers: list[Callable[[GraphChange], None]] = []
-        self.commit_savers: list[Callable[[], Coroutine[None, None, None]]] = []
         self.leader_epoch: int | None = None
         self.successor_id: str | None = None
         """The replica that the latest leader named when it resigned."""
@@ -116,16 +119,19 @@ class Replica:
                     includes_record = True
                     self._observe_leader(epoch)
                     await self.store_promise(epoch)
-                case Accept(record):
+                case Accept(record, is_committed):
                     self._require_lineage(record.lineage.id)
                     if record.epoch >= self.promised_epoch:
                         await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
+                    if is_committed:
+                        await self.confirm_commit(record)
                 case Prefetch(epoch, blobs):
                     await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
                 case Heartbeat(epoch, lineage_id, timeout_seconds, committed_index):
                     # A recovering replica still learns which node leads, and refers callers to it.
                     if self.is_recovered:
                         self._require_lineage(lineage_id)
+                        self.has_followed_leader |= committed_index > 0 and epoch >= self.promised_epoch
                     self.observe_commit(lineage_id, (epoch, committed_index))
                     self._observe_leader(epoch)
                     self.leader_timeout_seconds = timeout_seconds
@@ -154,6 +160,8 @@ class Replica:
             any(digest not in self.live_blobs for digest in queried_blobs),
             int(time.time()),
             max(self._recent_stalls),
+            self.has_followed_leader,
+            bool(self.probe_error or self.write_error),
         )
 
     def _require_lineage(self, lineage_id: str) -> None:
@@ -172,6 +180,26 @@ class Replica:
         if is_committed and lineage_id == self.record.lineage.id and self.committed_record is not self.record:
             self.committed_record = self.record
             self.changes.notify()
+
+    async def confirm_commit(self, record: Record) -> None:
+        """Note durably that `record` is committed. Otherwise it resembles an uncommitted write."""
+        self.has_followed_leader = True
+        self.observe_commit(record.lineage.id, record.position)
+        await self.save_commit()
+
+    async def save_commit(self) -> None:
+        """It overlaps with other disk operations. A single replica's durable record is committed anyway."""
+
+        async def write_commit() -> None:
+            async with self.commit_lock:
+                if (record := self.committed_record) is not self.saved_commit:
+                    if self.membership.peer_ids:
+                        await self._disk.write_committed_record(record)
+                    self.saved_commit, self.write_error = record, None
+
+        # A cancelled caller must not release the lock while a thread still writes.
+        with self._note_write_error():
+            await asyncio.shield(write_commit())
 
     async def probe_disk(self) -> None:
         """Wait until all earlier disk operations, and one more write, have ended."""

@@ -68,7 +68,6 @@ class ReplicationService:
         self._garbage = GarbageCollector(self._replica, self.blobs)
         self._scrubber = Scrubber(self._replica, disk, self.blobs)
         self._commit_file = CommitFile(self._replica, disk, config.data_directory)
-        self._replica.commit_savers.append(self._commit_file.save_commit)
         self._election, self._etcd_member = _create_election(node)
         commit_seconds = Histogram(
             f"{PREFIX}commit_seconds",

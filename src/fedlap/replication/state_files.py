@@ -14,7 +14,7 @@ from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
 RECORD_FILE_NAME = "record.json"
 COMMITTED_FILE_NAME = "committed.json"
-"""The latest record that the replica knows to be committed. Only backups read it."""
+"""The latest record that the replica knows to be committed. No other history overwrites it."""
 BLOB_DIRECTORY_NAME = "blobs"
 PROMISE_FILE_NAME = "promise.json"
 _FORMAT_1_RESTORE_POSITION = (0, 1)

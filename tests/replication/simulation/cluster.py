@@ -185,8 +185,12 @@ class Cluster:
             if is_recovered and machine.image.has_intact_blobs():
                 machine.is_damaged = False
         images = [machine.image for machine in self.machines.values() if not machine.is_damaged]
-        if sum(image.record.position < self.committed_position for image in images) > self.tolerated_count:
-            self.violations.append(f"a majority lacks the committed record {self.committed_position}")
+        position = max(
+            self.committed_position,
+            *(each.image.committed_record.position for each in self.machines.values()),
+        )
+        if sum(image.record.position < position for image in images) > self.tolerated_count:
+            self.violations.append(f"a majority lacks the committed record {position}")
         # A record of an epoch exists only after a majority promised that epoch.
         epoch = max(machine.image.record.epoch for machine in self.machines.values())
         if (

@@ -67,6 +67,10 @@ class SimulatedDisk:
         await self._write(replace_record)
         self._cluster.check_disks()
 
+    async def write_committed_record(self, record):
+        await self._write(lambda image: setattr(image, "committed_record", record))
+        self._cluster.check_disks()
+
     async def write_probe(self):
         await self._wait_for_device()
 

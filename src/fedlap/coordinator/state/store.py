@@ -18,11 +18,6 @@ from fedlap.runtime.signals import ChangeSignal
 logger = logging.getLogger(__name__)
 
 
-def _get_latest_version(state: ServiceState) -> tuple[str, int] | None:
-    job = state.get_current_job()
-    return None if job is None else (job.job_id, job.latest_version)
-
-
 class StateStore:
     """Serialises transitions. `state` only ever holds what is durable on a majority."""
 
@@ -77,8 +72,6 @@ class StateStore:
             encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)
             await asyncio.gather(*map(self._blobs.write_blob, encoded.new_indexes))
             await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
-            if _get_latest_version(state) != _get_latest_version(self.state):
-                await self._leadership.save_commit()
             for entry in state.audit_log[len(self.state.audit_log) :]:
                 logger.info("audit", extra=msgspec.to_builtins(entry))
             self.state = state

@@ -74,6 +74,10 @@ class FileDisk:
     async def write_record(self, record: Record) -> None:
         await self._run_blocking(lambda: state_files.write_record(self._directory, record))
 
+    async def write_committed_record(self, record: Record) -> None:
+        file_name = state_files.COMMITTED_FILE_NAME
+        await asyncio.to_thread(state_files.write_record, self._directory, record, file_name)
+
     async def write_probe(self) -> None:
         def write_and_sync() -> None:
             # In place, so that the probe needs no free space.
