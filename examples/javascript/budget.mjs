@@ -44,6 +44,8 @@ export class Budget {
   #charges;
   #descriptor;
   #remainingCost;
+  /** The key holders have counted more than the ledger, which a reinstallation may have deleted. */
+  isRefused = false;
 
   constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon) {
     const { epsilon, account = "" } = descriptor.masking.guarantee;
@@ -57,10 +59,11 @@ export class Budget {
   }
 
   get isExhausted() {
-    return computeRoundCost(this.#descriptor, [], 1) > this.#remainingCost;
+    return this.isRefused || computeRoundCost(this.#descriptor, [], 1) > this.#remainingCost;
   }
 
   canAfford(round) {
+    if (this.isRefused) return false;
     return computeRoundCost(this.#descriptor, this.#charges.rounds, round) <= Math.max(this.#remainingCost, 0);
   }
 
@@ -75,6 +78,7 @@ export class Budget {
 
   /** Return the `budget` of a check-in. */
   createReport() {
+    if (this.isRefused) return { remaining_cost: 0, charged_rounds: [] };
     const ranges = [];
     for (const round of this.#charges.rounds) {
       if (ranges.at(-1)?.[1] === round - 1) ranges.at(-1)[1] = round;

@@ -162,7 +162,7 @@ export class Client extends EventEmitter {
     const budget = job?.budget?.createReport();
     // The last update is delivered first. Without another round, the client may see the job's end.
     const isDue = !reply.job || reply.assignments?.some((item) => !job?.trainedRounds.has(item.round));
-    const isSpent = job?.budget?.isExhausted && !job.uploads.size && isDue;
+    const isSpent = job?.budget?.isExhausted && !job.uploads.size && (isDue || job.budget.isRefused);
     if (job?.violation || isSpent) {
       const refusal = { reason: "policy", message: job.violation ?? "the privacy budget is spent" };
       return { job_id: job.id, is_available: false, refusal, budget, wait_seconds: 0 };
@@ -323,6 +323,7 @@ export class Client extends EventEmitter {
       // "invalid" needs nothing more, because every round starts by verifying all blocks.
       job.uploads.delete(upload);
       if (isEnvelopeRefused || answer.status === "forbidden") job.trainedRounds.delete(upload.assignment.round);
+      if (answer.reason === "budget" && job.budget) job.budget.isRefused = true;
       if (answer.status === "stale") job.model.discardBlock(upload.assignment.block);
     }
     this.emit("answered", { upload, answer });

@@ -10,11 +10,14 @@ from fedlap import client
 from fedlap.client import access, events, serve_client
 from fedlap.client.access import TokenSource, create_profile_reader
 from fedlap.operations.provisioning import create_access_profile
+from fedlap.protocol.device_messages import CHECK_IN_PATH
 from fedlap.protocol.errors import UnauthenticatedError, UnavailableError
 from fedlap.storage.toml_files import write_toml_file
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
+from fedlap.transport.http_client import HttpClient
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
+from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer
 
 REFUSAL = UnauthenticatedError("the token has expired")
@@ -48,6 +51,35 @@ async def test_refused_requests_share_one_call_and_a_transfer_waits_for_no_secon
     assert tokens.get_token("https://any") == second
     with pytest.raises(UnavailableError):
         await tokens.replace_token(REFUSAL, time.monotonic())
+
+
+async def test_each_expiry_of_an_accepted_token_calls_the_hook_without_a_backoff(job, monkeypatch) -> None:
+    monkeypatch.setattr(access, "_RETRY_RANGE_SECONDS", (6000.0, 6000.0))
+    await job.submit_job(rounds=10_000)
+    device, peer = job.create_devices()
+    expired_tokens, request = set(), HttpClient.request
+
+    def refuse_expired_token(self, method, url, **options):
+        is_expired = url.endswith(CHECK_IN_PATH) and tokens[-1] in expired_tokens
+        if is_expired and self is not peer.client._executor._http:
+            raise UnauthenticatedError("the token has expired")
+        return request(self, method, url, **options)
+
+    def refresh_token():
+        tokens.append(job.create_devices(1)[0].profile.token)
+        return tokens[-1]
+
+    tokens = [device.profile.token]
+    monkeypatch.setattr(HttpClient, "request", refuse_expired_token)
+    options = {"observer": device.events.append, "refresh_token": refresh_token}
+    async with run_devices(peer), asyncio.TaskGroup() as group:
+        task = group.create_task(serve_client(device.profile, device.directory, TinyTrainer(), **options))
+        for _ in range(3):
+            device.events.clear()
+            await wait_until(lambda: len(device.list_events(events.UpdateEncoded)) >= 3)
+            expired_tokens.add(tokens[-1])
+            await wait_until(lambda: tokens[-1] not in expired_tokens)
+        task.cancel()
 
 
 async def test_unchanged_profile_or_another_clients_token_ends_the_client(job: TinyJob) -> None:

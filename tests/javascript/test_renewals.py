@@ -78,3 +78,17 @@ async def test_client_keeps_its_enrolment_while_the_file_is_empty(tmp_path):
             enrolment_path.write_text("")
             await wait_for_line("cannot follow the profile")
             assert "received" in await wait_for_line("received", "refused job")
+
+
+async def test_client_without_its_ledger_exits_when_the_key_holders_refuse_its_budget(tmp_path):
+    async def run_client(name):
+        write_access_profile(path := tmp_path / f"{name}.toml", cluster.create_profile("device", name))
+        async with start_client(path) as wait_for_line:
+            await wait_for_line("the privacy budget is spent")
+        (tmp_path / f"{name}.toml.ledger.json").unlink()
+
+    async with run_cluster(tmp_path / "cluster", 1, 1) as cluster:
+        spec = JobSpec(rounds=100, clients_per_round=2, privacy_epsilon=8.0, fleet_size=100)
+        await submit_tiny_job(cluster.operator, tmp_path / "model", spec)
+        for _ in range(2):
+            await asyncio.gather(run_client("first"), run_client("second"))

@@ -91,6 +91,14 @@ def test_loading_counting_and_measuring_render_no_chat(tmp_path):
     assert trainer.count_examples() == 5 and times.step_seconds > 0 and times.longest_step_seconds > 0
 
 
+def test_chats_without_a_reply_are_not_counted(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "Hello")
+    records = [{"messages": [{"role": "user", "content": "Hello"}]}] * 2
+    (tmp_path / "chats.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+
+    assert trainer.count_examples() == 0
+
+
 def test_chat_that_exceeds_the_memory_limit_is_skipped(tmp_path):
     _, trainer = load_private_trainer(tmp_path, HUGE_ALLOCATION, "PIN 7381", "Hello")
     trainer.start_round(0, 0)

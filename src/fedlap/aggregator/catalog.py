@@ -1,9 +1,15 @@
 """A job's announced history, indexed by the digests that devices may download."""
 
+import asyncio
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from fedlap.model.history import get_snapshot_source
+from fedlap.protocol.log import Log
 from fedlap.protocol.manifest import ManifestChain
+
+# Each concurrent request of a node that has just started costs the leader a TLS handshake.
+_MANIFEST_BATCH_SIZE = 4
 
 
 class Revision(NamedTuple):
@@ -25,6 +31,14 @@ class JobCatalog:
         self.revisions: dict[str, Revision] = {}
         self.is_complete = False
         """The job has ended, and the chain holds its last version."""
+
+    async def load_manifests(self, digests: Log[str], read_blob: Callable[[str], Awaitable[bytes]]) -> None:
+        """Append those of the job's manifests `digests` that the chain lacks."""
+        missing_digests = digests[len(self.chain.digests) :]
+        for start in range(0, len(missing_digests), _MANIFEST_BATCH_SIZE):
+            batch = missing_digests[start : start + _MANIFEST_BATCH_SIZE]
+            for manifest_bytes in await asyncio.gather(*map(read_blob, batch)):
+                self.append_manifest(manifest_bytes)
 
     def append_manifest(self, manifest_bytes: bytes) -> None:
         manifest = self.chain.append_manifest(manifest_bytes)

@@ -82,6 +82,8 @@ class TokenSource:
         self._next_refresh_at = self._next_credential_call_at = -float("inf")
         self._refresh: asyncio.Future[str | AccessProfile] | None = None
         self._final_reason: str | None = None
+        self._accepting_urls: set[str] = set()
+        """The servers that have accepted the token since the hook's last call."""
         self._lock = asyncio.Lock()
 
     def get_token(self, origin: str) -> str:
@@ -99,16 +101,23 @@ class TokenSource:
             async with self._lock:
                 await self._call_hook(self._hook, "the key holders refused the credential")
 
-    async def replace_token(self, error: UnauthenticatedError, sent_at: float) -> None:
-        """Return once the token is newer than the one that a request sent at `sent_at`.
+    def record_acceptance(self, url: str, sent_at: float) -> None:
+        if max(self._called_at, self._refreshed_at) < sent_at:
+            self._accepting_urls.add(url)
+
+    async def replace_token(self, error: UnauthenticatedError, sent_at: float, url: str = "") -> None:
+        """Return once the token is newer than the one that a request sent to `url` at `sent_at`.
 
         Raise UnavailableError if a later call of the hook may bring one, and else UnauthenticatedError.
         """
         if self._hook is None:
             raise error
         async with self._lock:
-            if sent_at - self._next_refresh_at > _RETRY_RANGE_SECONDS[1]:
+            # A server that refuses a token which it had accepted shows that the last renewal had succeeded.
+            has_expired = url in self._accepting_urls and self._refreshed_at < sent_at
+            if has_expired or sent_at - self._next_refresh_at > _RETRY_RANGE_SECONDS[1]:
                 self._backoff.reset()
+                self._next_refresh_at = -float("inf")
             # An earlier "no token" is neither final nor a reason to wait: the hook may have one by now.
             is_due = (
                 self._called_at < sent_at if self._final_reason else self._next_refresh_at <= time.monotonic()
@@ -127,6 +136,7 @@ class TokenSource:
         if self._refresh is None:
             logger.info("asking for a new token: %s", reason)
             self._called_at = time.monotonic()
+            self._accepting_urls.clear()
             self._refresh = asyncio.ensure_future(asyncio.to_thread(hook))
         await asyncio.wait([self._refresh])
         refresh, self._refresh = self._refresh, None

@@ -58,7 +58,8 @@ class Executor:
         except UnauthenticatedError as error:
             if self._tokens is None:
                 raise
-            await self._tokens.replace_token(error, started_at)
+            url = operation.url if isinstance(operation, ops.SendCheckIn) else ""
+            await self._tokens.replace_token(error, started_at, url)
         self._report_enrolment()
         try:
             return await self._dispatch(operation)
@@ -202,7 +203,7 @@ class Executor:
         return payload, await result.find_corrupt_blocks()
 
     async def _send_check_in(self, operation: ops.SendCheckIn) -> CheckInReply:
-        request, timeout_seconds = operation.request, operation.timeout_seconds
+        request, timeout_seconds, sent_at = operation.request, operation.timeout_seconds, time.monotonic()
         # The timeout is per read, not on the total: a long list of manifests takes time on a slow link.
         timeout = aiohttp.ClientTimeout(
             connect=timeout_seconds - request.wait_seconds, sock_read=timeout_seconds
@@ -218,6 +219,7 @@ class Executor:
             reply = await read_reply(response, CheckInReply, _MAX_REPLY_BYTES)
         self._report_event(CheckInAnswered(operation.url, reply))
         if self._tokens is not None:
+            self._tokens.record_acceptance(operation.url, sent_at)
             # The reply's job and assignments are judged by the current policy.
             await self._reload_enrolment(self._tokens)
         return reply

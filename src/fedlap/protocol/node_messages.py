@@ -40,6 +40,8 @@ class ClusterView(Message, frozen=True):
     ended_job_ids: LogReference[Identifier] = msgspec.field(default_factory=LogReference)
     """Finished and cancelled jobs. Their rounds never open again."""
     revocations_signature: str | None = None
+    previous_job: JobView | None = None
+    """The job that ran before `job`, unless it has expired. Its clients may lack its final version."""
 
 
 class SignedRevocations(Message, frozen=True):

@@ -147,12 +147,12 @@ class TransformersTrainer:
     def count_examples(self) -> int:
         """Return the number of usable examples in the chat file as it is now. Not during a round.
 
-        Under a guarantee it is the number of chats, because the job's template decides which are usable.
+        Under a guarantee it counts the chats with a reply to train on, whatever the template drops.
         """
         if self._job.guarantee is None:
             return self.dataset.count_examples()
         self._chat_file.refresh_index()
-        return self._chat_file.index.size
+        return int(np.count_nonzero(self._chat_file.index["reply_count"]))
 
     def write_block(self, block: int, bits: BlockBits) -> None:
         for name, tensor in self._split_bits(block, bits).items():
