@@ -144,3 +144,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A damaged record of a JSON array cost all later ones](new-damaged-record-costs-later-ones.md)
 - [A spreadsheet's row of totals got a token](new-row-of-totals-gets-a-token.md)
 - [After a rotation, clients trusted the stolen authority, and a stolen directory kept its grant](new-rotation-leaves-old-trust.md)
+- [Valid records were skipped if the file began as JSON Lines](new-first-line-chooses-the-parser.md)

@@ -188,12 +188,20 @@ def test_an_interrupted_append_costs_only_its_own_line(tmp_path):
         ChatFile(path)
 
 
-@pytest.mark.parametrize("last_line", [LINES[1] * 2, LINES[1] + ",", LINES[1][:-1], "text"])
+@pytest.mark.parametrize("last_line", [LINES[1] + " text", LINES[1][:-1], "text"])
 def test_a_last_line_that_is_skipped_is_named(tmp_path, caplog, last_line):
     (tmp_path / "chats").write_text(f"{LINES[1]}\n{last_line}")
 
     assert ChatFile(tmp_path / "chats").index.size == 1
     assert "line 2: invalid JSON" in caplog.text
+
+
+@pytest.mark.parametrize(("last_line", "chat_count"), [(LINES[1] * 2, 3), (LINES[1] + ",", 2)])
+def test_a_last_line_of_intact_records_is_read(tmp_path, caplog, last_line, chat_count):
+    (tmp_path / "chats").write_text(f"{LINES[1]}\n{last_line}")
+
+    assert ChatFile(tmp_path / "chats").index.size == chat_count
+    assert not caplog.text
 
 
 def test_a_field_that_occurs_twice_is_refused_by_name():
@@ -411,6 +419,20 @@ def test_a_damaged_record_costs_no_later_one_that_begins_on_its_last_line(tmp_pa
     chat_file = ChatFile(path)
 
     assert [chat_file.read_chat(row).messages[0]["content"] for row in chat_file.index] == ["first", "third"]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+@pytest.mark.parametrize(("separator", "indent"), [("", None), ("\ufeff", None), ("\n", 2), ("\r\n", 0)])
+def test_json_lines_may_continue_as_another_sequence_of_records(tmp_path, separator, indent, encoding):
+    records = [{"messages": create_messages(text, "b")} for text in ("first", "second", "third", "fourth")]
+    lines = [
+        json.dumps(record, indent=indent if index == 2 else None) for index, record in enumerate(records)
+    ]
+    (path := tmp_path / "chats.jsonl").write_text(
+        f"{lines[0]}\n{lines[1]}{separator}{lines[2]}\n{lines[3]}\n", encoding
+    )
+
+    assert [chat.messages for chat in read_chats(path)] == [record["messages"] for record in records]
 
 
 def test_the_only_record_after_a_cut_first_line_is_read(tmp_path):

@@ -2,6 +2,7 @@
 
 import codecs
 import io
+import itertools
 import json
 import re
 from collections.abc import Iterator, Sequence
@@ -18,6 +19,7 @@ _PREFIX_BYTES = 4096
 _MAX_SYNTAX_ERRORS = 1000
 _RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
 _LATER_ELEMENT = re.compile(r'[,}\]][ \t]*(?=\{\s*("|\Z))')
+_RECORD_END = re.compile(r"[ \t,\ufeff]*(\{|\n|\Z)")
 _LAST_TOKEN = re.compile(rb"(?<![-+.\w])[-+.\w]{1,32}\Z")
 
 
@@ -42,12 +44,30 @@ def is_truncated_record(data: bytes) -> bool:
     return False
 
 
-def _is_json_lines(content: bytes) -> bool:
-    """Return whether the first line that is not blank holds exactly one JSON object."""
+def _is_one_object(line: bytes) -> bool:
     try:
-        return isinstance(json.loads(strip_line(strip_line(content).partition(b"\n")[0]).decode()), dict)
+        return isinstance(json.loads(line.decode()), dict)
     except (ValueError, RecursionError):
         return False
+
+
+def _has_record(lines: list[bytes]) -> bool:
+    """Return whether consecutive lines, of which none is one object, begin with a record that is intact."""
+    text = b"\n".join(lines).decode(errors="surrogateescape")
+    try:
+        record, stop = json.JSONDecoder().raw_decode(text)
+    except (ValueError, RecursionError):
+        return False
+    return isinstance(record, dict) and _RECORD_END.match(text, stop) is not None
+
+
+def _is_json_lines(file: BinaryIO) -> bool:
+    """Return whether the first line holds one object, and the others do too unless they are damaged."""
+    groups = itertools.groupby(filter(None, map(strip_line, file)), _is_one_object)
+    starts_with_object, _ = next(groups, (False, None))
+    return starts_with_object and not any(
+        _has_record(list(lines)) for is_valid, lines in groups if not is_valid
+    )
 
 
 def _encode_line(text: str) -> bytes:
@@ -134,7 +154,7 @@ def _convert_to_lines(path: Path, content: bytes) -> ConvertedLines:
             content = codecs.getincrementaldecoder(encoding)().decode(content).encode()
         except UnicodeError:
             raise InvalidInputError(f"{path}: the text is not valid {encoding}") from None
-    if _is_json_lines(content):
+    if _is_json_lines(io.BytesIO(content)):
         return ConvertedLines(content)
     text, file = content.decode(errors="surrogateescape"), ConvertedLines()
     line_numbers, line_number, previous_start = [], 1, 0
@@ -151,9 +171,11 @@ def open_lines(path: Path) -> BinaryIO:
     """Open `path` as seekable UTF-8 JSON Lines. A pipe or another format is converted in memory."""
     file = path.open("rb")
     if file.seekable():
-        prefix = file.read(_PREFIX_BYTES) + file.readline()
+        encoding = json.detect_encoding(file.read(_PREFIX_BYTES))
         file.seek(0)
-        if json.detect_encoding(prefix).startswith("utf-8") and _is_json_lines(prefix):
+        is_json_lines = encoding.startswith("utf-8") and _is_json_lines(file)
+        file.seek(0)
+        if is_json_lines:
             return file
     with file:
         return _convert_to_lines(path, file.read())
