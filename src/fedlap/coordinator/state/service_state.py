@@ -126,7 +126,7 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """By node id, every aggregator that has registered with a leader."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
-    """The commands that came with an id."""
+    """Every pause, resume, cancel and drain."""
 
     def get_job(self, job_id: str) -> JobRecord:
         for job in self.jobs:
