@@ -205,25 +205,25 @@ async def test_plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base(
     assert (reply.status, reply.reason) == ("invalid", "base")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a plain header of release 0.3.0 names no round"
-)
 async def test_plain_update_with_round_0_in_its_header_is_received_in_only_one_round(leader):
     terms = UpdateTerms(round=0, base_digest=leader.get_base_digest(2))
     encoder = leader.scheme.create_encoder(UpdateMetadata(terms=terms, width=4, step_count=1, weight=1), b"s")
     payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 1e-4, np.float32)))
     statuses = [(await leader.send_upload("client", number, payload)).status for number in (1, 2)]
-    assert statuses.count("received") < 2
+    assert statuses == ["received", "invalid"]
+    await leader.seal_round(1)
+    assert (await leader.send_upload("client", 2, payload)).reason == "base"
+    other_payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 2e-4, np.float32)))
+    assert (await leader.send_upload("client", 2, other_payload)).status == "received"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ticket of release 0.3.0 names no client")
 async def test_ticket_of_release_0_3_0_serves_only_one_client(leader):
     await leader.assign_clients(["client", "other"], leader.urls[0])
     payload, headers = leader.create_payload(1, 0), {TICKET_HEADER: f"3/{leader.job.job_id}/1"}
     for client_id in ("client", "other"):
         with contextlib.suppress(ForbiddenError):
             await leader.send_upload(client_id, 1, payload, headers=headers)
-    assert len((await leader.freeze_round(1)).contributions) < 2
+    assert [item.client_id for item in (await leader.freeze_round(1)).contributions] == ["client"]
 
 
 @pytest.mark.parametrize("offset", ["-1", "x", "9" * 30])

@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap.coordinator.commit.selection import SelectionError, assign_contributions, select_contributions
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -35,10 +36,11 @@ def create_reply(*contributions, shared_tag_ids=()):
 
 def test_a_retry_on_two_aggregators_is_counted_once_with_its_most_steps():
     short, full, other = create_contribution("a", 3), create_contribution("a"), create_contribution("b")
-    replies = {"one": create_reply(short, other), "two": create_reply(other, full)}
+    third = create_contribution("c")
+    replies = {"one": create_reply(short, other), "two": create_reply(other, full, third)}
     for ordered_replies in itertools.permutations(replies.values()):
-        assert select_contributions(PLAIN_JOB, ordered_replies) == [full, other]
-    assert assign_contributions([full, other], replies) == {"one": [], "two": ["a", "b"]}
+        assert select_contributions(PLAIN_JOB, ordered_replies) == [full, other, third]
+    assert assign_contributions([full, other, third], replies) == {"one": [], "two": ["a", "b", "c"]}
 
 
 def test_clients_with_one_credential_count_once():
@@ -75,10 +77,25 @@ def test_a_plain_selection_omits_the_only_update_that_an_aggregator_lacks():
     assert len(select_contributions(MASKED_JOB, [create_reply(*held), create_reply(lone)])) == 4
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a round that needs the update commits, since it would otherwise never close"
-)
 def test_a_plain_round_of_exactly_min_updates_exposes_no_update():
     replies = [create_reply(create_contribution(client_id)) for client_id in "ab"]
     with pytest.raises(SelectionError):
         select_contributions(PLAIN_JOB, replies)
+
+
+def test_an_update_that_counted_in_the_round_with_the_same_base_is_omitted():
+    first, second, third = map(create_contribution, "abc")
+    counted = [first, create_contribution("b", 3)]
+    assert select_contributions(PLAIN_JOB, [create_reply(first, second, third)], counted) == [second, third]
+
+
+@pytest.mark.parametrize(("anonymous_ids", "expected_ids"), [("", "abcde"), ("b", "acde"), ("ab", "bcde")])
+def test_equal_bytes_count_for_two_clients_only_if_their_tickets_name_them(anonymous_ids, expected_ids):
+    first, *others = map(create_contribution, "acde")
+    replies = [
+        create_reply(first, others[0]),
+        create_reply(replace(first, client_id="b"), others[1]),
+        create_reply(others[2]),
+    ]
+    replies = [replace(reply, anonymous_ids=frozenset(anonymous_ids)) for reply in replies]
+    assert "".join(item.client_id for item in select_contributions(PLAIN_JOB, replies)) == expected_ids

@@ -193,6 +193,8 @@ class Ticket(Message, frozen=True):
     client_id: Identifier
     base_digest: str = ""
     """From the announcement. Unknown once the round has closed."""
+    is_anonymous: bool = False
+    """The request's ticket named no client, like those that clients stored before release 0.4.0."""
 
     def encode(self) -> str:
         """Return Assignment.ticket, which is opaque to clients."""
@@ -200,13 +202,12 @@ class Ticket(Message, frozen=True):
 
     @classmethod
     def decode(cls, text: str, client_id: str) -> "Ticket":
-        """A ticket that a client stored before release 0.4.0 names no client."""
         pattern = r"(?:3|4/(.+))/([\w.-]{1,64})/([1-9][0-9]{0,8})"
         if (match := re.fullmatch(pattern, text, re.ASCII)) is None:
             raise ForbiddenError("the ticket is missing or was not issued by this service")
         if match[1] not in (None, client_id):
             raise ForbiddenError(f"the ticket was issued to another client than {client_id}")
-        return cls(match[2], int(match[3]), client_id)
+        return cls(match[2], int(match[3]), client_id, is_anonymous=match[1] is None)
 
 
 UploadStatus = Literal["counted", "stale", "round_closed", "invalid", "received", "partial"]

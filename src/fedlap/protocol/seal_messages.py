@@ -10,6 +10,7 @@ FREEZE_PATH = "/node/v1/seal/freeze"  # SealLabel -> FreezeReply
 SELECT_PATH = "/node/v1/seal/select"  # SelectRequest -> SelectReply
 REDUCE_PATH = "/node/v1/seal/reduce"  # RangeRequest -> encoded sums over all holders, or PeerFailure as JSON
 UNFREEZE_PATH = "/node/v1/seal/unfreeze"  # SealLabel -> empty
+REDIRECT_PATH = "/node/v1/seal/redirect"  # RedirectRequest -> empty
 # For the other holders of the selection.
 PARTIAL_SUM_PATH = "/node/v1/seal/partial-sum"  # RangeRequest -> this aggregator's encoded sums
 SENDER_TOKEN_HEADER = "Fedlap-Sender-Token"
@@ -37,6 +38,15 @@ class FreezeReply(Message, frozen=True):
     contributions: tuple[Contribution, ...]
     credential_tags: dict[str, str] = msgspec.field(default_factory=dict)
     """For masked updates: the key holders' tag by update digest."""
+    anonymous_ids: frozenset[str] = frozenset()
+    """The clients whose ticket named no client."""
+
+
+class RedirectRequest(Message, frozen=True):
+    """Ends the seal. The aggregator drops the updates of `client_ids`, and sends those clients elsewhere."""
+
+    label: SealLabel
+    client_ids: tuple[str, ...]
 
 
 class SelectRequest(Message, frozen=True):

@@ -58,6 +58,7 @@ class SealService:
             web.post(api.FREEZE_PATH, self._handle_freeze),
             web.post(api.SELECT_PATH, self._handle_select),
             web.post(api.UNFREEZE_PATH, self._handle_unfreeze),
+            web.post(api.REDIRECT_PATH, self._handle_redirect),
             web.post(api.REDUCE_PATH, self._handle_reduce),
             web.post(api.PARTIAL_SUM_PATH, self._handle_partial_sum, roles=["aggregator"]),
         ]
@@ -81,7 +82,10 @@ class SealService:
         state.changed.notify()
         self._metrics.seals.inc()
         contributions = tuple(open_round.contributions[client_id] for client_id in candidates)
-        return create_response(api.FreezeReply(state.incarnation, contributions, open_round.credential_tags))
+        anonymous_ids = candidates & open_round.anonymous_ids
+        return create_response(
+            api.FreezeReply(state.incarnation, contributions, open_round.credential_tags, anonymous_ids)
+        )
 
     async def _handle_select(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.SelectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
@@ -98,6 +102,15 @@ class SealService:
 
     async def _handle_unfreeze(self, request: web.Request) -> web.Response:
         self._state.fence.unfreeze_round(self._require_lineage(await read_message(request, api.SealLabel)))
+        self._state.changed.notify()
+        return create_response()
+
+    async def _handle_redirect(self, request: web.Request) -> web.Response:
+        message = await read_message(request, api.RedirectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
+        self._state.fence.unfreeze_round(self._require_lineage(message.label))
+        self._get_round(message.label).redirect_clients(
+            message.client_ids, "the updates of this round must be at one other aggregator"
+        )
         self._state.changed.notify()
         return create_response()
 

@@ -6,7 +6,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import Executor
 
 import numpy as np
@@ -19,7 +19,8 @@ from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, Spool, SpooledUpload
 from fedlap.codec.update import InvalidUpdateError
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.device_messages import Ticket
+from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.key_holder_messages import CheckResult, RoundReference
 from fedlap.protocol.manifest import Contribution, ManifestChain
 from fedlap.protocol.node_messages import RoundProgress
@@ -65,6 +66,10 @@ class OpenRound:
         """The key holders answer that they do not serve the job, so no link delays `unchecked`."""
         self.contributions: dict[str, Contribution] = {}
         """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
+        self.same_base_contributions: Mapping[str, Contribution] = {}
+        """The `contributions` of the other round with this base, also after that has closed."""
+        self.anonymous_ids: set[str] = set()
+        """The clients whose upload came with a ticket that names no client."""
         self.credential_tags: dict[str, str] = {}
         """By update digest."""
         self.transfers: dict[str, dict[asyncio.Transport, range]] = {}
@@ -116,10 +121,11 @@ class OpenRound:
         )
 
     def start_upload(
-        self, client_id: str, digest: str, size_bytes: int, require_capacity: Callable[[], None]
+        self, ticket: Ticket, digest: str, size_bytes: int, require_capacity: Callable[[], None]
     ) -> SpooledUpload:
         """Replace the client's incomplete upload, if any, with an empty one."""
-        terms = UpdateTerms(round=self.number, base_digest=self.base_digest)
+        self._refuse_reused_update(ticket, digest)
+        client_id, terms = ticket.client_id, UpdateTerms(round=self.number, base_digest=self.base_digest)
         validator = self._scheme.create_validator(terms, size_bytes)
         if client_id in self.uploads:
             self._discard_upload(self.uploads[client_id])
@@ -130,6 +136,9 @@ class OpenRound:
         sampler = None if self.job.masking is None else RangeSampler(self._sample_key)
         upload = SpooledUpload(self._spool, client_id, digest, size_bytes, validator, sampler)
         self.uploads[client_id] = upload
+        self.anonymous_ids.discard(client_id)
+        if ticket.is_anonymous:
+            self.anonymous_ids.add(client_id)
         return upload
 
     @contextlib.contextmanager
@@ -247,9 +256,12 @@ class OpenRound:
 
     def drop_duplicates(self, client_ids: Iterable[str]) -> None:
         """Free the space of the complete updates of `client_ids`, which another aggregator also holds."""
-        duplicate_ids = self.contributions.keys() & client_ids
-        self.redirections |= dict.fromkeys(duplicate_ids, "another aggregator holds this update")
-        self.drop_uploads([self.uploads[client_id] for client_id in duplicate_ids])
+        self.redirect_clients(self.contributions.keys() & client_ids, "another aggregator holds this update")
+
+    def redirect_clients(self, client_ids: Collection[str], reason: str) -> None:
+        """Drop the complete updates of `client_ids`, and refuse the next request of each with `reason`."""
+        self.redirections |= dict.fromkeys(client_ids, reason)
+        self.drop_uploads([self.uploads[client_id] for client_id in self.contributions.keys() & client_ids])
 
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""
@@ -263,6 +275,19 @@ class OpenRound:
         self.unchecked.clear()
         self._verdicts_recorded.notify()
         self._delete_uploads(uploads)
+
+    def _refuse_reused_update(self, ticket: Ticket, digest: str) -> None:
+        """Before release 0.4.0, a plain header named no round and a ticket no client.
+
+        This tells the client. The leader's selection also covers copies at different aggregators.
+        """
+        if (other := self.same_base_contributions.get(ticket.client_id)) and other.digest == digest:
+            raise InvalidUpdateError(
+                "base",
+                f"this update was sent for another round than {self.number}; name the round in its header",
+            )
+        if ticket.is_anonymous and any(item.digest == digest for item in self.contributions.values()):
+            raise ForbiddenError("another client has sent this update, and the ticket names no client")
 
     def _drop_damaged_uploads(self) -> None:
         damaged = [item for item in self.uploads.values() if isinstance(item.error, SpoolCorruptionError)]

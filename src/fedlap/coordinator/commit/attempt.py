@@ -121,15 +121,25 @@ class SealAttempt:
 
     async def unfreeze_round(self) -> None:
         """Let uploads continue. An aggregator that misses this is unfrozen by the next attempt."""
+        live_ids = [node_id for node_id, item in self._aggregators.items() if not item.lost.is_set()]
+        await self._send_notices(
+            api.UNFREEZE_PATH, dict.fromkeys(live_ids if self._is_frozen else (), self._label)
+        )
 
-        async def unfreeze_aggregator(url: str) -> None:
+    async def redirect_clients(self, client_ids: Mapping[str, tuple[str, ...]]) -> None:
+        """Have each aggregator send its `client_ids` elsewhere. A later attempt repeats a lost request."""
+        requests = {node_id: api.RedirectRequest(self._label, ids) for node_id, ids in client_ids.items()}
+        await self._send_notices(api.REDIRECT_PATH, requests)
+
+    async def _send_notices(self, path: str, messages: Mapping[str, object]) -> None:
+        async def send_notice(node_id: str) -> None:
+            url = self._aggregators[node_id].address.url + path
             with contextlib.suppress(FedlapError):
                 await self._http.request_json(
-                    "POST", url + api.UNFREEZE_PATH, self._label, timeout_seconds=self._stall_timeout_seconds
+                    "POST", url, messages[node_id], timeout_seconds=self._stall_timeout_seconds
                 )
 
-        live_urls = [item.address.url for item in self._aggregators.values() if not item.lost.is_set()]
-        await asyncio.gather(*map(unfreeze_aggregator, live_urls if self._is_frozen else ()))
+        await asyncio.gather(*map(send_notice, messages))
 
     async def _send_messages(
         self, path: str, messages: Mapping[str, object], reply_type: type[ResultT]

@@ -11,7 +11,7 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -21,9 +21,15 @@ from fedlap.aggregation.plain import PlainScheme
 from fedlap.aggregation.scheme import Sums
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import AggregatorError, SealAttempt
+from fedlap.coordinator.commit.gathering import Gathering
 from fedlap.coordinator.commit.means import PlainMean, RoundMean, collect_masked_sums, unmask_sums
 from fedlap.coordinator.commit.preparer import PreparedVersion, VersionPreparer, encode_contributors
-from fedlap.coordinator.commit.selection import SelectionError, assign_contributions, select_contributions
+from fedlap.coordinator.commit.selection import (
+    ExposureError,
+    SelectionError,
+    assign_contributions,
+    select_contributions,
+)
 from fedlap.coordinator.links.monitor import LinkMonitor
 from fedlap.coordinator.scheduling.round_machine import SealFailed
 from fedlap.coordinator.state.local_blobs import LocalBlobs
@@ -34,7 +40,7 @@ from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.protocol.manifest import Contribution, ContributorList, ManifestChain
-from fedlap.protocol.seal_messages import SealLabel
+from fedlap.protocol.seal_messages import FreezeReply, SealLabel
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
 
@@ -57,6 +63,7 @@ class Sealer:
         self._monitor = monitor
         self._attempt_numbers = itertools.count(1)
         self._request_timeout = AdaptiveTimeout()
+        self._gathering: Gathering | None = None
 
     async def prepare_version(self, chain: ManifestChain) -> PreparedVersion | SealFailed:
         """Make one attempt to seal the round after `chain.latest_version`, and to write its blobs."""
@@ -91,7 +98,7 @@ class Sealer:
             return SealFailed(str(error), self._get_job(chain).sealed_round is not None, uncounted_ids)
 
     async def _seal_plain_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
-        selection, _ = await _select_updates(chain, attempt)
+        selection, _ = await self._select_updates(chain, attempt)
         return PlainMean(PlainScheme(chain.descriptor), attempt, selection)
 
     async def _seal_masked_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
@@ -100,8 +107,7 @@ class Sealer:
         if (sealed := self._get_job(chain).sealed_round) is None:
             selection, sums = await self._collect_sums(chain, attempt, scheme)
         else:
-            contributors = decode_message(await self._blobs.read_blob(sealed.contributors), ContributorList)
-            selection = contributors.contributions
+            selection = await self._read_contributions(sealed.contributors)
             sums = np.frombuffer(await self._blobs.read_blob(sealed.sums), scheme.sum_dtype)
         check_digest = compute_check_digest(sums, chain.descriptor.get_masking().ring_bits)
         await self._request_release(chain, reference, selection, check_digest)
@@ -109,10 +115,48 @@ class Sealer:
         key_holders, timeout_seconds = self._node.key_holders, self._pool.timeout_seconds
         return await unmask_sums(scheme, sums, selection, key_holders, reference, timeout_seconds)
 
+    async def _select_updates(
+        self, chain: ManifestChain, attempt: SealAttempt
+    ) -> tuple[list[Contribution], bytes]:
+        """Return the selection, and its encoded contributor list."""
+        job = chain.descriptor
+        counted: Sequence[Contribution] = ()
+        # Rounds 1 and 2 may share a base, and a plain header from before release 0.4.0 names no round.
+        if job.masking is None and job.spec.overlap and chain.latest_version == 1:
+            change = chain.manifests[1].change
+            assert change is not None
+            counted = await self._read_contributions(change.contributors)
+        replies = await attempt.freeze_round()
+        await reach_step("seal.frozen")
+        try:
+            selection = select_contributions(job, replies.values(), counted)
+        except ExposureError:
+            await attempt.redirect_clients(self._plan_redirections(chain, replies))
+            raise
+        contributors = encode_contributors(chain, selection)
+        await attempt.send_selection(compute_digest(contributors), assign_contributions(selection, replies))
+        await reach_step("seal.selected")
+        return selection, contributors
+
+    def _plan_redirections(
+        self, chain: ManifestChain, replies: Mapping[str, FreezeReply]
+    ) -> dict[str, tuple[str, ...]]:
+        job, now, timeout_seconds = self._get_job(chain), time.monotonic(), self._pool.timeout_seconds
+        round_key = job.job_id, chain.latest_version + 1
+        if self._gathering is None or self._gathering.round_key != round_key:
+            # One more update avoids that a second aggregator reads one.
+            delivered_ids = {item.client_id for reply in replies.values() for item in reply.contributions}
+            is_complete = all(delivered_ids.issuperset(cohort.client_ids) for cohort in job.cohorts[:1])
+            self._gathering = Gathering(*round_key, now if is_complete else now + timeout_seconds)
+        return self._gathering.plan_redirections(replies, self._pool.draining_ids, now, timeout_seconds)
+
+    async def _read_contributions(self, digest: str) -> Sequence[Contribution]:
+        return decode_message(await self._blobs.read_blob(digest), ContributorList).contributions
+
     async def _collect_sums(
         self, chain: ManifestChain, attempt: SealAttempt, scheme: MaskedScheme
     ) -> tuple[Sequence[Contribution], Sums]:
-        selection, contributors = await _select_updates(chain, attempt)
+        selection, contributors = await self._select_updates(chain, attempt)
         parameter_count = chain.descriptor.count_parameters(chain.latest_version + 1)
         sums = np.empty(scheme.count_sums(parameter_count), scheme.sum_dtype)
         await collect_masked_sums(attempt, sums)
@@ -160,14 +204,3 @@ class Sealer:
 
     def _get_job(self, chain: ManifestChain) -> JobRecord:
         return self._store.state.get_job(chain.descriptor.job_id)
-
-
-async def _select_updates(chain: ManifestChain, attempt: SealAttempt) -> tuple[list[Contribution], bytes]:
-    """Return the selection, and its encoded contributor list."""
-    replies = await attempt.freeze_round()
-    await reach_step("seal.frozen")
-    selection = select_contributions(chain.descriptor, replies.values())
-    contributors = encode_contributors(chain, selection)
-    await attempt.send_selection(compute_digest(contributors), assign_contributions(selection, replies))
-    await reach_step("seal.selected")
-    return selection, contributors

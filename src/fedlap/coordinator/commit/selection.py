@@ -16,19 +16,32 @@ class SelectionError(ConflictError):
         self.uncounted_ids = uncounted_ids
 
 
-def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -> list[Contribution]:
+class ExposureError(SelectionError):
+    """The round needs every update, and its version would show one of them to an aggregator."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "an aggregator could compute the only update that it lacks, so the round needs one more update, "
+            "or all of them at one aggregator that each of their clients reaches",
+            frozenset(),
+        )
+
+
+def select_contributions(
+    job: JobDescriptor, replies: Collection[FreezeReply], counted: Collection[Contribution] = ()
+) -> list[Contribution]:
     """Return one update per client and credential, sorted by client_id, whichever aggregator holds it.
 
-    Raises SelectionError if they do not suffice.
+    `counted` are those of an earlier round with the same base. Raises SelectionError if they do not suffice.
     """
     offered = [contribution for reply in replies for contribution in reply.contributions]
-    selection = _keep_best(offered, lambda contribution: contribution.client_id)
+    selection = _keep_best(set(offered).difference(counted), lambda contribution: contribution.client_id)
     if job.masking is not None:
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
         selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
         selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
     else:
-        selection = _omit_exposed_updates(selection, replies, job.min_updates)
+        selection = _omit_exposed_updates(_omit_copies(selection, replies), replies, job.min_updates)
     if len(selection) < job.min_updates:
         raise SelectionError(
             f"{len(selection)} of {len(offered)} updates count, fewer than min_updates = {job.min_updates}",
@@ -50,15 +63,29 @@ def assign_contributions(
     return parts
 
 
+def _omit_copies(selection: list[Contribution], replies: Collection[FreezeReply]) -> list[Contribution]:
+    """Equal bytes of two clients are two updates only if the tickets named those clients."""
+    anonymous = {
+        item for reply in replies for item in reply.contributions if item.client_id in reply.anonymous_ids
+    }
+    named = [item for item in selection if item not in anonymous]
+    named_digests = {item.digest for item in named}
+    return named + _keep_best(
+        (item for item in selection if item.digest not in named_digests), lambda item: item.digest
+    )
+
+
 def _omit_exposed_updates(
     selection: list[Contribution], replies: Collection[FreezeReply], min_updates: int
 ) -> list[Contribution]:
-    """A version would show an aggregator the only update that it lacks. Omit that, while enough remain."""
+    """A version would show an aggregator the only update that it lacks. Omit that, or raise ExposureError."""
     held_sets = [set(reply.contributions) for reply in replies]
-    while len(selection) > min_updates:
+    while len(selection) >= min_updates:
         lacked_lists = ([item for item in selection if item not in held] for held in held_sets)
         if (exposed := next((lacked[0] for lacked in lacked_lists if len(lacked) == 1), None)) is None:
             break
+        if len(selection) == min_updates:
+            raise ExposureError
         selection = [item for item in selection if item != exposed]
     return selection
 

@@ -1,0 +1,60 @@
+"""Plain rounds that need every update, while their clients reach different aggregators."""
+
+import asyncio
+
+import pytest
+
+from fedlap.coordinator.commit import sealer
+from tests.deterministic import faults
+from tests.deterministic.cluster import Settings, run_simulation
+
+
+@pytest.fixture
+def lacked_counts(monkeypatch):
+    """Return a list that gets, for each selection and aggregator, the number of updates that it lacks."""
+    counts, assign_contributions = [], sealer.assign_contributions
+
+    def record_counts(selection, replies):
+        counts.extend(len(set(selection) - set(reply.contributions)) for reply in replies.values())
+        return assign_contributions(selection, replies)
+
+    monkeypatch.setattr(sealer, "assign_contributions", record_counts)
+    return counts
+
+
+@pytest.mark.parametrize("aggregator_count", [2, 3])
+@pytest.mark.parametrize("client_index", [0, 1])
+def test_updates_are_gathered_at_the_only_aggregator_of_one_client(
+    lacked_counts, aggregator_count, client_index
+):
+    async def run_schedule(cluster):
+        await cluster.start()
+        client, aggregators = cluster.list_hosts("client")[client_index], cluster.list_hosts("aggregator")
+        for index, reachable in enumerate(aggregators):
+            async with faults.cut(cluster, [client], [host for host in aggregators if host is not reachable]):
+                await cluster.wait_for_version(3 * (index + 1))
+        await cluster.finish_job()
+
+    settings = Settings(rounds=9, client_count=2, clients_per_round=2, aggregator_count=aggregator_count)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+    assert lacked_counts and 1 not in lacked_counts
+
+
+def test_round_waits_and_says_why_while_its_clients_share_no_aggregator(lacked_counts):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
+        async with (
+            faults.cut(cluster, clients[:1], aggregators[:1]),
+            faults.cut(cluster, clients[1:], aggregators[1:]),
+        ):
+            async with asyncio.timeout(300):
+                while "could compute the only update" not in (await cluster.get_status()).reason:
+                    await asyncio.sleep(0.5)
+            await asyncio.sleep(60)
+        await cluster.finish_job()
+
+    settings = Settings(rounds=5, client_count=2, clients_per_round=2, aggregator_count=2)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+    assert lacked_counts and 1 not in lacked_counts
