@@ -10,9 +10,12 @@ where they changed another block.
 The plain header has the round in four bytes that were reserved, as the masked one already did. Refusing equal digests was rejected: two honest clients with
 equal data send equal bytes at 16 bits.
 
-**Left.** Tickets that 0.3.0 stored, and headers with round 0, are still accepted, so that those clients keep working. A ledger stays with its directory, because it belongs to the data.
+**The formats of 0.3.0** name neither, and still allowed both cases. Refusing them would stall a job of old clients in round 2, and discard the updates that clients
+stored before the upgrade. So only the ambiguous case is refused: a client's bytes that it has sent for the other round of that base (`invalid`, `base`), and another
+client's bytes under a ticket without a client (403). An aggregator sees only its own uploads, so the leader's selection omits both too. A ledger stays with its directory, because it belongs to the data.
 
-**Tests.** `tests/aggregator/test_uploads.py`: `ticket_of_another_member_of_the_cohort_is_refused` and `plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base`.
-Without the fix both uploads are `received`. Both original scripts pass.
+**Tests.** `tests/aggregator/test_uploads.py`: `ticket_of_another_member_of_the_cohort_is_refused`, `plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base`, and the two for
+0.3.0's formats. Without the fix both uploads are `received`. `tests/coordinator/test_selection.py` covers two aggregators. Both original scripts pass.
 
-**Cost.** An aggregator of 0.3.0 refuses the new plain header, so servers are upgraded before clients.
+**Cost.** An aggregator of 0.3.0 refuses the new plain header, so servers are upgraded before clients. An honest client of 0.3.0 whose two updates are equal to the byte loses the second.
+A copy that only the leader detects leaves its member uncounted, so the round may need another client. The freeze reply has a new field.
