@@ -57,29 +57,31 @@ async def test_later_round_leaves_room_for_the_cohort_of_the_oldest(leader):
     leader.cohort_ids = [f"client-{index}" for index in range(3)]
     payload = leader.create_payload(2, 0)
     assert [await is_received(leader, name, 2, payload) for name in leader.cohort_ids] == [True, False, False]
-    assert all([await is_received(leader, name, 1, payload) for name in leader.cohort_ids])
+    first_payload = leader.create_payload(1, 1)
+    assert all([await is_received(leader, name, 1, first_payload) for name in leader.cohort_ids])
     await leader.seal_round(1)
     await send_until_received(leader, "client-1", 2, payload)
 
 
 async def test_oldest_round_takes_the_space_of_a_later_one_whose_clients_send_again(leader):
     payloads = [leader.create_payload(1, seed) for seed in range(4)]
-    replies = [await leader.send_upload(f"client-{seed}", 2, payloads[seed]) for seed in range(2)]
+    later_payloads = [leader.create_payload(2, seed) for seed in (4, 5)]
+    replies = [await leader.send_upload(f"client-{seed}", 2, later_payloads[seed]) for seed in range(2)]
     for seed in range(3):
         await send_until_received(leader, f"client-{seed}", 1, payloads[seed])
     status = await leader.get_status(leader.urls[0])
     assert status.incarnation != replies[0].incarnation and status.rounds[1].new_client_ids == ()
-    assert not await is_received(leader, "client-0", 2, payloads[0])
+    assert not await is_received(leader, "client-0", 2, later_payloads[0])
     _, mean = await leader.seal_round(1)
     np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads[:3]))
-    await send_until_received(leader, "client-1", 2, payloads[1])
+    await send_until_received(leader, "client-1", 2, later_payloads[1])
     _, mean = await leader.seal_round(2)
-    np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads[1:2]))
+    np.testing.assert_array_equal(mean, leader.compute_expected_mean(later_payloads[1:2]))
 
 
 async def test_late_upload_does_not_abort_a_seal_for_space(leader):
-    payload = leader.create_payload(1, 0)
     for round_number in (2, 1):
+        payload = leader.create_payload(round_number, round_number)
         for client_id in ("a", "b"):
             assert await is_received(leader, client_id, round_number, payload)
     seal = await leader.freeze_round(1)
@@ -89,8 +91,8 @@ async def test_late_upload_does_not_abort_a_seal_for_space(leader):
 
 
 async def test_late_upload_does_not_abort_a_slow_seal_that_advances(leader, monkeypatch):
-    payload = leader.create_payload(1, 0)
     for round_number in (2, 1):
+        payload = leader.create_payload(round_number, round_number)
         for client_id in ("a", "b"):
             assert await is_received(leader, client_id, round_number, payload)
     with monkeypatch.context() as patch:
