@@ -53,6 +53,9 @@ HEALTHY_SCENARIOS = {
     "Constant 6": Scenario(create_step(6, 6)),
     "Constant 0.3": Scenario(create_step(0.3, 0.3)),
     "Falls from 4 to 2": Scenario(lambda number: 2 + 2 * math.exp(-number / 40)),
+    "Falls from 4 to 2, and rises to 2.4": Scenario(
+        lambda number: 2 + 2 * math.exp(-number / 40) + 0.4 * (number > 200)
+    ),
     "15% have a held-out chat": Scenario(create_step(2.5, 2.5), held_out_share=0.15),
     "10% are not finite": Scenario(create_step(2.5, 2.5), diverged_share=0.1),
 }
@@ -139,11 +142,12 @@ def main():
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--cohort-sizes", type=int, nargs="+", default=[100, 2000])
     parser.add_argument("--no-noise", action="store_true")
+    parser.add_argument("--scenarios", nargs="+", choices=list(SCENARIOS), default=list(SCENARIOS))
     options = parser.parse_args()
     print(f"| Of {options.seeds} jobs |", *(f"{size:,} a round |" for size in options.cohort_sizes))
     print("|---" * (1 + len(options.cohort_sizes)) + "|")
     with ProcessPoolExecutor(options.processes) as pool:
-        for name in SCENARIOS:
+        for name in options.scenarios:
             cells = []
             for cohort_size in options.cohort_sizes:
                 simulate_job = functools.partial(find_pause_round, name, cohort_size, not options.no_noise)

@@ -133,7 +133,9 @@ def test_noise_shows_a_diverged_majority_and_rarely_a_loss_that_nobody_sent():
     results = decode_with_noise(masking, levels, 2000, 1)
     assert all(1000 < result.detail.diverged_count < 1400 for result in results)
     assert np.mean([result.value for result in results]) == pytest.approx(2.5, abs=0.1)
-    assert sum(result != MeasuredLoss() for result in decode_with_noise(masking, 0 * levels, 2000, 1)) <= 3
+    results = decode_with_noise(masking, 0 * levels, 2000, 1)
+    estimates = [(value, replace(detail, bins=(), bin_error=0.0)) for value, detail in results]
+    assert sum(estimate != MeasuredLoss() for estimate in estimates) <= 3
 
 
 def test_words_that_cancel_in_the_range_check_leave_the_loss_of_the_others():

@@ -14,6 +14,7 @@ from fedlap.aggregation.noise import generate_noise
 from fedlap.aggregation.range_check import compute_max_statistics_norm
 from fedlap.aggregation.statistics import compute_statistics_deviation, count_losses, encode_losses
 from fedlap.coordinator.feedback.divergence import find_divergence
+from fedlap.coordinator.feedback.final_verdict import describe_finished_job
 from fedlap.coordinator.feedback.losses import LossReportStore
 from fedlap.protocol.device_messages import LossReport
 from fedlap.protocol.log import Log
@@ -63,6 +64,8 @@ def test_a_late_loss_changes_the_verdict_on_a_finished_job():
     for last_loss, is_diverged in [(None, False), (9.0, True)] * 3:
         record = create_record(list_summaries([2.0] * 5 + [9.0, 9.0, last_loss]), phase="finished")
         assert [find_divergence(record) is not None for _ in range(2)] == [is_diverged] * 2
+        codes = [describe_finished_job(record)[0] for _ in range(2)]
+        assert codes == ["finished_diverged" if is_diverged else "finished"] * 2
 
 
 def test_a_slow_rise_is_compared_with_the_best_level_of_the_whole_job():
@@ -108,7 +111,7 @@ def test_a_job_that_is_worse_than_its_version_0_from_the_start_has_diverged(
 @pytest.mark.parametrize("name", ["train_loss", "held_out_loss"])
 @pytest.mark.parametrize(
     ("cohort_size", "change_round", "later_loss", "expected_round"),
-    [(2, 12, 3.3, None), (2, 12, 4.0, 15), (2, None, 3.3, 15), (2, 4, 3.3, 15), (30, 12, 3.3, 15)],
+    [(2, 12, 3.3, None), (2, 12, 7.5, 15), (2, None, 3.3, 15), (2, 4, 3.3, 15), (30, 12, 3.3, 15)],
 )
 def test_a_change_of_a_small_cohort_explains_only_a_moderate_rise_at_that_change(
     name, cohort_size, change_round, later_loss, expected_round
@@ -121,7 +124,6 @@ def test_a_change_of_a_small_cohort_explains_only_a_moderate_rise_at_that_change
     assert find_first_pause(history) == expected_round
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two cohorts' losses are of other chats")
 def test_a_change_to_two_clients_with_twice_the_constant_loss_does_not_pause_the_job():
     summaries = list_summaries([2.0] * 12 + [4.0] * 20, counted_count=2)
     assert (
@@ -169,7 +171,6 @@ def test_the_default_noise_hides_no_diverged_job(name, cohort_size):
         assert 0 < self_pause.find_pause_round(name, cohort_size, True, seed) - self_pause.CHANGE_ROUND < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few held-out losses outweigh the noise")
 def test_the_default_noise_hides_no_rise_of_the_held_out_loss_alone_at_100_clients():
     name = "Only held-out, from 2.5 to 4"
     assert all(self_pause.find_pause_round(name, 100, True, seed) for seed in range(6))
@@ -222,7 +223,6 @@ def find_pause_without_noise(name, round_losses):
     return find_first_pause(history)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the inliers' limit doubles at a knot")
 def test_an_unchanged_outlier_that_becomes_an_inlier_is_no_rise():
     assert find_pause_without_noise("train", [[1.2, 1.95, 8.0]] * 8 + [[1.0, 2.15, 8.0]] * 12) is None
 

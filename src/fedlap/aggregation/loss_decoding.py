@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedlap.aggregation import statistics as encoding
+from fedlap.aggregation.loss_histogram import MAX_OUTLIER_SHARE, Bins, select_bins, sum_highest_losses
 from fedlap.aggregation.loss_recovery import recover_bins
 from fedlap.aggregation.range_check import compute_max_statistics_norm
 from fedlap.aggregation.statistics import BIN_COUNT, HADAMARD, PAIR_COUNT
@@ -19,21 +20,12 @@ _TYPICAL_LOSS = 2.5
 _MIN_REPORT_COUNT = 1.5
 # Thresholds of significance, in standard deviations of the noise.
 _COUNT_DEVIATIONS = 3.0
-_NEXT_BIN_DEVIATIONS = 3.0
-_FAR_BIN_DEVIATIONS = 4.5
-_PAIR_BIN_DEVIATIONS = 2.75
 _DIVERGED_DEVIATIONS = 3.5
 _INVALID_DEVIATIONS = 6.0
 # The norm of 32 Gaussians exceeds this once in 1e9 rounds.
 _MAX_RESIDUAL_DEVIATIONS = 10.3
-# A bin with this many times the weight of the one below it implies losses beyond its knot.
-_MAX_BIN_RATIO = 3
-_MAX_OUTLIER_SHARE = 0.1
 # To allow for a forged weight above this share of the cohort would hide real rises.
 _MAX_FORGED_SHARE = 0.2
-
-_Bins = NDArray[np.float64]
-"""Numbers of clients, by knot."""
 
 
 class _LossDecoder:
@@ -74,7 +66,7 @@ class _LossDecoder:
         """Return whether a loss of `count` clients is read from words that are known to be forged."""
         return not self._is_strict and self._forged_weight <= _MAX_FORGED_SHARE * count
 
-    def _recover_bins(self, levels: NDArray[np.int64], update_count: int) -> _Bins | None:
+    def _recover_bins(self, levels: NDArray[np.int64], update_count: int) -> Bins | None:
         if not self._tolerates_forgery(update_count):
             return None
         words = np.array([levels[::2], -levels[1::2]] if self._has_noise else [levels[::2]])
@@ -82,7 +74,7 @@ class _LossDecoder:
         max_totals = update_count * (np.arange(2) < self._loss_count)
         return recover_bins(words / self._amplitude, deviation, max_totals)
 
-    def _read_bins(self, levels: NDArray[np.int64], update_count: int) -> _Bins | None:
+    def _read_bins(self, levels: NDArray[np.int64], update_count: int) -> Bins | None:
         """Return one row of bins per loss, or None if no `update_count` valid updates have this sum."""
         even, odd = (HADAMARD @ words / PAIR_COUNT for words in (levels[::2], levels[1::2]))
         deviation = self.bin_deviation * self._amplitude
@@ -98,47 +90,57 @@ class _LossDecoder:
         return None
 
     def _decode_loss(
-        self, all_bins: _Bins, digits: NDArray[np.int64] | None, update_count: int
+        self, all_bins: Bins, digits: NDArray[np.int64] | None, update_count: int
     ) -> MeasuredLoss:
         is_significant = all_bins[-1] > _DIVERGED_DEVIATIONS * self.bin_deviation
         diverged_count = min(round(all_bins[-1]), update_count) if is_significant else 0
-        bins = self._select_bins(all_bins[:-1]) if self._has_noise else all_bins[:-1]
+        bins = select_bins(all_bins[:-1], self.bin_deviation)
         count, count_deviation = float(bins.sum()), self.bin_deviation * math.sqrt(np.count_nonzero(bins))
-        has_diverged = diverged_count > max(count, _MIN_REPORT_COUNT, _MAX_OUTLIER_SHARE * update_count)
+        has_diverged = diverged_count > max(count, _MIN_REPORT_COUNT, MAX_OUTLIER_SHARE * update_count)
         is_high = self._has_noise and self._is_majority_high(all_bins, update_count)
         detail = LossDetail(diverged_count=diverged_count, has_diverged=has_diverged, is_high=is_high)
+        if self._has_noise:
+            detail = replace(
+                detail, bins=tuple(all_bins.round(1).tolist()), bin_error=round(self.bin_deviation, 3)
+            )
         if count < max(_MIN_REPORT_COUNT, _COUNT_DEVIATIONS * count_deviation):
             return MeasuredLoss(None, detail)
 
         forged_weight = self._forged_weight if self._forged_weight <= _MAX_FORGED_SHARE * count else 0.0
         # One of two clients is half of the cohort, and no outlier.
-        max_outlier_weight = max(_MAX_OUTLIER_SHARE * count, float(count > 2.5))
+        max_outlier_weight = max(MAX_OUTLIER_SHARE * count, float(count > 2.5))
         if forged_weight:
             # Forged words move weight out of two bins at the least norm, or add it to the count.
             movable_weight = math.sqrt(2) * forged_weight + max(count - update_count, 0)
             max_outlier_weight = max(max_outlier_weight, min(movable_weight, count / 2))
         max_knot = self._find_max_inlier_knot(bins, max_outlier_weight)
         inliers = np.where(self.knots <= max_knot, bins, 0.0)
-        mean, max_shift = self._compute_mean(bins), self._compute_shift(inliers, forged_weight)
+        mean, inlier_mean = self._compute_mean(bins), self._compute_mean(inliers)
+        max_shift = sum_highest_losses(inliers, self.knots, forged_weight) / float(inliers.sum())
         error = self.bin_deviation * float(np.linalg.norm(self.knots[bins != 0] - mean)) / count
+        exact_mean = None if self._has_noise else self._read_exact_mean(digits, bins)
         if not self._has_noise:
-            if (exact_mean := self._read_exact_mean(digits, bins)) is not None:
+            if exact_mean is not None:
                 mean = exact_mean
             elif self._tolerates_forgery(count):
-                mean, error = self._compute_mean(inliers), max_shift
+                mean, error = inlier_mean, max_shift
             else:
                 return MeasuredLoss(None, detail)
+            detail = replace(detail, bins=tuple(np.trim_zeros(bins, "b").round(4).tolist()))
         is_typical = np.array_equal(inliers, bins) and self._is_near_mean(mean, bins)
+        if exact_mean is not None and not self._is_near_mean(mean, bins) and bins[0] > inliers.sum() / 2:
+            # The first bin holds negative losses as 0. A minority of them are outliers, and stay at 0.
+            inlier_mean += (mean - self._compute_mean(bins)) * count / float(inliers.sum())
         detail = replace(
             detail,
             error=error,
-            inlier_mean=None if is_typical else self._compute_mean(inliers),
-            capped_mean=None if is_typical else float(bins @ np.minimum(self.knots, max_knot)) / count,
+            inlier_mean=None if is_typical else inlier_mean,
+            outlier_share=float((bins - inliers).sum()) / count,
             max_shift=max_shift,
         )
         return MeasuredLoss(mean, detail)
 
-    def _read_exact_mean(self, digits: NDArray[np.int64] | None, bins: _Bins) -> float | None:
+    def _read_exact_mean(self, digits: NDArray[np.int64] | None, bins: Bins) -> float | None:
         """Return None if `digits` are forged or absent. The first bin also holds the negative losses."""
         if digits is None:
             return None
@@ -146,38 +148,19 @@ class _LossDecoder:
         is_valid = self._is_near_mean(mean, bins) or (mean < self._compute_mean(bins) and bins[0])
         return mean if is_valid else None
 
-    def _is_majority_high(self, bins: _Bins, update_count: int) -> bool:
+    def _is_majority_high(self, bins: Bins, update_count: int) -> bool:
         min_weight = max(update_count / 2, self.bin_deviation * math.sqrt(bins[2:].size))
         return bool(bins[:2].sum() < update_count / 2 and bins[2:].sum() > min_weight)
 
-    def _compute_mean(self, bins: _Bins) -> float:
+    def _compute_mean(self, bins: Bins) -> float:
         return float(bins @ self.knots / bins.sum())
 
-    def _is_near_mean(self, mean: float, bins: _Bins) -> bool:
+    def _is_near_mean(self, mean: float, bins: Bins) -> bool:
         """Return whether `mean` is within the rounding error of the mean of `bins`."""
         steps = np.diff(self.knots, append=2 * self.knots[-1]) / self._amplitude
         return bool(abs(mean - self._compute_mean(bins)) <= np.abs(bins) @ steps / bins.sum())
 
-    def _select_bins(self, bins: _Bins) -> _Bins:
-        """Return `bins` with zeros for those that hold only noise."""
-        is_read = bins > _FAR_BIN_DEVIATIONS * self.bin_deviation
-        # A loss between two knots is in both bins.
-        is_pair = np.minimum(bins[2:-1], bins[3:]) > _PAIR_BIN_DEVIATIONS * self.bin_deviation
-        is_read[2:-1] |= is_pair
-        is_read[3:] |= is_pair
-        is_read[:2] = True
-        min_weight = _NEXT_BIN_DEVIATIONS * self.bin_deviation
-        for index in range(2, bins.size):
-            is_implied = bins[index - 1] > max(_MAX_BIN_RATIO * bins[index - 2], min_weight)
-            is_read[index] |= is_read[index - 1] and (is_implied or bins[index] > min_weight)
-        return np.where(is_read, bins, 0.0)
-
-    def _compute_shift(self, bins: _Bins, weight: float) -> float:
-        """Return by how much the mean falls if the highest `weight` of `bins` moves to a loss of 0."""
-        upper_weights = np.minimum(np.cumsum(np.maximum(bins[::-1], 0)), weight)
-        return float(np.diff(upper_weights, prepend=0) @ self.knots[::-1] / bins.sum())
-
-    def _find_max_inlier_knot(self, bins: _Bins, max_weight: float) -> float:
+    def _find_max_inlier_knot(self, bins: Bins, max_weight: float) -> float:
         """Outliers are the highest bins up to `max_weight`, except the lowest: it holds parts of inliers."""
         upper_weights = np.cumsum(bins[::-1])[::-1]
         last_index = np.flatnonzero(upper_weights > max_weight + 1e-9)[-1] + 1

@@ -23,9 +23,9 @@ HADAMARD = np.array([[(-1) ** (i & j).bit_count() for j in range(PAIR_COUNT)] fo
 _DIGIT_BASE = 16
 _DIGIT_UNIT = 2.0**-24
 _MAX_EXACT_LOSS = 2.0**20
-_EXACT_KNOTS = np.array([0, *(2.0**power for power in (-4, -2, 0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 17, 20))])
+EXACT_KNOTS = np.array([0, *(2.0**power for power in (-4, -2, 0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 17, 20))])
 # Every bin that is read adds its noise, so the first two span a language model's losses.
-_NOISY_KNOTS = np.array([0, *(HIGH_LOSS * 2.0**power for power in range(BIN_COUNT - 2))])
+NOISY_KNOTS = np.array([0, *(HIGH_LOSS * 2.0**power for power in range(BIN_COUNT - 2))])
 _EVALUATION_INTERVAL_STEPS = 100
 
 
@@ -40,7 +40,7 @@ def count_losses(job: JobDescriptor, round_number: int) -> int:
 
 
 def get_knots(masking: MaskingParameters) -> NDArray[np.float64]:
-    return _NOISY_KNOTS if masking.guarantee else _EXACT_KNOTS
+    return NOISY_KNOTS if masking.guarantee else EXACT_KNOTS
 
 
 def compute_amplitude(masking: MaskingParameters, loss_count: int) -> int:

@@ -8,7 +8,7 @@ import rich.progress
 from rich.console import Console
 
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.losses import LossDetail
+from fedlap.protocol.losses import RISE_ERRORS, LossDetail
 from fedlap.protocol.operator_messages import JobStatus, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
 
@@ -66,7 +66,8 @@ def _format_round_header(status: JobStatus) -> str:
         return _ROUND_HEADER
     return (
         f"A typical loss has privacy noise with a standard deviation of about {status.loss_error:.2f}, and "
-        f"± gives each one's own. `fedlap eval` measures a version exactly.\n{_ROUND_HEADER}"
+        f"± gives each one's own. The self-pause can miss a rise of {RISE_ERRORS:g} times that. "
+        f"`fedlap eval` measures a version exactly.\n{_ROUND_HEADER}"
     )
 
 

@@ -8,7 +8,7 @@ from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.sealer import Sealer
-from fedlap.coordinator.feedback.divergence import find_divergence
+from fedlap.coordinator.feedback.final_verdict import describe_finished_job
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
@@ -165,8 +165,8 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
             "key_lost",
             "the key holders lack the job's key or are at another round; cancel it, and submit --from it",
         )
-    if job.phase == "finished" and (reason := find_divergence(job)):
-        return "finished_diverged", f"all {job.spec.rounds} rounds are committed, but {reason}"
+    if job.phase == "finished":
+        return describe_finished_job(job)
     current_job, by_controller = state.get_current_job(), f" by {job.controller}" if job.controller else ""
     if job.phase == "cancelled" and job.divergence_reason:
         return "cancelled_diverged", f"cancelled{by_controller} after {job.divergence_reason}"
@@ -176,7 +176,6 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
         else "the job is starting",
         "running": "the leader is loading the job",
         "paused": f"paused{by_controller}",
-        "finished": f"all {job.spec.rounds} rounds are committed",
         "cancelled": f"cancelled{by_controller}",
     }
     return job.phase, reasons[job.phase]

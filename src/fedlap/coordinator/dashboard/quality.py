@@ -12,6 +12,7 @@ from fedlap.coordinator.feedback.loss_curve import (
     create_held_out_curve,
     create_train_curve,
 )
+from fedlap.protocol.losses import RISE_ERRORS
 from fedlap.protocol.operator_messages import JobStatus
 
 UNKNOWN_HEADLINE = "Not known yet"
@@ -39,6 +40,7 @@ def describe_loss_noise(job: JobStatus) -> str:
         return ""
     return (
         f"A typical loss has privacy noise with a standard deviation of about {job.loss_error:.2f}. "
+        f"The self-pause can miss a rise of {RISE_ERRORS:g} times that. "
         "fedlap eval measures a version exactly."
     )
 
@@ -85,7 +87,8 @@ def _assess_curve(name: str, curve: LossCurve, cohort_share: float) -> Verdict:
     min_rise_share = max(_MIN_RISE_SHARE, 1.5 * cohort_share)
     risen_loss = curve.find_rise(best, min_rise_share)
     spike_margin = _SPIKE_DEVIATIONS * max(best.scatter, curve.errors[-1])
-    has_spike = last_loss - best.loss > max(spike_margin, min_rise_share * abs(best.loss))
+    trimmed_last_loss = latest.trim_losses(best.outlier_share)[-1]
+    has_spike = trimmed_last_loss - best.loss > max(spike_margin, min_rise_share * abs(best.loss))
     if risen_loss is not None or has_spike:
         high_loss, start_loss = last_loss if risen_loss is None else risen_loss, curve.losses[0]
         detail = f"{name} loss went from {start_loss:.3f} to its best level, {best.loss:.3f}, "
@@ -103,10 +106,8 @@ def _assess_curve(name: str, curve: LossCurve, cohort_share: float) -> Verdict:
     scatter = math.sqrt(np.mean(np.diff(curve.losses) ** 2) / 2)
     variances = (np.mean(np.maximum(part.errors, scatter) ** 2) / part.size for part in (first, latest))
     min_change = max(_TREND_ERRORS * math.sqrt(sum(variances)), cohort_share * abs(first_loss))
-    if abs(latest_loss - first_loss) <= min_change:
-        return Verdict("No clear change", detail)
-    return (
-        Verdict("Yes", detail, "good")
-        if latest_loss < first_loss
-        else Verdict("No, worse", detail, "warning")
-    )
+    if first.trim_losses(latest.outlier_shares.mean()).mean() - latest_loss > min_change:
+        return Verdict("Yes", detail, "good")
+    if latest.trim_losses(first.outlier_shares.mean()).mean() - first_loss > min_change:
+        return Verdict("No, worse", detail, "warning")
+    return Verdict("No clear change", detail)

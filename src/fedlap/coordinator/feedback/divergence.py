@@ -1,7 +1,6 @@
 """Decides from a job's history whether it has diverged. No I/O. See journal/divergence.md."""
 
 import math
-import weakref
 from collections.abc import Sequence
 from statistics import fmean
 
@@ -12,50 +11,42 @@ from fedlap.coordinator.feedback.loss_curve import (
     list_held_out_losses,
 )
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
+from fedlap.coordinator.feedback.pooled_losses import find_pooled_rise, has_pooled_diverged_majority
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.losses import HIGH_LOSS
 from fedlap.protocol.operator_messages import RoundSummary
 
 # A client measures its held-out loss on the same examples every time, so this share of the margin suffices.
-_HELD_OUT_MARGIN_SHARE = 0.5
-# Two cohorts of n clients may differ by this share of the loss over sqrt(n). That is three standard
-# deviations if one client's is 30% of the loss.
-_COHORT_DIFFERENCE_SHARE = 1.3
+HELD_OUT_MARGIN_SHARE = 0.5
+# The log losses of two cohorts of n clients may differ by this over sqrt(n - 1). For a large n that is three
+# standard deviations if one client's is 0.3. The best and the worst of many small cohorts differ by more.
+_COHORT_LOG_DIFFERENCE = 1.3
 _POOLED_COUNT = 10
 _MIN_HIGH_ROUNDS, _HIGH_WINDOW_ROUNDS = 7, 10
 # Release 0.3.0 recorded this training loss for a round in which all clients diverged.
 _FORMER_DIVERGED_LOSS = 1000.0
 
-_final_reasons: dict[int, str | None] = {}
-"""By the id of a finished job's history. Every list of jobs asks for all of them, on the leader's loop."""
 
-
-def find_divergence(job: JobRecord) -> str | None:
+def find_divergence(job: JobRecord, *, allows_cohort_difference: bool = True) -> str | None:
     """Return the reason to pause. An operator who resumed it after a divergence has accepted those losses."""
-    if job.phase != "finished":
-        return _judge_history(job)
-    if (key := id(job.history)) not in _final_reasons:
-        _final_reasons[key] = _judge_history(job)
-        weakref.finalize(job.history, _final_reasons.pop, key)
-    return _final_reasons[key]
-
-
-def _judge_history(job: JobRecord) -> str | None:
     history = list(job.history)
     accepted_version = job.get_accepted_version()
     summaries = history[accepted_version:]
     # The latest cohort's own losses need no margin for the difference between cohorts.
     change_version = max((item.round for item in history if item.is_cohort_changing), default=0)
-    margin, cohort_share = job.spec.divergence_factor - 1, _estimate_cohort_share(history)
-    is_train_widened = _estimate_cohort_share(summaries) > margin
-    is_held_out_widened = cohort_share > _HELD_OUT_MARGIN_SHARE * margin
+    margin = job.spec.divergence_factor - 1
+    train_share, cohort_share = (
+        _estimate_cohort_share(items) if allows_cohort_difference else 0.0 for items in (summaries, history)
+    )
+    is_held_out_widened = cohort_share > HELD_OUT_MARGIN_SHARE * margin
     return (
         _find_diverged_majority(summaries, has_noise=job.loss_error > 0)
-        or _find_train_rise(job, summaries)
-        or (_find_train_rise(job, history[change_version:]) if is_train_widened else None)
+        or _find_train_rise(job, summaries, train_share)
+        or (_find_train_rise(job, history[change_version:], 0.0) if train_share > margin else None)
         or _find_diverged_held_out(history, accepted_version)
         or _find_held_out_rise(job, history, accepted_version, cohort_share)
         or (_find_latest_cohort_rise(job, history, change_version) if is_held_out_widened else None)
+        or (_find_pooled_divergence(job, history, cohort_share) if job.loss_error else None)
     )
 
 
@@ -63,7 +54,8 @@ def _estimate_cohort_share(summaries: Sequence[RoundSummary]) -> float:
     """Return the share by which a change of clients can raise the loss within `summaries`."""
     if not any(item.is_cohort_changing for item in summaries):
         return 0.0
-    return _COHORT_DIFFERENCE_SHARE / math.sqrt(max(fmean(item.counted_count for item in summaries), 1))
+    cohort_size = fmean(item.counted_count for item in summaries)
+    return math.expm1(_COHORT_LOG_DIFFERENCE / math.sqrt(max(cohort_size - 1, 1)))
 
 
 def _find_diverged_majority(summaries: Sequence[RoundSummary], has_noise: bool) -> str | None:
@@ -83,12 +75,12 @@ def _find_diverged_majority(summaries: Sequence[RoundSummary], has_noise: bool) 
     return None
 
 
-def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary]) -> str | None:
+def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary], min_share: float) -> str | None:
     curve, factor = create_train_curve(summaries, job.loss_error), job.spec.divergence_factor
     if (level := curve.find_best_level()) is None:
         return None
     name = curve.describe_loss("training loss")
-    if (loss := curve.find_rise(level, max(factor - 1, _estimate_cohort_share(summaries)))) is None:
+    if (loss := curve.find_rise(level, max(factor - 1, min_share))) is None:
         high_count = sum(item.train_detail.is_high for item in summaries[-_HIGH_WINDOW_ROUNDS:])
         if high_count < _MIN_HIGH_ROUNDS or factor * level.loss > HIGH_LOSS:
             return None
@@ -132,7 +124,7 @@ def _find_held_out_rise(
     if curve.size - start < LATEST_COUNT:
         return None
     level = max(map(curve.get_level, {0, *range(max(start - LATEST_COUNT, 0), start)}))
-    share = max(_HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1), min_share)
+    share = max(HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1), min_share)
     levels, name = {start: level}, curve.describe_loss("held-out loss")
     if start == 1 and curve.errors[0] > share * level.loss / 4 and curve.size > _POOLED_COUNT:
         # Version 0's loss is too noisy to show this margin, so the first ones together also stand for it.
@@ -143,4 +135,28 @@ def _find_held_out_rise(
                 return f"the {name} rose from {reference.loss:.3f} in its first values to {loss:.3f}"
             first = f"{curve.losses[0]:.3f} at version {curve.versions[0]:.0f}"
             return f"the {name} rose from {first} to {curve.losses[-1]:.3f}"
+    return None
+
+
+def _find_pooled_divergence(
+    job: JobRecord, history: Sequence[RoundSummary], cohort_share: float
+) -> str | None:
+    """The first values together stand for the best level, and for the held-out loss of version 0."""
+    accepted_version, margin = job.get_accepted_version(), job.spec.divergence_factor - 1
+    if not (summaries := history[accepted_version:]):
+        return None
+    update_count = fmean(item.counted_count for item in summaries)
+    train_details = [item.train_detail for item in summaries]
+    if has_pooled_diverged_majority(train_details, update_count):
+        return "most clients reported a diverging loss in the latest rounds"
+    held_out_details = [item[2] for item in list_held_out_losses(history)[accepted_version:]]
+    for name, details, share in (
+        ("training", train_details, margin),
+        ("held-out", held_out_details, HELD_OUT_MARGIN_SHARE * margin),
+    ):
+        if rise := find_pooled_rise(details, update_count, max(share, cohort_share)):
+            return (
+                f"the {name} loss, capped at {rise.cap:g}, rose from {rise.first_loss:.3f} in its first "
+                f"{rise.first_count} measurements to {rise.latest_loss:.3f} in its last {rise.latest_count}"
+            )
     return None
