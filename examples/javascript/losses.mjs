@@ -30,12 +30,19 @@ function splitDigits(loss) {
   });
 }
 
+function computeAmplitude(index, lossCount, maxLevel, guarantee) {
+  if (!guarantee || lossCount === 1) return Math.floor(maxLevel / (guarantee ? Math.SQRT2 : lossCount));
+  const share = guarantee.held_out_share ?? 0.5;
+  return Math.floor(maxLevel * Math.sqrt((index ? share : 1 - share) / 2));
+}
+
 /** Return the 64 words of a round's one or two `losses`, each null if it was not measured. */
 export function encodeLosses(losses, { max_level: maxLevel, guarantee }, uniforms = [0.5, 0.5]) {
-  const amplitude = Math.floor(maxLevel / (guarantee && losses.length === 1 ? Math.SQRT2 : losses.length));
   const pair = [losses[0], losses[1] ?? null];
   const knots = guarantee ? NOISY_KNOTS : EXACT_KNOTS;
-  const bins = pair.flatMap((loss, index) => computeBins(loss, knots, amplitude, uniforms[index]));
+  const bins = pair.flatMap((loss, index) =>
+    computeBins(loss, knots, computeAmplitude(index, losses.length, maxLevel, guarantee), uniforms[index]),
+  );
   return pair.flatMap(splitDigits).flatMap((digit, row) => {
     const word = bins.reduce((sum, bin, column) => sum + bin * getHadamardSign(row, column), 0);
     return [word, guarantee ? -word : digit];

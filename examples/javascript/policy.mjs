@@ -29,7 +29,8 @@ function hasValidParameters(masking) {
     isWithin(epsilon, 0.01, 100) &&
     typeof account === "string" &&
     isWithin(correlation, 0, 0.99) &&
-    isWithin(share, 1e-3, 0.5)
+    isWithin(share, 1e-3, 0.5) &&
+    isWithin(masking.guarantee?.held_out_share ?? 0.5, 0.5, 0.8)
   );
 }
 

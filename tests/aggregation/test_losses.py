@@ -13,6 +13,7 @@ from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_S
 from fedlap.aggregation.range_check import compute_max_statistics_norm
 from fedlap.aggregation.statistics import compute_statistics_deviation, dither_losses, encode_losses
 from fedlap.codec.ring import centre_words
+from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.losses import MeasuredLoss
 from tests.aggregation.test_masked import PRODUCTION, release_round
 from tests.support.masking import MaskedJob
@@ -119,6 +120,20 @@ def test_default_noise_leaves_a_small_relative_error(loss, max_relative_error, l
     assert np.std(values) < max_relative_error * loss
 
 
+@pytest.mark.parametrize(("local_steps", "expected_share"), [(100, 0.5), (50, 2 / 3), (20, 0.8), (1, 0.8)])
+def test_a_small_private_cohort_favours_the_rarer_held_out_loss(local_steps, expected_share):
+    settings = PRODUCTION | {"clients_per_round": 300, "fleet_size": 3000, "local_steps": local_steps}
+    masking = MaskedJob(10**6, **settings).masking
+    train_loss, held_out_loss = decode_losses(masking, sum_words(masking, [(2.0, 4.0)] * 300), 300, 2)
+    assert (train_loss.value, held_out_loss.value) == pytest.approx((2.0, 4.0), abs=0.05)
+    precisions = [loss.detail.bin_error**-2 for loss in (train_loss, held_out_loss)]
+    assert precisions[1] / sum(precisions) == pytest.approx(expected_share, abs=0.03)
+
+
+def test_a_guarantee_without_held_out_share_keeps_its_encoding():
+    assert b"held_out_share" not in encode_message(PRIVATE_JOB.descriptor)
+
+
 def test_error_of_the_job_is_that_of_a_typical_training_loss():
     masking = PRIVATE_JOB.masking
     results = decode_with_noise(masking, sum_words(masking, [(2.5,)] * 2000), 2000, 1)
@@ -151,7 +166,11 @@ def test_any_words_of_half_the_ring_change_no_noisy_loss(cohort_size, loss_count
     masking, generator = plan_job(cohort_size, True).masking, np.random.default_rng(0)
     levels = cohort_size * encode_losses(masking, (2.3, 4.0)[:loss_count])
     expected = decode_losses(masking, levels, cohort_size, loss_count)
-    assert expected[0].value == pytest.approx(2.3, abs=0.5)
+    for loss, expected_loss in zip(expected[:loss_count], (2.3, 4.0), strict=False):
+        assert loss.detail.bins[:2] == pytest.approx(
+            cohort_size * np.array([1 - expected_loss / 6, expected_loss / 6]), abs=cohort_size * 0.5 / 6
+        )
+    assert expected[loss_count - 1].value == pytest.approx((2.3, 4.0)[loss_count - 1], abs=0.5)
     levels += 2 ** (masking.ring_bits - 1) * generator.integers(2, size=levels.size)
     levels = centre_words(levels.astype(np.uint32), masking.ring_bits).astype(np.int64)
     assert decode_losses(masking, levels, cohort_size, loss_count) == expected

@@ -30,7 +30,10 @@ VECTORS, PRIVACY = (
 
 
 def encode_vector(vector: dict) -> np.ndarray:
-    masking = SimpleNamespace(max_level=vector["max_level"], guarantee=vector.get("has_guarantee") or None)
+    guarantee = SimpleNamespace(held_out_share=vector.get("held_out_share"))
+    masking = SimpleNamespace(
+        max_level=vector["max_level"], guarantee=guarantee if vector.get("has_guarantee") else None
+    )
     losses = [None if loss is None else float(loss) for loss in vector["losses"]]
     return encode_losses(masking, dither_losses(masking, losses, vector.get("uniforms", [0.5] * len(losses))))
 

@@ -54,8 +54,10 @@ for (const dtype of ["bfloat16", "float16"]) {
 }
 
 const masked = readVectors("masked");
-const encodeVector = ({ losses, max_level, has_guarantee, uniforms }) =>
-  encodeLosses(losses.map((loss) => (loss === "inf" ? Infinity : loss)), { max_level, guarantee: has_guarantee }, uniforms);
+function encodeVector({ losses, max_level, has_guarantee, held_out_share, uniforms }) {
+  const masking = { max_level, guarantee: has_guarantee && { held_out_share } };
+  return encodeLosses(losses.map((loss) => (loss === "inf" ? Infinity : loss)), masking, uniforms);
+}
 
 test("statistics words", () => {
   for (const vector of masked.statistics) assert.deepEqual(encodeVector(vector).map((word) => word + 0), vector.words);
@@ -122,7 +124,7 @@ test("policy: a parameter outside its range is refused", () => {
   for (const changes of [{ ring_bits: 40 }, { ring_bits: "16" }, { max_level: 0.5 }, { scale: -1 }]) {
     assert.match(findViolation(changes) ?? "", /outside its range/);
   }
-  for (const changes of [{ statistics_share: 1e30 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
+  for (const changes of [{ statistics_share: 1e30 }, { held_out_share: 9 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
     assert.match(findViolation({}, changes) ?? "", /outside its range/);
   }
 });

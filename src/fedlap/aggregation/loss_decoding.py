@@ -29,35 +29,38 @@ _MAX_FORGED_SHARE = 0.2
 
 
 class _LossDecoder:
-    def __init__(self, masking: MaskingParameters, loss_count: int, is_strict: bool = False) -> None:
+    """Reads the loss with `index` from a sum of `loss_count` losses."""
+
+    def __init__(
+        self, masking: MaskingParameters, loss_count: int, index: int, is_strict: bool = False
+    ) -> None:
+        self._index = index
         self._is_strict = is_strict
         self._loss_count = loss_count
         self._ring_bits = masking.ring_bits
         self._has_noise = masking.guarantee is not None
         self.knots = encoding.get_knots(masking)
-        self._amplitude = encoding.compute_amplitude(masking, loss_count)
+        self._amplitudes = np.array(encoding.compute_amplitudes(masking, loss_count))
+        self._amplitude = int(self._amplitudes[index])
         # Of the words that add one client to one bin.
         client_norm = self._amplitude * math.sqrt(2 * PAIR_COUNT if self._has_noise else PAIR_COUNT)
         self.bin_deviation = encoding.compute_statistics_deviation(masking) / client_norm
         self._word_deviation = encoding.compute_statistics_deviation(masking) / self._amplitude
         self._forged_weight = compute_max_statistics_norm(masking) / client_norm
 
-    def decode_levels(self, levels: NDArray[np.int64], update_count: int) -> list[MeasuredLoss]:
-        losses, levels = [MeasuredLoss(), MeasuredLoss()], self._remove_half_rings(levels, update_count)
+    def decode_levels(self, levels: NDArray[np.int64], update_count: int) -> MeasuredLoss:
+        levels, index = self._remove_half_rings(levels, update_count), self._index
         if (bins := self._read_bins(levels, update_count)) is not None:
-            for index, digits in enumerate(levels[1::2].reshape(2, BIN_COUNT)[: self._loss_count]):
-                losses[index] = self._decode_loss(bins[index], digits, update_count)
-        elif (bins := self._recover_bins(levels, update_count)) is not None:
-            for index in range(self._loss_count):
-                if self._tolerates_forgery(bins[index].sum()):
-                    losses[index] = self._decode_loss(bins[index], None, update_count)
-        return losses
+            return self._decode_loss(bins[index], levels[1::2].reshape(2, BIN_COUNT)[index], update_count)
+        bins = self._recover_bins(levels, update_count)
+        if bins is not None and self._tolerates_forgery(bins[index].sum()):
+            return self._decode_loss(bins[index], None, update_count)
+        return MeasuredLoss()
 
     def _remove_half_rings(self, levels: NDArray[np.int64], update_count: int) -> NDArray[np.int64]:
         """Any number of words of half the ring can cancel in a range check that a commitment fixes."""
-        max_word = self._amplitude * (
-            self._loss_count * update_count + _INVALID_DEVIATIONS * self._word_deviation
-        )
+        max_noise = _INVALID_DEVIATIONS * self._word_deviation * self._amplitude
+        max_word = self._amplitudes[: self._loss_count].sum() * update_count + max_noise
         if not self._has_noise or max_word >= 2 ** (self._ring_bits - 2):
             return levels
         return centre_words(levels.astype(np.uint32), self._ring_bits - 1).astype(np.int64)
@@ -71,7 +74,7 @@ class _LossDecoder:
             return None
         words = np.array([levels[::2], -levels[1::2]] if self._has_noise else [levels[::2]])
         deviation = math.hypot(self._word_deviation, self._forged_weight)
-        max_totals = update_count * (np.arange(2) < self._loss_count)
+        max_totals = update_count * (np.arange(2) < self._loss_count) * self._amplitudes / self._amplitude
         return recover_bins(words / self._amplitude, deviation, max_totals)
 
     def _read_bins(self, levels: NDArray[np.int64], update_count: int) -> Bins | None:
@@ -84,8 +87,8 @@ class _LossDecoder:
             is_valid = np.linalg.norm(even + odd) / 2 <= _MAX_RESIDUAL_DEVIATIONS * deviation
         else:
             is_valid = not (bins % 1).any() and not (bins.sum(axis=1) % self._amplitude).any()
-        max_total = update_count * self._amplitude + tolerance * math.sqrt(BIN_COUNT)
-        if is_valid and bins.min() >= -tolerance and bins.sum(axis=1).max() <= max_total:
+        max_totals = update_count * self._amplitudes + tolerance * math.sqrt(BIN_COUNT)
+        if is_valid and bins.min() >= -tolerance and (bins.sum(axis=1) <= max_totals).all():
             return np.asarray(bins / self._amplitude)
         return None
 
@@ -171,7 +174,7 @@ def estimate_loss_error(job: JobDescriptor) -> float:
     """Return the standard deviation that the noise gives a full cohort's training loss near 2.5."""
     if job.masking is None or job.guarantee is None:
         return 0.0
-    decoder = _LossDecoder(job.masking, encoding.count_losses(job, 2))
+    decoder = _LossDecoder(job.masking, encoding.count_losses(job, 2), 0)
     return decoder.bin_deviation * math.hypot(*decoder.knots[:2] - _TYPICAL_LOSS) / job.spec.clients_per_round
 
 
@@ -187,4 +190,9 @@ def decode_losses(
     A sum that valid updates cannot produce has losses only if the cohort outweighs one client's forged words,
     and never if `is_strict`, which is for a job that may get the words of release 0.3.0.
     """
-    return _LossDecoder(masking, loss_count, is_strict).decode_levels(levels, update_count)
+    return [
+        _LossDecoder(masking, loss_count, index, is_strict).decode_levels(levels, update_count)
+        if index < loss_count
+        else MeasuredLoss()
+        for index in range(2)
+    ]

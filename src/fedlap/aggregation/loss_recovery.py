@@ -16,7 +16,7 @@ _MAX_OUTLIER_SHARE = 0.25
 
 
 def recover_bins(
-    words: NDArray[np.float64], deviation: float, max_totals: NDArray[np.int64]
+    words: NDArray[np.float64], deviation: float, max_totals: NDArray[np.float64]
 ) -> NDArray[np.float64] | None:
     """Return the valid bins that fit `words`, one row per loss, or None if one client cannot be the cause.
 
@@ -40,7 +40,7 @@ def recover_bins(
     return bins.reshape(-1, BIN_COUNT) if mean_square <= (_MAX_RMS_DEVIATIONS * deviation) ** 2 else None
 
 
-def _project_bins(bins: NDArray[np.float64], max_totals: NDArray[np.int64]) -> NDArray[np.float64]:
+def _project_bins(bins: NDArray[np.float64], max_totals: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return the nearest bins that are not negative, and whose sum for each loss is within `max_totals`."""
     rows = bins.reshape(-1, BIN_COUNT)
     excesses = np.sort(rows)[:, ::-1].cumsum(axis=1) - max_totals[:, None]

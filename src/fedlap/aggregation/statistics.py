@@ -29,9 +29,14 @@ NOISY_KNOTS = np.array([0, *(HIGH_LOSS * 2.0**power for power in range(BIN_COUNT
 _EVALUATION_INTERVAL_STEPS = 100
 
 
+def compute_evaluation_interval(job: JobDescriptor) -> int:
+    """Return the number of rounds from one evaluation round to the next."""
+    return math.ceil(_EVALUATION_INTERVAL_STEPS / job.spec.local_steps)
+
+
 def is_evaluation_round(job: JobDescriptor, round_number: int) -> bool:
     """Return whether the whole cohort measures the held-out loss of the round's base version."""
-    return (round_number - 1) % math.ceil(_EVALUATION_INTERVAL_STEPS / job.spec.local_steps) == 0
+    return (round_number - 1) % compute_evaluation_interval(job) == 0
 
 
 def count_losses(job: JobDescriptor, round_number: int) -> int:
@@ -43,11 +48,15 @@ def get_knots(masking: MaskingParameters) -> NDArray[np.float64]:
     return NOISY_KNOTS if masking.guarantee else EXACT_KNOTS
 
 
-def compute_amplitude(masking: MaskingParameters, loss_count: int) -> int:
-    """Return the sum of one loss's bins. It keeps each word within max_level, and the norm in its limit."""
-    if loss_count == 1 and masking.guarantee:
-        return math.floor(masking.max_level / math.sqrt(2))
-    return masking.max_level // loss_count
+def compute_amplitudes(masking: MaskingParameters, loss_count: int) -> tuple[int, int]:
+    """Return the sum of each loss's bins. They keep each word within max_level, and the norm in its limit."""
+    if masking.guarantee is None:
+        return (masking.max_level // loss_count,) * 2
+    if loss_count == 1:
+        return (math.floor(masking.max_level / math.sqrt(2)),) * 2
+    share = masking.guarantee.held_out_share or 0.5
+    train, held_out = (math.floor(masking.max_level * math.sqrt(item / 2)) for item in (1 - share, share))
+    return train, held_out
 
 
 def compute_statistics_deviation(masking: MaskingParameters) -> float:
@@ -64,21 +73,20 @@ def dither_losses(
     """Under a guarantee, round each loss without bias to one that the bins hold. `uniforms` are in [0, 1)."""
     if masking.guarantee is None:
         return list(losses)
-    knots = get_knots(masking)
-    positions = np.arange(knots.size) * compute_amplitude(masking, len(losses))
-    return [
-        float(np.interp(math.floor(np.interp(loss, knots, positions) + uniform), positions, knots))
-        if loss is not None and math.isfinite(loss)
-        else loss
-        for loss, uniform in zip(losses, uniforms, strict=True)
-    ]
+    knots, dithered_losses = get_knots(masking), list(losses)
+    for index, (loss, uniform) in enumerate(zip(losses, uniforms, strict=True)):
+        if loss is not None and math.isfinite(loss):
+            positions = np.arange(knots.size) * compute_amplitudes(masking, len(losses))[index]
+            position = math.floor(np.interp(loss, knots, positions) + uniform)
+            dithered_losses[index] = float(np.interp(position, positions, knots))
+    return dithered_losses
 
 
 def encode_losses(masking: MaskingParameters, losses: Sequence[float | None]) -> NDArray[np.int64]:
     """Return the statistics words of a round's count_losses `losses`. None is a loss that is not measured."""
-    knots, amplitude = get_knots(masking), compute_amplitude(masking, len(losses))
+    knots, amplitudes = get_knots(masking), compute_amplitudes(masking, len(losses))
     bins, digits = np.zeros((2, 2, BIN_COUNT), np.int64)
-    for index, loss in enumerate(losses):
+    for index, (loss, amplitude) in enumerate(zip(losses, amplitudes, strict=False)):
         if loss is None:
             continue
         if not math.isfinite(loss):

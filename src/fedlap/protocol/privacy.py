@@ -101,6 +101,8 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     """The share of a pass's noise that the block's next pass cancels. See aggregation/noise.py."""
     statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.5)] = 0.5
     """The part of an update's cost that pays for its losses."""
+    held_out_share: Annotated[float, msgspec.Meta(ge=0.5, le=0.8)] | msgspec.UnsetType = msgspec.UNSET
+    """The held-out loss's part of that in an evaluation round. Unset is half, and is not encoded."""
     fleet_size: Count = 0
     inherited_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0

@@ -18,7 +18,7 @@ from fedlap.protocol.losses import LossDetail
 
 _WINDOW_LENGTHS = np.array([1, 2, 3, 4, 6, 8, 11, 16, 23, 32, 45, 64, 90, 128, 181, 256])
 # Thresholds of significance, in standard errors.
-_RISE_ERRORS = 2.0
+_RISE_ERRORS = 2.7
 _BIN_ERRORS = 4.0
 _COUNT_ERRORS = 3.0
 _SPIKE_ERRORS = 3.0
@@ -40,7 +40,7 @@ class _Windows(NamedTuple):
     """One row per window of rounds."""
 
     bins: _Floats
-    """The mean histogram."""
+    """The mean histogram, weighted by the inverse variance of each round."""
     errors: _Floats
     """The standard error of each of its bins."""
 
@@ -52,8 +52,10 @@ class _Windows(NamedTuple):
 
     def pool_prefixes(self) -> "_Windows":
         lengths = _WINDOW_LENGTHS[self.errors.size >= _WINDOW_LENGTHS]
-        bins, variances = self.bins.cumsum(axis=0)[lengths - 1], np.square(self.errors).cumsum()[lengths - 1]
-        return _Windows(bins / lengths[:, None], np.sqrt(variances) / lengths)
+        weights = self.errors**-2
+        totals = weights.cumsum()[lengths - 1]
+        bins = (self.bins * weights[:, None]).cumsum(axis=0)[lengths - 1]
+        return _Windows(bins / totals[:, None], totals**-0.5)
 
     def compute_scores(self, weights: _Floats) -> _Floats:
         """Return each window's sum of bins under each row of `weights`, in standard errors."""
