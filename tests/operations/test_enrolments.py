@@ -41,6 +41,20 @@ async def test_a_revocation_subtracts_a_client_only_with_its_last_credential(tmp
         assert (await operator.get_policy()).enrolled_count == 2
 
 
+async def test_revocation_of_an_id_that_no_credential_has_is_not_reported_as_a_revocation(tmp_path):
+    async def is_reported_as_revoked(entry):
+        arguments = ["key-holder", "revoke", entry, "--directory", str(tmp_path / "key-holders")]
+        result = await asyncio.to_thread(CliRunner().invoke, app, arguments)
+        assert result.exit_code == 0
+        return "Revoked" in result.stdout
+
+    async with run_servers(tmp_path):
+        profile = create_access_profile(tmp_path, "device", "a")
+        assert not await is_reported_as_revoked(f"token:{read_unverified_claims(profile.token).jti}")
+        assert await is_reported_as_revoked(enrol_client(tmp_path, "b"))
+        assert await is_reported_as_revoked("token:aggregator-9.0")
+
+
 async def test_an_expired_client_counts_only_once_it_is_enrolled_again(tmp_path):
     async with run_servers(tmp_path) as operator:
         enrol_client(tmp_path, "a")

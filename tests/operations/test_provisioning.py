@@ -4,6 +4,7 @@ import errno
 import fcntl
 import shutil
 import sqlite3
+import ssl
 import stat
 import threading
 import time
@@ -13,10 +14,13 @@ import jwt
 import pytest
 from aiohttp import web
 
+from fedlap.coordinator.server import run_coordinator
+from fedlap.key_holder.server import run_key_holder
 from fedlap.operations import changes
 from fedlap.operations.client_lists import read_client_ids
 from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.key_holders import PolicyOptions, change_policy
+from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime import config as runtime_config
@@ -28,6 +32,7 @@ from fedlap.security.signing_keys import create_signing_key
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.server import create_response
+from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import provision_cluster
 from tests.support.syncs import record_synced_inodes
 
@@ -193,6 +198,45 @@ def test_operators_own_certificates_survive_every_change(tmp_path, run_command, 
         load_access_profile(tmp_path / "operator.toml").ca_certificate,
     ):
         assert company.public in trusted and first_authority not in trusted
+
+
+@pytest.mark.parametrize("is_used_by_other_node", [False, True])
+def test_external_authority_leaves_all_files_with_its_last_certificate(
+    tmp_path, run_command, is_used_by_other_node
+):
+    provision_cluster(tmp_path, aggregator_count=2)
+    first, second = (load_config(tmp_path, f"aggregator-{number}") for number in (1, 2))
+    company, cluster_authority = create_certificate_authority(), first.ca_path.read_text()
+    certificate = issue_certificate(company, "company host", ["127.0.0.1"], is_client=False)
+    first.ca_path.write_text(cluster_authority + company.public)
+    first.certificate_path.write_text(certificate.public)
+    run_command("cluster", "renew")
+    coordinator = load_config(tmp_path, "coordinator-1")
+    assert len(ssl.create_default_context(cadata=coordinator.ca_path.read_text()).get_ca_certs()) == 2
+    if is_used_by_other_node:
+        second.certificate_path.write_text(certificate.public)
+    first.ca_path.write_text(cluster_authority)
+    first.certificate_path.unlink()
+    run_command("cluster", "renew")
+    bundles = [config.ca_path.read_text() for config in (first, second, coordinator)]
+    bundles.append(load_access_profile(tmp_path / "operator.toml").ca_certificate)
+    assert {company.public in bundle for bundle in bundles} == {is_used_by_other_node}
+
+
+@pytest.mark.parametrize("renewed_name", ["cluster", "elsewhere"])
+async def test_operator_holds_the_keys_of_a_linked_key_holder_directory(tmp_path, renewed_name):
+    directory = tmp_path / "cluster"
+    provision_cluster(directory)
+    (directory / "key-holders").rename(tmp_path / "elsewhere")
+    (directory / "key-holders").symlink_to(tmp_path / "elsewhere")
+    changes.renew_credentials(tmp_path / renewed_name)
+    nodes = [
+        run_coordinator(get_node_directory(directory, "coordinator-1")),
+        run_key_holder(get_node_directory(directory, "key-holder-1")),
+    ]
+    profile = load_access_profile(directory / "operator.toml")
+    async with run_tasks(nodes), OperatorClient(profile, retry_seconds=120) as operator:
+        assert (await operator.get_policy()).operator_holds_keys
 
 
 def test_new_certificates_are_valid_for_a_clock_that_is_a_month_slow(tmp_path):

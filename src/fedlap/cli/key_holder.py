@@ -153,13 +153,22 @@ def revoke_credential(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Refuse a client's credential, or a token of the key holders, permanently."""
-    from fedlap.operations.enrolment_registry import record_revocation
+    from fedlap.operations.enrolment_registry import is_credential_recorded, record_revocation
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.security.authority import is_generation_entry
 
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
     )
-    typer.echo(f"Revoked {entry}.")
+    kind, _, token_id = entry.partition(":")
+    if kind == "subject" or is_generation_entry(entry) or is_credential_recorded(directory, token_id):
+        typer.echo(f"Revoked {entry}.")
+    else:
+        # Credentials from before release 0.4.0, and tokens of the key holders' own users, are not recorded.
+        typer.echo(
+            f"The key holders now refuse the id {token_id}, but no recorded credential has it, so this may "
+            "revoke no client. A client's credential has another id than its token: revoke subject:CLIENT_ID."
+        )
     record_revocation(directory, entry)
     send_enrolled_count(directory)
 

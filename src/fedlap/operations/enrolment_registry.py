@@ -98,3 +98,12 @@ def record_revocation(directory: Path, entry: str) -> None:
     if any(directory.glob("nodes/key-holder-*")):
         with _change_registry(directory) as connection:
             connection.execute("INSERT OR IGNORE INTO revocations_v1 VALUES (?)", (entry,))
+
+
+def is_credential_recorded(directory: Path, token_id: str) -> bool:
+    if not (directory / _REGISTRY_FILE_NAME).exists():
+        return False
+    with _open_registry(directory) as connection:
+        return bool(
+            connection.execute("SELECT 1 FROM credentials_v1 WHERE token_id = ?", (token_id,)).fetchone()
+        )

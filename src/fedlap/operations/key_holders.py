@@ -23,6 +23,7 @@ from fedlap.operations.provisioning import (
     create_cluster_directory,
     has_topology,
     is_inside_cluster,
+    list_enclosing_clusters,
     load_authority,
     load_topology,
     serialise_changes,
@@ -95,7 +96,7 @@ def plan_key_holders(
 
 def create_separate_key_holders(directory: Path, addresses: str, options: PolicyOptions) -> None:
     topology = plan_key_holders(addresses, options, None)
-    clusters = [load_topology(parent) for parent in directory.resolve().parents if has_topology(parent)]
+    clusters = list(map(load_topology, list_enclosing_clusters(directory)))
     if clusters and not all(item.is_loopback for item in (topology, *clusters)):
         raise InvalidInputError(f"{directory} is inside a cluster's directory: {_SEPARATION_ERROR}")
     create_cluster_directory(directory, topology)

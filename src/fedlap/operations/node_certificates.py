@@ -9,6 +9,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.runtime.config import NodeConfig
 from fedlap.security.authority import Authority
 from fedlap.security.certificates import encode_certificates, issue_certificate, load_certificates
+from fedlap.security.manifest_signatures import get_fingerprint
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
 
@@ -40,9 +41,11 @@ def write_node_certificates(
     current = _read_certificates(config.ca_path)
     external = _list_external_authorities(config, authority)
     expected = [*load_certificates(trust_bundle), *external]
+    copies = [each for each in expected if each not in (*external, *_list_own_authorities(authority))]
     is_replaced_by_operator = bool(current) and current == external
     if not is_replaced_by_operator and set(current) != set(expected):
-        write_file_durably(config.ca_path, encode_certificates(expected).encode())
+        text = "".join(map(_format_copy_marker, copies)) + encode_certificates(expected)
+        write_file_durably(config.ca_path, text.encode())
     if not has_external_certificate(config, authority):
         issuer = authority.rings["certificate"].active_key
         certificate = issue_certificate(issuer, config.node_id, hosts, is_client=config.role == "coordinator")
@@ -55,8 +58,22 @@ def _list_own_authorities(authority: Authority) -> list[x509.Certificate]:
 
 
 def _list_external_authorities(config: NodeConfig, authority: Authority) -> list[x509.Certificate]:
-    own_authorities = _list_own_authorities(authority)
-    return [each for each in _read_certificates(config.ca_path) if each not in own_authorities]
+    """Return those that the operator put into this node's ca.pem, and the issuers of its certificate."""
+    own_authorities, certificates = _list_own_authorities(authority), _read_certificates(config.ca_path)
+    text = config.ca_path.read_text(errors="replace") if certificates else ""
+    issuer_names = {each.issuer for each in _read_certificates(config.certificate_path)}
+    for _ in certificates:  # An intermediate authority needs its own issuer.
+        issuer_names |= {each.issuer for each in certificates if each.subject in issuer_names}
+
+    def is_unused_copy(certificate: x509.Certificate) -> bool:
+        is_copy = _format_copy_marker(certificate) in text and certificates.count(certificate) == 1
+        return is_copy and certificate.subject not in issuer_names
+
+    return [each for each in certificates if each not in own_authorities and not is_unused_copy(each)]
+
+
+def _format_copy_marker(certificate: x509.Certificate) -> str:
+    return f"# Kept while another node's ca.pem has it: {get_fingerprint(certificate)}\n"
 
 
 def _read_certificates(path: Path) -> list[x509.Certificate]:

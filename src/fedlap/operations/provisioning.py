@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -176,7 +177,13 @@ def has_topology(directory: Path) -> bool:
 
 
 def is_inside_cluster(directory: Path) -> bool:
-    return any(map(has_topology, directory.resolve().parents))
+    return bool(list_enclosing_clusters(directory))
+
+
+def list_enclosing_clusters(directory: Path) -> list[Path]:
+    """Return the cluster directories that contain `directory`, or the symbolic link by which it is named."""
+    parents = {*directory.resolve().parents, *Path(os.path.abspath(directory)).parents}
+    return sorted(filter(has_topology, parents))
 
 
 def load_topology(directory: Path) -> Topology:
@@ -284,7 +291,11 @@ def _refuse_demo_policy(directory: Path, new_topology: Topology) -> None:
 
 def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> NodeConfig:
     node_directory = get_node_directory(directory, peer.node_id)
-    operator_holds_keys = is_inside_cluster(directory) if topology.key_holder_policy else None
+    operator_holds_keys = (
+        is_inside_cluster(directory)
+        if topology.key_holder_policy
+        else (directory / KEY_HOLDER_DIRECTORY_NAME).exists() or None
+    )
     if (node_directory / NODE_FILE_NAME).exists():
         update_node_settings(
             node_directory,

@@ -83,7 +83,10 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """The replicas that the node belongs to or works for. For a key holder: the key holders."""
     key_holder_policy: PrivacyPolicy | None = None
     operator_holds_keys: bool | None = None
-    """For a key holder: its directory was written inside the cluster's. None counts as true."""
+    """For a key holder: its directory was written inside the cluster's. None counts as true.
+
+    For another node: the cluster's directory has key-holders, which may be a link. None counts as false.
+    """
     enrolled_count: Count | None = None
     credentials_summary: CredentialSummary | None = None
     """Both for a key holder, which reads them again at each submission."""

@@ -9,6 +9,8 @@ import time
 from collections.abc import Iterable
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnauthenticatedError, UnavailableError
@@ -45,7 +47,10 @@ class KeyHolderClient:
     gets twice `timeout_seconds`, which doubles with each retry. A round's next call continues from there.
     """
 
-    def __init__(self, profile: AccessProfile | None, sample_key: str | None = None) -> None:
+    def __init__(
+        self, profile: AccessProfile | None, sample_key: str | None = None, operator_holds_keys: bool = False
+    ) -> None:
+        self._operator_holds_keys = operator_holds_keys
         self._http: HttpClient | None = None
         self._start_times: list[float] = []
         self._round_timeouts = {
@@ -120,7 +125,9 @@ class KeyHolderClient:
         await asyncio.gather(*map(send_request, self.urls.values()))
 
     async def get_policy(self, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS) -> api.PolicyReply:
-        return await self._call(api.POLICY_PATH, None, api.PolicyReply, timeout_seconds)
+        reply: api.PolicyReply = await self._call(api.POLICY_PATH, None, api.PolicyReply, timeout_seconds)
+        # Key holders cannot see a link to their directory.
+        return replace(reply, operator_holds_keys=reply.operator_holds_keys or self._operator_holds_keys)
 
     async def create_key(self, job_id: str, cluster_id: str = "", lineage_id: str = "") -> EnvelopeKey:
         return await self._call(api.KEY_PATH, api.KeyRequest(job_id, cluster_id, lineage_id), EnvelopeKey)

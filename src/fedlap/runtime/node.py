@@ -48,7 +48,7 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     credentials = load_node_credentials(config.credentials_path)
     profile_path = config.key_holder_profile_path
     profile = load_access_profile(profile_path) if profile_path.exists() else None
-    key_holders = KeyHolderClient(profile, credentials.sample_key)
+    key_holders = KeyHolderClient(profile, credentials.sample_key, bool(config.operator_holds_keys))
     with lock_data_directory(config):
         async with create_node_client(config, credentials) as http, contextlib.aclosing(key_holders):
             yield NodeContext(

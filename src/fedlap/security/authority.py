@@ -22,7 +22,7 @@ KeyKind = Literal["certificate", "token", "identity"]
 RotationStep = Literal["add", "activate", "retire"]
 
 _GENERATION_ENTRY = re.compile(
-    rf"(token:(?:{GRANT_NAME}|(?:coordinator|aggregator|key-holder)-\d+))\.([1-9]\d?\d?)((?:\.[0-9a-f]{{8}})?)"
+    rf"(token:(?:{GRANT_NAME}|(?:coordinator|aggregator|key-holder)-\d+))\.(0|[1-9]\d?\d?)((?:\.[0-9a-f]{{8}})?)"
 )
 
 
@@ -142,6 +142,11 @@ def create_authority(*, has_identity_key: bool = False) -> Authority:
         token_id_suffix=f".{secrets.token_hex(4)}",
         sample_key=None if has_identity_key else secrets.token_hex(32),
     )
+
+
+def is_generation_entry(entry: str) -> bool:
+    """Return whether the revocation `entry` has the token id of a node or of a grant."""
+    return _GENERATION_ENTRY.fullmatch(entry) is not None
 
 
 def list_covered_entries(entry: str) -> list[str]:

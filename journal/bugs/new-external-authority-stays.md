@@ -1,0 +1,11 @@
+# An external certificate authority stayed in every `ca.pem`
+
+**Found by** a model tester, by reading. After its last certificate was gone, the other nodes still trusted the authority.
+
+**Cause.** `cluster renew` copied it to them, and could not tell a copy from what the operator had appended, which no command may overwrite.
+
+**Fix.** A comment in `ca.pem` names each copy's fingerprint. A copy stays only while another node supplies it, or it issued the node's own certificate. Unmarked authorities are the operator's.
+
+**Test.** `external_authority_leaves_all_files_with_its_last_certificate` found it in two files without the fix.
+
+**Cost.** A comment line in `ca.pem`. Copies that were made before this fix must be deleted by hand.
