@@ -7,8 +7,10 @@ global:
 rule_files: [alerts.yml]
 
 scrape_configs:
+  # Without the parameter, a node that cannot confirm its revocations answers 503, and counts as down.
   - job_name: fedlap
     scheme: https
+    params: { fallback: [health] }
     tls_config:
       ca_file: ca.pem
     authorization:
@@ -23,6 +25,7 @@ scrape_configs:
   #   fedlap token issue prometheus --role viewer --cluster cluster/key-holders > key-holders-token
   - job_name: fedlap-key-holders
     scheme: https
+    params: { fallback: [health] }
     tls_config:
       ca_file: key-holders-ca.pem
     authorization:

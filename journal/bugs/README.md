@@ -145,3 +145,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A spreadsheet's row of totals got a token](new-row-of-totals-gets-a-token.md)
 - [After a rotation, clients trusted the stolen authority, and a stolen directory kept its grant](new-rotation-leaves-old-trust.md)
 - [Valid records were skipped if the file began as JSON Lines](new-first-line-chooses-the-parser.md)
+- [An external certificate authority stayed in every `ca.pem`](new-external-authority-stays.md)
+- [A linked `key-holders` directory hid that the operator holds the keys](new-linked-key-holders.md)
+- [`key-holder revoke` reported the revocation of an id that no credential has](new-revocation-of-unknown-id.md)

@@ -2,12 +2,14 @@
 
 **Found by** a model tester of [revocations](B5-revoked-tokens.md), by reading.
 
-**Cause.** The leader awaited the lists of all registered aggregators. With none registered, it served after 2 s.
+**Cause.** The leader awaited the lists of the registered aggregators, for at most 10 s. An outdated aggregator satisfied it, a failover ended the wait, and followers did not wait at all.
 
-**Fix.** It also waits for a first answer, within the same 10 s.
+**Fix.** The restore writes the backup's undrained aggregators into the state. Until a leader has the lists of all of them, and of at least one, no coordinator admits a user or a client, and status reports
+`restore_waiting`. There is no timeout: a lost aggregator is replaced, which only someone with the cluster directory can do. A command to skip one would have been open to the revoked token.
 
-**What is left.** If no aggregator answers by then, the later revocations apply only when one joins. Waiting for ever would make a restore without aggregators useless.
+**Other copies.** A surviving coordinator's disk can itself be backed up and restored. Key holders have another list. With neither such a disk nor an aggregator's, the remaining state equals that of a cluster
+in which nothing was revoked, so no fix exists. The same holds, until it joins, for an aggregator that was added after the backup. Aggregators' tokens are admitted during the wait, because they bring the lists.
 
-**Test.** `restored_leader_admits_no_revoked_token_before_the_aggregators_start`: with 7 s it fails without the fix, and with 30 s it is expected to fail.
+**Tests.** `tests/deterministic/test_revocations.py`: the start after 30 s, and the only aggregator with a revocation through a failover. On 47fad43 both admit the revoked token.
 
-**Cost.** In a cluster with an audit entry and no known aggregator, a new leader serves after 10 s instead of 2.
+**Cost.** A restored cluster is unavailable until each of those aggregators runs or is replaced. The state has `awaited_aggregator_ids`.

@@ -4,6 +4,8 @@
 
 **Cause.** The client repeats its request while an aggregator is awaited, and the repetition got 401.
 
-**Fix.** After such a 401 the client waits for the longest lease, and succeeds.
+**Fix.** The [one request](B5-revoked-tokens.md) now lasts until the revocation is in force, so the client repeats nothing.
 
-**Test.** `revocation_of_the_caller_s_subject_outlasts_the_lease_of_a_silent_aggregator`: `UnauthenticatedError` without the fix. **Cost.** That command takes 45 s.
+**Test.** `revocation_of_the_caller_s_subject_outlasts_the_lease_of_a_silent_aggregator`: `UnauthenticatedError` without the fix. It asks that aggregator, where it once measured the client's fixed wait.
+
+**Cost.** If the leader fails during that wait, the command reports 401, although the revocation is committed.

@@ -1,25 +1,31 @@
 """A revoked token is admitted nowhere: not by a node that is late, cut off, starting or restored."""
 
 import asyncio
+import json
 import shutil
 import signal
+import ssl
+from http.client import HTTPSConnection
 
 import pytest
 
 from fedlap.operations.backup import create_backup, restore_backup
+from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, create_access_profile
 from fedlap.protocol.device_messages import CHECK_IN_PATH
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import REGISTER_PATH
-from fedlap.protocol.operator_messages import NODE_STATUS_PATH, REVOCATIONS_PATH, Revocation
+from fedlap.protocol.operator_messages import NODE_STATUS_PATH, REVOCATIONS_PATH
 from fedlap.runtime.config import load_node_config
 from fedlap.security.files import load_node_credentials
 from fedlap.security.tokens import read_unverified_claims
+from fedlap.transport.config import load_access_profile
 from tests.support.aggregators import create_node_client
 from tests.support.cluster import create_http_client, run_cluster, wait_until
 
 DOWNLOAD_PATH = f"/v1/revisions/{'0' * 64}/raw"
+HEALTH_QUERY = "?fallback=health"
 
 
 def get_url(cluster, node_id):
@@ -130,7 +136,9 @@ async def test_a_starting_coordinator_admits_no_revoked_token(tmp_path, disk):
             return status == 401
 
         await wait_until(is_refused)
-        assert await request_status(cluster, "coordinator-1", NODE_STATUS_PATH, "viewer", "current") == 200
+        path = NODE_STATUS_PATH + HEALTH_QUERY
+        assert await request_status(cluster, "coordinator-1", path, "viewer", "former") == 401
+        assert await request_status(cluster, "coordinator-1", path, "viewer", "current") == 200
         async with create_node_client(tmp_path, "aggregator-2") as http:
             with pytest.raises(FedlapError, match="revoked"):
                 await http.request_json(
@@ -146,7 +154,8 @@ async def test_an_empty_coordinator_without_peers_admits_no_token(tmp_path):
         shutil.rmtree(cluster.get_node_directory("coordinator-1") / "data")
         cluster.start_node("coordinator-1")
         await wait_until(lambda: is_serving(cluster, "coordinator-1"))
-        assert await request_status(cluster, "coordinator-1", "/metrics", "viewer", "former") == 503
+        for path in ("/metrics", "/metrics" + HEALTH_QUERY):
+            assert await request_status(cluster, "coordinator-1", path, "viewer", "former") == 503
 
 
 @pytest.mark.parametrize("is_aggregator_restarted", [False, True])
@@ -177,15 +186,27 @@ async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
         assert await request_download(cluster, "user-79") == 401
 
 
-async def test_the_reply_names_a_silent_aggregator(tmp_path):
+async def test_the_http_status_of_a_revocation_follows_the_lease_of_a_silent_aggregator(tmp_path):
+    def post_revocation():
+        profile = load_access_profile(tmp_path / "operator.toml")
+        context = ssl.create_default_context(cadata=profile.ca_certificate)
+        connection = HTTPSConnection(profile.coordinator_urls[0].removeprefix("https://"), context=context)
+        headers = {"Authorization": f"Bearer {profile.token}"}
+        connection.request("POST", REVOCATIONS_PATH, json.dumps({"entry": "subject:stolen"}), headers)
+        with connection.getresponse() as response:
+            connection.close()
+            return response.status
+
     async with run_cluster(tmp_path, key_holder_count=0) as cluster:
         await wait_for_admission(cluster)
         cluster.processes["aggregator-1"].send_signal(signal.SIGSTOP)
-        url = get_url(cluster, "coordinator-1") + REVOCATIONS_PATH
-        reply = await cluster.operator.http.request_json(
-            "POST", url, Revocation("subject:a"), dict, timeout_seconds=60
-        )
-        assert reply == {"awaited_node_ids": ["aggregator-1"]}
+        # The leader's request that waits in the socket then lacks the revocation.
+        await asyncio.sleep(1)
+        assert await asyncio.to_thread(post_revocation) == 200
+        cluster.kill_node("coordinator-1")
+        cluster.processes["aggregator-1"].send_signal(signal.SIGCONT)
+        for path, role in ((DOWNLOAD_PATH, "device"), ("/metrics", "viewer")):
+            assert await request_status(cluster, "aggregator-1", path, role, "stolen") in (401, 503)
 
 
 async def test_a_key_holder_that_missed_a_revocation_admits_no_revoked_token(tmp_path):
@@ -203,7 +224,6 @@ async def test_a_key_holder_that_missed_a_revocation_admits_no_revoked_token(tmp
         ) in (401, 503)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status and metrics accept an outdated list")
 async def test_a_coordinator_without_peers_serves_no_metrics_to_a_token_whose_revocation_it_missed(tmp_path):
     async with run_cluster(tmp_path, 3, key_holder_count=0) as cluster:
         await cluster.operator.add_revocation("subject:earlier")
@@ -220,8 +240,16 @@ async def test_a_coordinator_without_peers_serves_no_metrics_to_a_token_whose_re
         cluster.start_node("coordinator-1")
 
         async def has_revocation_list():
-            return await request_status(cluster, "coordinator-1", "/metrics", "viewer", "current") == 200
+            path = "/metrics" + HEALTH_QUERY
+            return await request_status(cluster, "coordinator-1", path, "viewer", "current") == 200
 
         await wait_until(has_revocation_list)
-        status = await request_status(cluster, "coordinator-1", "/metrics", "viewer", "former")
-    assert status in (401, 503)
+        for path in ("/metrics", NODE_STATUS_PATH, "/dashboard/overview"):
+            assert await request_status(cluster, "coordinator-1", path, "viewer", "former") in (401, 503)
+        url = get_url(cluster, "coordinator-1") + "/metrics" + HEALTH_QUERY
+        async with cluster.operator.http.request("GET", url) as response:
+            metrics = await response.text()
+        assert "fedlap_ready 0" in metrics and "fedlap_disk_free_bytes" in metrics
+        assert "fedlap_http_requests" not in metrics
+        report = diagnose_cluster(await cluster.operator.get_node_statuses())
+        assert {"no_majority", "recovery_waiting"} <= {problem.code for problem in report.problems}

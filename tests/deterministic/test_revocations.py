@@ -4,11 +4,10 @@ import asyncio
 
 import pytest
 
-from fedlap.coordinator.aggregators.leases import compute_lease_seconds
-from fedlap.coordinator.scheduling.planner import compute_stall_timeout
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile
-from fedlap.protocol.errors import UnauthenticatedError
+from fedlap.protocol.errors import FedlapError, UnauthenticatedError
+from fedlap.protocol.operator_messages import NODE_STATUS_PATH
 from tests.deterministic import faults
 from tests.deterministic.cluster import run_simulation
 from tests.deterministic.test_deposed_leader import (
@@ -17,7 +16,22 @@ from tests.deterministic.test_deposed_leader import (
     skip_blocking_calls,  # noqa: F401
 )
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader waits for only 10 s")
+
+@pytest.fixture(autouse=True)
+def accept_signatures(monkeypatch):
+    """The virtual date lies outside the validity of the signing certificate."""
+    for module in ("aggregator.revocations", "coordinator.aggregators.leases"):
+        monkeypatch.setattr(f"fedlap.{module}.is_signed_by_cluster", lambda *arguments: True)
+
+
+async def request_status(cluster, host, subject, path=NODE_STATUS_PATH):
+    """Return the HTTP status of a viewer's request to `host`."""
+    async with OperatorClient(create_access_profile(cluster.directory, "viewer", subject)) as viewer:
+        try:
+            await viewer.http.request_json("GET", f"https://{host.name}:7400{path}", timeout_seconds=30)
+        except FedlapError as error:
+            return error.http_status
+        return 200
 
 
 async def is_admitted(cluster, subject):
@@ -29,12 +43,8 @@ async def is_admitted(cluster, subject):
         return True
 
 
-@pytest.mark.parametrize("delay_seconds", [7, pytest.param(30, marks=OPEN_BUG)])
-def test_restored_leader_admits_no_revoked_token_before_the_aggregators_start(delay_seconds, monkeypatch):
-    # The virtual date lies outside the validity of the signing certificate.
-    for module in ("aggregator.revocations", "coordinator.aggregators.leases"):
-        monkeypatch.setattr(f"fedlap.{module}.is_signed_by_cluster", lambda *arguments: True)
-
+@pytest.mark.parametrize("delay_seconds", [7, 30])
+def test_restored_leader_admits_no_revoked_token_before_the_aggregators_start(delay_seconds):
     async def run_schedule(cluster):
         await cluster.start_servers()
         await cluster.start_job()
@@ -54,15 +64,69 @@ def test_restored_leader_admits_no_revoked_token_before_the_aggregators_start(de
     assert not run_simulation(run_schedule).checker.violations
 
 
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_restored_cluster_awaits_the_only_aggregator_with_a_revocation_through_a_failover(is_disk_lost):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        outdated, current, retired = cluster.list_hosts("aggregator")
+        await cluster.run_as_operator(cluster.operator.drain_aggregator(retired.name))
+        create_backup(cluster, cluster.find_leader())
+        for host in (outdated, retired):
+            await cluster.kill_host(host)
+        await cluster.run_as_operator(cluster.operator.add_revocation("subject:former"))
+        await cluster.kill_host(current)
+        await restore_backup(cluster, cluster.list_hosts("coordinator"))
+        outdated.start_process()
+        await asyncio.sleep(30)
+        async with faults.kill(cluster, cluster.find_leader()):
+            await asyncio.sleep(30)
+        await asyncio.sleep(30)
+        for host in cluster.list_hosts("coordinator"):
+            assert await cluster.run_as_operator(request_status(cluster, host, "former")) == 503
+        (problem,) = (await cluster.diagnose()).problems
+        assert problem.code == "restore_waiting" and problem.message.endswith(f"from {current.name}.")
+        if is_disk_lost:
+            cluster.replace_disk(current)
+        current.start_process()
+        assert await cluster.run_as_operator(is_admitted(cluster, "operator"))
+        assert await cluster.run_as_operator(is_admitted(cluster, "former")) == is_disk_lost
+
+    assert not run_simulation(run_schedule).checker.violations
+
+
+def test_coordinator_that_the_leader_cannot_reach_refuses_the_request_after_a_revocation(monkeypatch):
+    # The announcement fails at once, as with a refused connection.
+    monkeypatch.setattr("fedlap.replication.revocations._ANNOUNCEMENT_TIMEOUT_SECONDS", 0.05)
+
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        leader = cluster.find_leader()
+        follower = next(host for host in cluster.list_hosts("coordinator") if host is not leader)
+        assert await cluster.run_as_operator(request_status(cluster, follower, "former")) == 200
+        async with faults.cut(cluster, [leader], [follower]):
+            await cluster.run_as_operator(cluster.operator.add_revocation("subject:former"))
+            assert await cluster.run_as_operator(request_status(cluster, follower, "former")) == 401
+
+    assert not run_simulation(run_schedule).checker.violations
+
+
 def test_revocation_of_the_caller_s_subject_outlasts_the_lease_of_a_silent_aggregator():
     async def run_schedule(cluster):
         await cluster.start_servers()
         await asyncio.sleep(10)
-        get_time = asyncio.get_running_loop().time
-        async with faults.pause(cluster, cluster.list_hosts("aggregator")[0]):
-            start_time = get_time()
+        aggregator = cluster.list_hosts("aggregator")[0]
+        async with faults.isolate(cluster, aggregator):
+            assert (
+                await cluster.run_as_operator(request_status(cluster, aggregator, "operator", "/metrics"))
+                == 200
+            )
             await cluster.run_as_operator(cluster.operator.add_revocation("subject:operator"))
-            assert get_time() - start_time >= compute_lease_seconds(compute_stall_timeout(float("inf")))
+            assert (
+                await cluster.run_as_operator(request_status(cluster, aggregator, "operator", "/metrics"))
+                == 503
+            )
         assert not await cluster.run_as_operator(is_admitted(cluster, "operator"))
 
     assert not run_simulation(run_schedule).checker.violations

@@ -1,4 +1,4 @@
-"""The revocations that an aggregator applies, and the lease without which it admits no client."""
+"""The revocations that an aggregator applies, and the lease without which it admits only nodes."""
 
 import asyncio
 import logging
@@ -8,12 +8,12 @@ from typing import Literal
 import msgspec
 
 from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import InvalidInputError, UnavailableError
+from fedlap.protocol.errors import InvalidInputError, UnavailableError, UnconfirmedRevocationsError
 from fedlap.protocol.log import Log, LogSet
 from fedlap.protocol.node_messages import Lease, SignedRevocations
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.security.roles import USER_ROLES
+from fedlap.security.roles import NODE_ROLES
 from fedlap.security.signed_revocations import is_signed_by_cluster
 from fedlap.security.tokens import Identity
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
@@ -86,18 +86,14 @@ class AggregatorRevocations:
                 await asyncio.sleep(_SAVE_RETRY_SECONDS)
 
     async def _admit_request(self, identity: Identity) -> None:
-        if identity.role == "device":
-            is_known = await self._renewed.wait_until(
-                lambda: time.monotonic() < self._lease_end_time, _HOLD_SECONDS
-            )
-        else:
-            # The metrics stay readable without a leader, under the latest list.
-            is_known = self._has_list or identity.role not in USER_ROLES
-        if not is_known:
-            raise UnavailableError(
-                "this aggregator has no contact with a leader, so it cannot know which tokens are revoked",
-                _RETRY_AFTER_SECONDS,
-            )
+        if identity.role in NODE_ROLES or await self._renewed.wait_until(
+            lambda: time.monotonic() < self._lease_end_time, _HOLD_SECONDS
+        ):
+            return
+        raise (UnconfirmedRevocationsError if self._has_list else UnavailableError)(
+            "this aggregator has no contact with a leader, so it cannot know which tokens are revoked",
+            _RETRY_AFTER_SECONDS,
+        )
 
     def _list_all(self) -> tuple[SignedRevocations, ...]:
         if self._signature is None:

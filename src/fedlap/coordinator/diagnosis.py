@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
-from fedlap.coordinator.problems.aggregators import find_aggregator_problems
+from fedlap.coordinator.problems.aggregators import explain_restore_wait, find_aggregator_problems
 from fedlap.coordinator.problems.job import find_job_problem, is_caused_by_nodes
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.problems.replicas import GRANT_FIX, find_clock_problems, find_replica_problems
@@ -56,7 +56,9 @@ def diagnose_cluster(
     key_holders = leader.key_holders if leader else ()
     causes = [*_find_grant_problems(answers), *find_clock_problems([*coordinators, *key_holders])]
     problems = list(find_replica_problems(coordinators, WORDINGS[id_prefix]))
-    if leader is not None and id_prefix == "coordinator":
+    if leader is not None and leader.awaited_aggregator_ids is not None:
+        problems.append(explain_restore_wait(leader.awaited_aggregator_ids))
+    elif leader is not None and id_prefix == "coordinator":
         problems += find_aggregator_problems(leader.aggregators)
     if leader is not None and key_holders and not leader.grant_refusal:
         problems += find_replica_problems(key_holders, WORDINGS["key-holder"])

@@ -17,7 +17,7 @@ from fedlap.coordinator.dashboard.page_files import create_page_routes
 from fedlap.coordinator.key_holder_monitor import KeyHolderMonitor
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.reserve_file import keep_reserve, release_reserve_if_needed
-from fedlap.coordinator.state.encoding import decode_revocations
+from fedlap.coordinator.state.encoding import decode_awaited_aggregator_ids, decode_revocations
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import upgrade_record
 from fedlap.coordinator.state.service_state import expire_jobs, list_expired_ids
@@ -34,6 +34,7 @@ from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.roles import USER_ROLES
+from fedlap.transport.access import HEALTH_ONLY_KEY
 from fedlap.transport.middleware import create_error_response
 from fedlap.transport.server import create_response, get_identity, read_message
 
@@ -68,7 +69,12 @@ class Coordinator:
         self._space = DiskSpace(node, self._blobs)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
         self._revocations = ReplicaRevocations(
-            node, self._replication, self._blobs.read_blob, decode_revocations, ("device", "aggregator")
+            node,
+            self._replication,
+            self._blobs.read_blob,
+            decode_revocations,
+            ("device", "aggregator"),
+            lambda payload: decode_awaited_aggregator_ids(payload) is None,
         )
         node.metrics.register(LeaderCollector(lambda: self._terms.leader))
 
@@ -86,7 +92,7 @@ class Coordinator:
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
             web.get(REGISTER_PATH, self._list_registrations),
-            web.get(NODE_STATUS_PATH, self._get_node_status, roles=USER_ROLES),
+            web.get(NODE_STATUS_PATH, self._get_node_status, roles=USER_ROLES, has_health_fallback=True),
         ]
         async with serve_routes(
             self._node, routes, lambda: self._replication.get_status().role != "recovering"
@@ -134,13 +140,17 @@ class Coordinator:
         return create_response(self._registry.list_registrations())
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
-        key_holders = await self._key_holders.probe_nodes() if self._terms.leader else ()
+        is_detailed = not request[HEALTH_ONLY_KEY]
+        key_holders = await self._key_holders.probe_nodes() if is_detailed and self._terms.leader else ()
+        awaited_ids = decode_awaited_aggregator_ids(self._replication.get_payload())
         status = CoordinatorStatus(
             replica=self._replication.get_status(),
             key_holders=key_holders,
             grant_refusal=self._node.key_holders.grant_refusal,
+            awaited_aggregator_ids=awaited_ids
+            and tuple(item for item in awaited_ids if not self._registry.get_address(item)),
         )
-        if (leader := self._terms.leader) is not None:
+        if is_detailed and (leader := self._terms.leader) is not None:
             state = leader.store.state
             job = state.get_current_job()
             status = replace(

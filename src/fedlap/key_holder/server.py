@@ -24,7 +24,6 @@ from fedlap.protocol.operator_messages import (
     REVOCATIONS_PATH,
     CoordinatorStatus,
     Revocation,
-    RevocationReply,
 )
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
@@ -107,7 +106,10 @@ class KeyHolder:
             *self._replica_revocations.routes,
             *(self._create_route(path, *endpoint) for path, endpoint in ENDPOINTS.items()),
             web.get(
-                NODE_STATUS_PATH, self._get_node_status, roles=[*USER_ROLES, "coordinator", "aggregator"]
+                NODE_STATUS_PATH,
+                self._get_node_status,
+                roles=[*USER_ROLES, "coordinator", "aggregator"],
+                has_health_fallback=True,
             ),
             create_sample_route(),
         ]
@@ -166,7 +168,7 @@ class KeyHolder:
             reply = await asyncio.shield(task)
             if isinstance(message, Revocation):
                 await self._replica_revocations.announce_entry(message.entry)
-                return create_response(RevocationReply())
+                return create_response()
             if isinstance(reply, np.ndarray):
                 return web.Response(body=reply.data.cast("B"))
             for result in reply.results if isinstance(reply, api.CheckReply) else ():

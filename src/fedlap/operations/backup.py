@@ -19,6 +19,7 @@ from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.model.tensor_file import read_file_chunks
 from fedlap.operations.backup_source import BackupSource
+from fedlap.operations.provisioning import has_topology, load_topology
 from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
@@ -85,9 +86,7 @@ def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState
         with lock_data_directory(config):
             if state_files.read_record(config.data_directory) != EMPTY_RECORD:
                 raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
-            state, record, _ = _copy_ended_state(
-                backup, backup_directory, config.data_directory, config.node_id
-            )
+            state, record, _ = _copy_ended_state(backup, backup_directory, config.data_directory, config)
             state_files.write_record(
                 config.data_directory,
                 replace(record, lineage=create_restored_lineage(backup), terms=backup.terms),
@@ -169,7 +168,7 @@ def _includes_jobs(state: ServiceState, saved: ServiceState) -> bool:
 
 
 def _copy_ended_state(
-    record: Record, source_directory: Path, target_directory: Path, restored_node_id: str | None = None
+    record: Record, source_directory: Path, target_directory: Path, restored_node: NodeConfig | None = None
 ) -> tuple[ServiceState, Record, set[str]]:
     """Cancel the jobs of `record` and copy their blobs. Return the state, its record and its blobs."""
     source = _open_blobs(source_directory)
@@ -178,12 +177,13 @@ def _copy_ended_state(
     for job in state.jobs:
         if not job.has_ended:
             state = state.replace_job(control_job(job, "cancel"))
-    if restored_node_id is not None:
+    if restored_node is not None:
         state = replace(
             state,
             aggregator_urls={},
+            awaited_aggregator_ids=_list_awaited_aggregators(state, restored_node),
             draining_node_ids=(),
-            audit_log=state.audit_log.append(_create_restore_entry(state, restored_node_id)),
+            audit_log=state.audit_log.append(_create_restore_entry(state, restored_node.node_id)),
         )
     record = create_record(record.position, state, target, source.has_blob)
     live_blobs: set[str] = set()
@@ -195,6 +195,15 @@ def _copy_ended_state(
             live_blobs.add(digest)
         pending_links += (decode_message(target.read_blob(digest), Links) for digest in links.indexes)
     return state, record, live_blobs
+
+
+def _list_awaited_aggregators(state: ServiceState, config: NodeConfig) -> tuple[str, ...]:
+    """Return the aggregators that may hold revocations which are newer than `state`."""
+    node_ids = {*state.aggregator_urls, *(state.awaited_aggregator_ids or ())} - set(state.draining_node_ids)
+    # A new cluster may have fewer aggregators, which only its cluster directory shows.
+    if has_topology(cluster_directory := config.directory.absolute().parent.parent):
+        node_ids &= {peer.node_id for peer in load_topology(cluster_directory).aggregators}
+    return tuple(sorted(node_ids))
 
 
 def _create_restore_entry(state: ServiceState, node_id: str) -> AuditEntry:

@@ -6,7 +6,7 @@ import secrets
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import aiohttp
 
@@ -97,18 +97,7 @@ class OperatorClient:
         A node's token id covers its earlier generations.
         """
         for covered_entry in list_covered_entries(entry):
-            reply: api.RevocationReply | None = None
-            while reply is None or reply.awaited_node_ids:
-                try:
-                    reply = await self._call_leader(
-                        "POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry), api.RevocationReply
-                    )
-                except UnauthenticatedError:
-                    if reply is None:
-                        raise
-                    # The entry is committed and covers the caller, who therefore cannot ask again.
-                    await asyncio.sleep(api.MAX_LEASE_SECONDS)
-                    break
+            await self._call_leader("POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry))
 
     async def get_policy(self, account: str | None = None) -> PolicyReply:
         """Return the policy of the cluster's key holders, and what clients have spent in `account`."""
@@ -174,7 +163,7 @@ class OperatorClient:
             try:
                 return await self.http.request_json(
                     "GET",
-                    url + api.NODE_STATUS_PATH,
+                    f"{url}{api.NODE_STATUS_PATH}?{urlencode(api.HEALTH_FALLBACK_QUERY)}",
                     reply_type=api.CoordinatorStatus,
                     timeout_seconds=ADVISORY_TIMEOUT_SECONDS,
                 )

@@ -76,6 +76,10 @@ class TokenRefusedError(UnavailableError):
     """One replica gives no status because it refuses the token. Its clock or its keys may be the cause."""
 
 
+class UnconfirmedRevocationsError(UnavailableError):
+    """The node's revocation list does not have the token, but may be outdated."""
+
+
 class ErrorReply(msgspec.Struct, frozen=True, omit_defaults=True):
     """Body of every response with status 400 or above."""
 

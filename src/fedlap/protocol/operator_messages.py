@@ -15,11 +15,13 @@ JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or
 SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> empty; it has no effect
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
 POLICY_PATH = "/operator/v1/policy"  # GET [?account=ID] -> the key holders' PolicyReply
-REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> RevocationReply
+REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty, once it is in force
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
 NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers
 COMMAND_ID_PARAMETER = "command_id"
 """In the query of a job action or a drain: text that is new for each command, but not for its retries."""
+HEALTH_FALLBACK_QUERY = {"fallback": "health"}
+"""For status and metrics: a node that cannot confirm its revocations reports its health, and not 503."""
 
 JobPhase = Literal["queued", "running", "paused", "finished", "cancelled"]
 
@@ -167,15 +169,6 @@ class Revocation(Message, frozen=True):
     """Either token:ID or subject:NAME."""
 
 
-MAX_LEASE_SECONDS = 41.0
-"""No aggregator admits a token for longer after its revocation."""
-
-
-class RevocationReply(Message, frozen=True):
-    awaited_node_ids: tuple[str, ...] = ()
-    """Silent aggregators, which may admit the token until their lease ends. A repetition awaits them."""
-
-
 class DrainRequest(Message, frozen=True):
     node_id: Identifier
     is_draining: bool = True
@@ -269,3 +262,5 @@ class CoordinatorStatus(msgspec.Struct, frozen=True, kw_only=True):
     queued_job_count: int = 0
     grant_refusal: str | None = None
     """Why most key holders refuse this coordinator's grant."""
+    awaited_aggregator_ids: tuple[str, ...] | None = None
+    """Not None while a restore awaits the aggregators' revocations: those that have not registered."""

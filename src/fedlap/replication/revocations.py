@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Collection
 from aiohttp import web
 
 from fedlap.protocol.encoding import Message
-from fedlap.protocol.errors import FedlapError, UnavailableError
+from fedlap.protocol.errors import FedlapError, UnavailableError, UnconfirmedRevocationsError
 from fedlap.protocol.log import Log, LogLoader, LogReference, LogSet
 from fedlap.replication.service import ReplicationService
 from fedlap.replication.terms import RETRY_AFTER_SECONDS
@@ -53,11 +53,13 @@ class RevocationList(Message, frozen=True):
     """Changes with the entries."""
     entries: frozenset[str] | None = None
     """None if `tag` is the query's."""
+    is_complete: bool = True
+    """False while a restored record awaits the aggregators' entries."""
 
 
 class ReplicaRevocations:
-    """`confirmed_roles` are admitted only with the list of a majority. The others get the best that is known,
-    because replicas must recover, and operators see why they do not, while there is no majority."""
+    """Users and `confirmed_roles` are admitted only with the list of a majority. Other nodes get the best
+    that is known, because replicas must recover while there is no majority."""
 
     def __init__(
         self,
@@ -66,13 +68,16 @@ class ReplicaRevocations:
         read_blob: Callable[[str], Awaitable[bytes]],
         decode_reference: Callable[[bytes | None], LogReference[str]],
         confirmed_roles: Collection[Role] = (),
+        is_complete: Callable[[bytes | None], bool] = lambda payload: True,
     ) -> None:
         self._node = node
         self._peers = node.config.other_coordinators
         self._replication = replication
         self._loader = LogLoader(read_blob)
         self._decode_reference = decode_reference
-        self._confirmed_roles = confirmed_roles
+        self._confirmed_roles = {*confirmed_roles, *USER_ROLES}
+        self._is_payload_complete = is_complete
+        self._is_complete = self._has_complete_peer = False
         self._log: Log[str] = Log()
         self._recorded = LogSet()
         self._announced: set[str] = set()
@@ -98,32 +103,54 @@ class ReplicaRevocations:
         await run_until_first_exit(self._follow_records(), self._poll_on_request())
 
     async def announce_entry(self, entry: str) -> None:
-        """Return once this replica and every peer that answers apply the committed `entry`."""
+        """Return once this replica and every peer apply the committed `entry`, or must poll for it."""
         self._add_entry(entry)
-        await asyncio.gather(
+        expiry_time = time.monotonic() + _MAX_AGE_SECONDS
+        replies = await asyncio.gather(
             *(self._query_peer(peer, _ANNOUNCEMENT_TIMEOUT_SECONDS, entry) for peer in self._peers)
         )
+        if None in replies:
+            await asyncio.sleep(expiry_time - time.monotonic())
 
     async def _admit_request(self, identity: Identity) -> None:
         """Return once the list suffices for the role of `identity`. Raise UnavailableError otherwise."""
         start_time, role = time.monotonic() - _MAX_AGE_SECONDS, identity.role
-        is_confirmed_role = role in self._confirmed_roles
-        is_node = not is_confirmed_role and role not in USER_ROLES
+        is_node = role not in self._confirmed_roles
         if is_node and self._has_record() and self._polled_at > float("-inf"):
             return
         await self._wait_for_record()
-        # A leader polls too, because it may have been paused and deposed. It resigns if no majority answers.
+        # A leader polls too, because it may have been paused and deposed.
         if self._polled_at < start_time:
             self._requested_at = max(self._requested_at, start_time)
             self._changed.notify()
             await self._changed.wait_until(lambda: self._polled_at >= start_time)
-        if is_confirmed_role and self._confirmed_at < start_time and not self._is_leader():
-            raise self._create_error("no majority of recovered replicas answers")
-        if not (is_node or self._has_record() or self._peer_lists or self._is_recovered()):
+        if is_node:
+            return
+        if not (self._has_record() or self._peer_lists or self._is_recovered()):
             raise self._create_error("it is recovering without a readable record, and no peer answers")
+        if self._confirmed_at < start_time and not await self._confirm_leadership():
+            raise self._create_error("no majority of recovered replicas answers", UnconfirmedRevocationsError)
+        is_complete = self._has_complete_peer or (self._is_complete and self._is_recovered())
+        # The aggregators bring the missing entries.
+        if not is_complete and role != "aggregator":
+            raise self._create_error(
+                "the restored cluster awaits its aggregators", UnconfirmedRevocationsError
+            )
 
-    def _create_error(self, cause: str) -> UnavailableError:
-        return UnavailableError(
+    async def _confirm_leadership(self) -> bool:
+        """This has no timeout, so slow links refuse no command. A leader without a majority resigns."""
+        if not (self._is_loaded and self._replication.get_status().role == "leader"):
+            return False
+        try:
+            await (await self._replication.acquire_leadership()).confirm()
+        except FedlapError:
+            return False
+        return True
+
+    def _create_error(
+        self, cause: str, error_type: type[UnavailableError] = UnavailableError
+    ) -> UnavailableError:
+        return error_type(
             f"{self._node.config.node_id} cannot know which tokens are revoked: {cause}", RETRY_AFTER_SECONDS
         )
 
@@ -132,9 +159,6 @@ class ReplicaRevocations:
 
     def _is_recovered(self) -> bool:
         return self._is_loaded and self._replication.get_status().role != "recovering"
-
-    def _is_leader(self) -> bool:
-        return self._is_loaded and self._replication.get_status().role == "leader"
 
     def _add_entry(self, entry: str) -> None:
         if entry not in self._recorded:
@@ -166,7 +190,7 @@ class ReplicaRevocations:
                 if log != self._log:
                     self._log, self._tag = log, secrets.token_hex(8)
                     self._recorded.follow_log(log)
-                self._is_loaded = True
+                self._is_loaded, self._is_complete = True, self._is_payload_complete(payload)
             self._attempted_payload, self._has_read_disk = payload, True
             self._changed.notify()
             with contextlib.suppress(TimeoutError):
@@ -181,17 +205,22 @@ class ReplicaRevocations:
     async def _poll_peers(self) -> None:
         """Any recovered majority has every committed revocation, so requests wait for no further reply."""
         start_time, is_first = time.monotonic(), self._polled_at == float("-inf")
+        has_complete_peer = False
         missing_count = (len(self._peers) + 1) // 2 + 1 - self._is_recovered()
 
         def publish_result() -> None:
             self._polled_at = start_time
             if missing_count <= 0:
-                self._confirmed_at = start_time
+                self._confirmed_at, self._has_complete_peer = start_time, has_complete_peer
             self._changed.notify()
 
         async def count_reply(peer: PeerConfig) -> None:
-            nonlocal missing_count
-            if await self._query_peer(peer, _FIRST_TIMEOUT_SECONDS if is_first else _PEER_TIMEOUT_SECONDS):
+            nonlocal missing_count, has_complete_peer
+            reply = await self._query_peer(
+                peer, _FIRST_TIMEOUT_SECONDS if is_first else _PEER_TIMEOUT_SECONDS
+            )
+            if reply is not None and reply.is_recovered:
+                has_complete_peer |= reply.is_complete
                 missing_count -= 1
                 if missing_count == 0:
                     publish_result()
@@ -199,8 +228,9 @@ class ReplicaRevocations:
         await run_all(*map(count_reply, self._peers))
         publish_result()
 
-    async def _query_peer(self, peer: PeerConfig, timeout_seconds: float, entry: str | None = None) -> bool:
-        """Return whether the peer answered, and is recovered."""
+    async def _query_peer(
+        self, peer: PeerConfig, timeout_seconds: float, entry: str | None = None
+    ) -> RevocationList | None:
         known = self._peer_lists.get(peer.node_id)
         try:
             reply = await self._node.http.request_json(
@@ -211,13 +241,13 @@ class ReplicaRevocations:
                 timeout_seconds=timeout_seconds,
             )
         except FedlapError:
-            return False
+            return None
         if entry is None and self._is_recovered() and not reply.is_recovered:
             # A peer that cannot recover may hold the record of another cluster.
             self._peer_lists.pop(peer.node_id, None)
         elif reply.entries is not None:
             self._peer_lists[peer.node_id] = reply
-        return reply.is_recovered
+        return reply
 
     async def _answer_query(self, request: web.Request) -> web.Response:
         query = await read_message(request, RevocationQuery)
@@ -226,4 +256,4 @@ class ReplicaRevocations:
             return create_response(RevocationList(False, self._tag))
         await self._wait_for_record()
         entries = None if query.known_tag == self._tag else frozenset(self._log).union(self._announced)
-        return create_response(RevocationList(self._is_recovered(), self._tag, entries))
+        return create_response(RevocationList(self._is_recovered(), self._tag, entries, self._is_complete))

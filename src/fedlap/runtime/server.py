@@ -3,15 +3,29 @@
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable, Iterable
+from dataclasses import dataclass
 
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, Gauge, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST, Gauge, Metric, generate_latest
+from prometheus_client.registry import Collector
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.runtime.node import NodeContext
 from fedlap.security.roles import USER_ROLES
-from fedlap.transport.access import PUBLIC, protect_route
+from fedlap.transport.access import HEALTH_ONLY_KEY, PUBLIC, protect_route
 from fedlap.transport.server import create_server_context, serve_https
+
+_HEALTH_METRIC_PREFIXES = (
+    "process_",
+    "fedlap_ready",
+    "fedlap_leader",
+    "fedlap_replication_",
+    "fedlap_disk_",
+    "fedlap_credential_",
+    "fedlap_key_holder_reachable",
+    "fedlap_key_holders_available",
+    "fedlap_aggregator_corrupt_files",
+)
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +50,14 @@ async def serve_routes(
         yield
 
 
+@dataclass(eq=False)
+class _HealthCollector(Collector):
+    registry: Collector
+
+    def collect(self) -> Iterable[Metric]:
+        return (item for item in self.registry.collect() if item.name.startswith(_HEALTH_METRIC_PREFIXES))
+
+
 def _create_monitoring_routes(node: NodeContext, is_ready: Callable[[], bool]) -> list[web.RouteDef]:
     readiness = Gauge("fedlap_ready", "1 while /readyz succeeds.", registry=node.metrics)
     readiness.set_function(is_ready)
@@ -49,10 +71,11 @@ def _create_monitoring_routes(node: NodeContext, is_ready: Callable[[], bool]) -
         return web.Response(text="ok\n")
 
     async def get_metrics(request: web.Request) -> web.Response:
-        return web.Response(body=generate_latest(node.metrics), headers={"Content-Type": CONTENT_TYPE_LATEST})
+        registry = _HealthCollector(node.metrics) if request[HEALTH_ONLY_KEY] else node.metrics
+        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     return [
         web.get("/healthz", get_health, roles=PUBLIC),
         web.get("/readyz", get_readiness, roles=PUBLIC),
-        web.get("/metrics", get_metrics, roles=USER_ROLES),
+        web.get("/metrics", get_metrics, roles=USER_ROLES, has_health_fallback=True),
     ]

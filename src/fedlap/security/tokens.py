@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
 from fedlap.protocol.encoding import IDENTIFIER_SYNTAX, Identifier
-from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
+from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.security.roles import NODE_ROLES, Role
 
 AUDIENCE = "fedlap"
@@ -162,7 +162,11 @@ class TokenVerifier:
     async def confirm_identity(self, identity: Identity) -> None:
         """Check the revocations again, once this node knows that it has all of them."""
         if self._require_current is not None:
-            await self._require_current(identity)
+            try:
+                await self._require_current(identity)
+            except UnavailableError:
+                self._refuse_revoked(identity)
+                raise
             self._refuse_revoked(identity)
 
     def verify_token(self, token: str) -> Identity:

@@ -4,7 +4,8 @@ from collections.abc import Collection
 
 from aiohttp import web
 
-from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError
+from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError, UnconfirmedRevocationsError
+from fedlap.protocol.operator_messages import HEALTH_FALLBACK_QUERY
 from fedlap.security.roles import NODE_ROLES, Role
 from fedlap.security.tokens import Identity, TokenVerifier
 from fedlap.transport.request_body import get_connection
@@ -13,6 +14,8 @@ from fedlap.transport.request_pacer import RequestPacer
 PUBLIC = None
 """The `roles` of a route that needs no token."""
 IDENTITY_KEY = web.RequestKey("identity", Identity)
+HEALTH_ONLY_KEY = web.RequestKey("is_health_only", bool)
+"""The token may be revoked, so the reply must say nothing about jobs, models or clients."""
 PACER_KEY = web.AppKey("pacer", RequestPacer)
 
 _DEFAULT_ROLES: dict[str, Role] = {"v1": "device", "node": "coordinator", "operator": "operator"}
@@ -23,6 +26,7 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
 
     Without `roles`, a path under /v1, /node or /operator admits only device, coordinator or operator.
     With `is_deferrable=False`, a request does not wait for the node's revocations to be current.
+    With `has_health_fallback=True`, the handler reads HEALTH_ONLY_KEY, and callers may opt in to that.
     """
     options = dict(route.kwargs)
     prefix = route.path.split("/")[1]
@@ -30,6 +34,7 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
         raise ValueError(f"route {route.method} {route.path} must state its roles")
     roles: Collection[Role] | None = options.pop("roles") if "roles" in options else [_DEFAULT_ROLES[prefix]]
     is_deferrable = options.pop("is_deferrable", True)
+    has_health_fallback = options.pop("has_health_fallback", False)
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         if roles is not PUBLIC:
@@ -38,8 +43,14 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
             get_connection(request).mark_authenticated(None if is_node else identity.subject)
             if not is_node:
                 await request.app[PACER_KEY].wait_for_admission(identity.subject)
-            if is_deferrable:
-                await verifier.confirm_identity(identity)
+            request[HEALTH_ONLY_KEY] = False
+            try:
+                if is_deferrable:
+                    await verifier.confirm_identity(identity)
+            except UnconfirmedRevocationsError:
+                if not (has_health_fallback and HEALTH_FALLBACK_QUERY.items() <= set(request.query.items())):
+                    raise
+                request[HEALTH_ONLY_KEY] = True
         return await route.handler(request)
 
     return web.RouteDef(route.method, route.path, handle_request, options)

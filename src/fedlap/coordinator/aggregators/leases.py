@@ -28,7 +28,7 @@ _RENEWAL_SECONDS = 0.5
 # A lease starts up to a renewal and two exchanges before the request that carries it.
 _LEASE_MARGIN_SECONDS = 1.0
 # Aggregators register every second.
-_COLLECTION_SECONDS_RANGE = (2.0, 10.0)
+_REGISTRATION_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -60,12 +60,11 @@ class LeaseKeeper:
         """A former leader's leases have ended by then."""
         self._signature: tuple[LogReference[str], str | None] = LogReference(), None
         self._changed = ChangeSignal()
-        # A restore forgets the aggregators' addresses, and has an audit entry.
-        self._is_collecting = bool(store.state.audit_log) and not store.state.aggregator_urls
 
     async def run(self) -> None:
         """Grant leases from times that precede a confirmation, which a deposed leader cannot get."""
-        await self._collect_lost_lists()
+        if (awaited_ids := self._store.state.awaited_aggregator_ids) is not None:
+            await self._collect_lost_lists(awaited_ids)
         while True:
             await self._changed.wait_until(
                 lambda: self._reported_times.keys() - self._grants.keys(), _RENEWAL_SECONDS
@@ -83,7 +82,7 @@ class LeaseKeeper:
                     self._pool.changed.notify()
 
     async def wait_until_collected(self) -> None:
-        await self._changed.wait_until(lambda: not self._is_collecting)
+        await self._changed.wait_until(lambda: self._store.state.awaited_aggregator_ids is None)
 
     def get_signature(self) -> str | None:
         reference, key = self._store.state.revocations.reference, self._node.credentials.manifest_key
@@ -113,23 +112,19 @@ class LeaseKeeper:
         self._reported_times.pop(node_id, None)
         self._grants.pop(node_id, None)
 
-    async def wait_for_acknowledgements(
-        self, revocation_count: int, timeout_seconds: float
-    ) -> tuple[str, ...]:
-        """Return the aggregators that may admit clients without the first `revocation_count` entries."""
+    async def wait_for_acknowledgements(self, revocation_count: int) -> None:
+        """Return once no aggregator can admit a client without the first `revocation_count` entries."""
 
-        def list_awaited_ids() -> tuple[str, ...]:
-            now = time.monotonic()
-            return tuple(
-                node_id
+        def is_in_force() -> bool:
+            return all(
+                self._acknowledged_counts.get(node_id, 0) >= revocation_count
+                or time.monotonic() >= self._get_end_time(node_id)
                 for node_id in self._list_known_ids()
-                if self._acknowledged_counts.get(node_id, 0) < revocation_count
-                and now < self._get_end_time(node_id)
             )
 
         self._pool.changed.notify()
-        await self._changed.wait_until(lambda: not list_awaited_ids(), timeout_seconds)
-        return list_awaited_ids()
+        while not is_in_force():
+            await self._changed.wait_until(is_in_force, _RENEWAL_SECONDS)
 
     def _list_known_ids(self) -> Iterable[str]:
         """A revoked aggregator is not awaited: clients are no longer sent to it."""
@@ -140,20 +135,19 @@ class LeaseKeeper:
     def _get_end_time(self, node_id: str) -> float:
         return self._end_times.get(node_id, self._inherited_end_time)
 
-    async def _collect_lost_lists(self) -> None:
+    async def _collect_lost_lists(self, awaited_ids: tuple[str, ...]) -> None:
         """After a restore, only the aggregators know the revocations that are newer than the backup."""
 
         def have_all_answered() -> bool:
-            return bool(self._acknowledged_counts) and all(
-                item.node_id in self._acknowledged_counts for item in self._pool.registry.list_addresses()
-            )
+            node_ids = {*awaited_ids, *(item.node_id for item in self._pool.registry.list_addresses())}
+            return bool(self._acknowledged_counts) and node_ids <= self._acknowledged_counts.keys()
 
-        if self._is_collecting:
-            shortest, longest = _COLLECTION_SECONDS_RANGE
-            await asyncio.sleep(shortest)
-            await self._changed.wait_until(have_all_answered, longest - shortest)
-            self._is_collecting = False
-            self._changed.notify()
+        await asyncio.sleep(_REGISTRATION_SECONDS)
+        # A registration can also end.
+        while not have_all_answered():
+            await self._changed.wait_until(have_all_answered, _RENEWAL_SECONDS)
+        await self._store.update_state(lambda state: replace(state, awaited_aggregator_ids=None))
+        self._changed.notify()
 
     async def _restore_entries(self, node_id: str, item: SignedRevocations) -> None:
         def add_entries(state: ServiceState) -> ServiceState:

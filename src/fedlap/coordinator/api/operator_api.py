@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Callable, Iterator
+from typing import NoReturn
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from msgspec.structs import replace
 
 from fedlap.coordinator.api.commands import apply_command
@@ -22,6 +23,7 @@ from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputEr
 from fedlap.protocol.log import LogSet
 from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.runtime.node import NodeContext
+from fedlap.runtime.tasks import run_all, run_until_first_exit
 from fedlap.security.manifest_signatures import sign_manifest
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import validate_revocation
@@ -30,7 +32,7 @@ from fedlap.transport.server import create_response, get_identity, read_message
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
-_ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 4.0
+_INTERIM_RESPONSE_INTERVAL_SECONDS = 4.0
 
 
 class OperatorApi:
@@ -158,13 +160,12 @@ class OperatorApi:
             return state if is_revoked else replace(state, revocations=state.revocations.append(entry))
 
         await leader.store.update_state(add_revocation, _get_actor(request))
-        _, awaited_ids = await asyncio.gather(
+        enforcement = run_all(
             self._revocations.announce_entry(entry),
-            leader.leases.wait_for_acknowledgements(
-                len(leader.store.state.revocations), _ACKNOWLEDGEMENT_TIMEOUT_SECONDS
-            ),
+            leader.leases.wait_for_acknowledgements(len(leader.store.state.revocations)),
         )
-        return create_response(api.RevocationReply(awaited_ids))
+        await run_until_first_exit(enforcement, _send_interim_responses(request))
+        return create_response()
 
     async def _drain_aggregator(self, request: web.Request) -> web.Response:
         drain = await read_message(request, api.DrainRequest)
@@ -199,6 +200,14 @@ class OperatorApi:
         start = _parse_index("start", request.query.get("start", "0"))
         log = (await self._confirm_leader()).store.state.audit_log
         return create_response(AuditLogPage(log[start : start + _AUDIT_PAGE_LENGTH], len(log)))
+
+
+async def _send_interim_responses(request: web.Request) -> NoReturn:
+    """Keep the caller's read timeout from expiring. Python's http.client skips only status 100."""
+    while True:
+        await asyncio.sleep(_INTERIM_RESPONSE_INTERVAL_SECONDS)
+        if request.version >= HttpVersion11:
+            await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
 
 def _get_actor(request: web.Request) -> Actor:

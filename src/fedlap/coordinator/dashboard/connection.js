@@ -70,7 +70,8 @@ export class Connection {
 
   async #fetchOverview(url, jobId) {
     try {
-      const response = await fetch(`${url}/dashboard/overview?${new URLSearchParams({ job: jobId })}`, {
+      const query = new URLSearchParams({ job: jobId, fallback: "health" });
+      const response = await fetch(`${url}/dashboard/overview?${query}`, {
         headers: { Authorization: `Bearer ${this.token}` },
         signal: AbortSignal.any([this.#closing.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS)]),
       });

@@ -18,7 +18,12 @@ from fedlap.coordinator.diagnosis import NodeRow, Problem, diagnose_cluster, lis
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.encoding import MessageT, decode_message
 from fedlap.protocol.errors import FedlapError, TokenRefusedError, UnauthenticatedError, UnavailableError
-from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, JobPhase
+from fedlap.protocol.operator_messages import (
+    HEALTH_FALLBACK_QUERY,
+    NODE_STATUS_PATH,
+    CoordinatorStatus,
+    JobPhase,
+)
 from fedlap.runtime.node import NodeContext
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import PUBLIC, protect_route
@@ -70,7 +75,7 @@ class OverviewApi:
         self._node = node
         self._require_leader = require_leader
         self._urls = {peer.node_id: peer.url for peer in node.config.coordinators}
-        route = web.get(OVERVIEW_PATH, self._get_overview, roles=USER_ROLES)
+        route = web.get(OVERVIEW_PATH, self._get_overview, roles=USER_ROLES, has_health_fallback=True)
         self._get_authorised_overview = protect_route(route, node.verifier).handler
         self.routes = [
             web.options(OVERVIEW_PATH, self._answer_preflight, roles=PUBLIC),
@@ -124,7 +129,7 @@ class OverviewApi:
             async with self._node.http.request(
                 "GET",
                 url,
-                params={"job": request.query.get("job", "")},
+                params={"job": request.query.get("job", ""), **HEALTH_FALLBACK_QUERY},
                 headers={"Authorization": request.headers["Authorization"]},
                 timeout=_PEER_TIMEOUT,
             ) as response:

@@ -6,6 +6,18 @@ from fedlap.coordinator.problems.problem import Problem
 from fedlap.protocol.operator_messages import AggregatorHealth
 
 
+def explain_restore_wait(unregistered_ids: Sequence[str]) -> Problem:
+    return Problem(
+        "restore_waiting",
+        None,
+        "The restored cluster serves nobody until it has the revocations that are newer than the backup from "
+        f"{' and '.join(unregistered_ids) or 'its aggregators'}.",
+        "Start each aggregator where the leader reaches it, with its data directory if that survives. If its "
+        "machine is lost, run `fedlap cluster replace NODE_ID`; if this cluster lacks it, "
+        "`fedlap cluster add-aggregator`.",
+    )
+
+
 def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterator[Problem]:
     has_accepting = any(health.is_live and not health.is_draining for health in aggregators)
     if not has_accepting:

@@ -33,6 +33,7 @@ class _Payload(msgspec.Struct, kw_only=True):
 
 class _RevocationState(msgspec.Struct):
     revocations: LogReference[str] = LogReference()
+    awaited_aggregator_ids: tuple[str, ...] | None = None
 
 
 class _RevocationPayload(msgspec.Struct):
@@ -55,6 +56,10 @@ def is_format_1(payload: bytes) -> bool:
 def decode_revocations(payload: bytes | None) -> LogReference[str]:
     """Return the revocations of a payload of the current format, without the cost of its jobs' histories."""
     return decode_message(payload, _RevocationPayload).state.revocations if payload else LogReference()
+
+
+def decode_awaited_aggregator_ids(payload: bytes | None) -> tuple[str, ...] | None:
+    return decode_message(payload, _RevocationPayload).state.awaited_aggregator_ids if payload else None
 
 
 class StateCodec:

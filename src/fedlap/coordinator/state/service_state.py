@@ -124,6 +124,8 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     draining_node_ids: tuple[str, ...] = ()
     aggregator_urls: dict[str, str] = msgspec.field(default_factory=dict)
     """By node id, every aggregator that has registered with a leader."""
+    awaited_aggregator_ids: tuple[str, ...] | None = None
+    """From a restore until these aggregators, and at least one, have returned their revocations."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
     """Every pause, resume, cancel and drain."""
