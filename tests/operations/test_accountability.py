@@ -9,6 +9,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.api import operator_api
 from fedlap.coordinator.server import run_coordinator
 from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
@@ -98,7 +99,8 @@ async def test_roles_limit_commands_and_the_log_survives_a_restore(
     create_backup(node_directory, tmp_path / "backup")
     (node_directory / "data").rename(tmp_path / "lost")
     restore_backup(tmp_path / "backup", node_directory)
-    async with open_users(node_directory) as (*_, eve):
+    aggregator = run_aggregator(node_directory.with_name("aggregator-1"))
+    async with run_tasks([aggregator]), open_users(node_directory) as (*_, eve):
         *entries, restore = await eve.read_audit_log()
         lines = (await asyncio.to_thread(run_command, "cluster", "audit-log")).stdout.splitlines()
     assert [(entry.actor.subject, entry.action, entry.target) for entry in entries] == [
