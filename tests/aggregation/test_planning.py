@@ -94,13 +94,18 @@ def test_budget_leaves_slack_and_an_unknown_fleet_may_take_part_in_every_round()
         MaskedJob(**MAIN_JOB | {"fleet_size": 1999})
 
 
+@pytest.mark.parametrize("min_updates", [None, 1600, 2000])
 @pytest.mark.parametrize("enrolled_count", [10_000, 20_000, 100_000])
-def test_two_fifths_of_the_enrolled_clients_can_pay_for_a_job_with_the_default_fleet_size(enrolled_count):
-    job = MaskedJob(**MAIN_JOB | {"fleet_size": None, "block_count": 2}).descriptor
+def test_two_fifths_of_the_enrolled_clients_can_pay_for_a_job_with_the_default_fleet_size(
+    enrolled_count, min_updates
+):
+    job = MaskedJob(
+        **MAIN_JOB | {"fleet_size": None, "block_count": 2, "min_updates": min_updates}
+    ).descriptor
     job = add_masking(
         create_descriptor("job", job.spec, job.layout), PrivacyPolicy(), BLANK_KEY, enrolled_count
     )
-    assert 0.4 * enrolled_count * count_affordable_rounds(job) >= 1.1 * 2000 * 300 - 1
+    assert 0.4 * enrolled_count * count_affordable_rounds(job) >= 1.37 * job.min_updates * 300
 
 
 @pytest.mark.parametrize("tenure_rounds", [None, 1])
@@ -140,32 +145,51 @@ def test_a_finished_job_that_spent_less_than_its_plan_leaves_budget(min_noise, r
 
 
 @pytest.mark.parametrize(
-    ("version", "enrolled_count", "expected_count"),
-    [(30, 20, 10), (15, 20, 0), (30, 40, 10), (30, 12, 2)],
-    ids=["half are absent", "few cohorts were needed", "more were enrolled", "absent ones were revoked"],
+    ("recorded", "enrolled_count", "earlier_count", "present_count", "expected_count"),
+    [
+        pytest.param({}, 20, 10, 10, 10, id="half are absent"),
+        pytest.param({}, 20, 20, 0, 0, id="all checked in, and few cohorts were needed"),
+        pytest.param({}, 20, 0, 0, 10, id="a restore dropped the job"),
+        pytest.param({}, 20, 10, 17, 3, id="absent ones were started"),
+        pytest.param({"new_count": 20}, 40, 10, 10, 10, id="more were enrolled"),
+        pytest.param({"new_count": 20}, 40, 10, 30, 10, id="more were enrolled and started"),
+        pytest.param({}, 12, 10, 10, 2, id="absent ones were revoked"),
+        pytest.param({"new_count": 10}, 20, 10, 10, 0, id="new ones replaced the absent ones"),
+        pytest.param({"revoked_count": 4}, 16, 14, 14, 6, id="present ones were revoked"),
+        pytest.param({"quantiles": (), "new_count": None}, 20, 10, 10, 0, id="the key holders lost all"),
+    ],
 )
-def test_only_clients_that_a_job_needed_count_as_absent(version, enrolled_count, expected_count):
-    spec = JobSpec(rounds=30, clients_per_round=4, privacy_epsilon=8.0)
-    job = create_descriptor("first", spec, MaskedJob(block_count=2).descriptor.layout)
-    runs = [JobRun(plan_job(job, PolicyReply(DEMO_POLICY, (), 20)), "cancelled", version)]
-    recorded = RecordedCosts((CostQuantile(10, 0.5),))
-    assert count_absent_clients(recorded, runs, None, enrolled_count) == expected_count
+def test_absent_clients_were_enrolled_during_a_job_and_have_not_checked_in(
+    recorded, enrolled_count, earlier_count, present_count, expected_count
+):
+    recorded = replace(RecordedCosts((CostQuantile(10, 0.5),), new_count=0), **recorded)
+    assert count_absent_clients(recorded, enrolled_count, earlier_count, present_count) == expected_count
 
 
-def test_clients_that_were_still_catching_up_when_a_short_job_ended_are_not_absent():
-    spec = JobSpec(rounds=8, clients_per_round=2, privacy_epsilon=8.0)
-    job = create_descriptor("first", spec, MaskedJob(block_count=12).descriptor.layout)
-    runs = [JobRun(plan_job(job, PolicyReply(DEMO_POLICY, (), 5)), "finished", 8)]
-    assert count_absent_clients(RecordedCosts((CostQuantile(2, 0.5),)), runs, None, 5) == 0
+def plan_default_fleet(enrolled_count, costs, **settings):
+    spec = JobSpec(**{"rounds": 300, "clients_per_round": 200, "privacy_epsilon": 8.0} | settings)
+    job = create_descriptor("second", spec, MaskedJob(block_count=12).descriptor.layout)
+    return plan_job(job, PolicyReply(DEMO_POLICY, (), enrolled_count, costs=costs))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan gets counts, not identities")
-def test_new_clients_that_replace_revoked_absent_ones_are_not_absent():
-    """Of 20 enrolled clients 10 trained. The others are revoked, and 10 new ones are enrolled."""
-    spec = JobSpec(rounds=30, clients_per_round=4, privacy_epsilon=8.0)
-    job = create_descriptor("first", spec, MaskedJob(block_count=2).descriptor.layout)
-    runs = [JobRun(plan_job(job, PolicyReply(DEMO_POLICY, (), 20)), "finished", 30)]
-    assert count_absent_clients(RecordedCosts((CostQuantile(10, 0.5),)), runs, None, 20 - 10 + 10) == 0
+@pytest.mark.parametrize(("min_updates", "present_count"), [(None, 0), (200, 1500)])
+def test_the_default_fleet_size_adds_no_noise_if_enough_clients_are_present(min_updates, present_count):
+    costs = FleetCosts(present_count=present_count) if present_count else FleetCosts()
+    stated, default = (
+        plan_default_fleet(2000, costs, min_updates=min_updates, fleet_size=size) for size in (2000, None)
+    )
+    assert default.masking.noise_multiplier == stated.masking.noise_multiplier
+
+
+def test_a_remnant_of_budget_at_spent_clients_adds_no_noise():
+    def get_noise_multiplier(spent_share):
+        costs = FleetCosts(total_costs=(CostQuantile(3, spent_share * compute_max_cost(8.0)),))
+        spec = JobSpec(rounds=30, clients_per_round=2, fleet_size=7)
+        job = create_descriptor("second", spec, MaskedJob(block_count=2).descriptor.layout)
+        policy = PrivacyPolicy(min_sum_size=2, max_epsilon=8)
+        return plan_job(job, PolicyReply(policy, (), costs=costs)).masking.noise_multiplier
+
+    assert get_noise_multiplier(0.9) == get_noise_multiplier(1.0)
 
 
 def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_continuation():

@@ -1,5 +1,6 @@
 """A private job is planned with the budget that its clients really have, and says so if they run out."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -7,15 +8,20 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.job_plan import plan_job
+from fedlap.coordinator.server import run_coordinator
+from fedlap.key_holder.server import run_key_holder
+from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.jobs import validate_continuation
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.storage.blobs import BlobStore
-from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
+from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
+from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 SPEC = JobSpec(rounds=6, clients_per_round=2, local_steps=2, privacy_epsilon=8.0)
@@ -70,7 +76,7 @@ async def test_cancelled_jobs_that_never_had_a_cohort_cost_no_budget(tmp_path):
 
 
 async def test_a_job_without_budget_says_so_after_a_wipe_and_its_remedy_finishes_the_training(tmp_path):
-    spec = replace(SPEC, rounds=12, privacy_epsilon=4.0)
+    spec = replace(SPEC, rounds=12, privacy_epsilon=4.0, fleet_size=40)
     (path := tmp_path / "job.toml").write_text(
         'model = "model"\nrounds = 6\nclients_per_round = 2\nprivacy_epsilon = 8\nfleet_size = 2\n'
     )
@@ -79,8 +85,6 @@ async def test_a_job_without_budget_says_so_after_a_wipe_and_its_remedy_finishes
         return await wait_for_status(operator, "first", lambda status: "real fleet_size" in status.reason)
 
     async with run_servers(tmp_path) as operator:
-        for index in range(2, 40):
-            create_access_profile(tmp_path, "device", f"client-{index}")
         async with run_client_pair(tmp_path):
             await submit_tiny_job(operator, tmp_path / "model", spec, "first")
             assert (await wait_for_remedy()).reason_code == "below_min_updates"
@@ -127,9 +131,6 @@ async def test_a_second_job_is_not_planned_from_the_budgets_of_absent_clients(tm
             await wait_for_phase(operator, "second", "finished")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A stated fleet_size does not record the enrolled count"
-)
 async def test_absent_clients_are_omitted_after_a_job_that_stated_its_fleet_size(tmp_path):
     async with run_servers(tmp_path) as operator:
         for index in range(2, 5):
@@ -139,3 +140,63 @@ async def test_absent_clients_are_omitted_after_a_job_that_stated_its_fleet_size
             await wait_for_phase(operator, "first", "finished")
         with pytest.raises(InvalidInputError):
             await operator.submit_job(JobSubmission("second", SPEC, origin=VersionReference("first", 6)))
+
+
+async def test_clients_that_check_in_or_are_enrolled_after_a_job_are_not_absent(tmp_path):
+    async def get_absent_count():
+        return (await operator.get_policy("first")).costs.absent_count
+
+    async def has_no_absent_clients():
+        return await get_absent_count() == 0
+
+    async with run_servers(tmp_path) as operator:
+        for index in range(4):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        async with run_client_pair(tmp_path):
+            await wait_for_phase(operator, "first", "finished")
+        assert await get_absent_count() == 2
+        create_access_profile(tmp_path, "device", "client-4")
+        assert await get_absent_count() == 2
+        async with run_clients(tmp_path, [TinyTrainer() for _ in range(3)], first_index=2):
+            await wait_until(has_no_absent_clients, 120)
+
+
+async def test_a_job_spends_nothing_until_enough_clients_have_checked_in(tmp_path):
+    def is_blocked(status):
+        return "none is spent yet" in status.reason or status.latest_version > 0
+
+    async with run_servers(tmp_path) as operator:
+        for index in range(2, 16):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=12), "first")
+            status = await wait_for_status(operator, "first", is_blocked)
+            assert (status.reason_code, status.latest_version) == ("waiting_for_clients", 0)
+            assert "fleet_size = 2," in status.reason
+            async with run_clients(tmp_path, [TinyTrainer() for _ in range(6)], first_index=2):
+                await wait_for_phase(operator, "first", "finished")
+
+
+async def test_a_job_with_the_id_of_a_lost_job_is_planned_from_the_costs_of_that_job(tmp_path, monkeypatch):
+    deleted, delete_jobs = asyncio.Event(), KeyHolderStore.delete_jobs
+
+    async def record_deletion(store, keys):
+        await delete_jobs(store, keys)
+        deleted.set()
+
+    monkeypatch.setattr(KeyHolderStore, "delete_jobs", record_deletion)
+    async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        await wait_for_phase(operator, "first", "finished")
+        await wait_until(deleted.is_set, 120)
+    coordinator, key_holder = (get_node_directory(tmp_path, key) for key in ("coordinator-1", "key-holder-1"))
+    shutil.rmtree(coordinator / "data")
+    profile = create_access_profile(tmp_path, "operator", "operator")
+    async with (
+        run_tasks([run_coordinator(coordinator), run_key_holder(key_holder)]),
+        OperatorClient(profile, retry_seconds=120) as operator,
+    ):
+        with pytest.raises(InvalidInputError, match="also covers an earlier job with the id 'first'"):
+            await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "second")

@@ -1,11 +1,12 @@
 """The scheduler and the client's pacing on modelled fleets. The model is deterministic and does no I/O."""
 
 import random
+import re
 
 import pytest
 
 from benchmarks.fleet_model.__main__ import run_model
-from benchmarks.fleet_model.service import Assumptions
+from benchmarks.fleet_model.service import Assumptions, Service
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
 
 
@@ -43,9 +44,61 @@ def test_a_job_that_needs_its_whole_cohort_finishes_although_three_fifths_of_the
     assert figures.get("rounds_committed", 120) == 120
 
 
-@pytest.mark.xfail(strict=True, reason="The noise is fixed before anybody knows how many clients will train.")
 def test_a_private_job_finishes_although_four_fifths_of_its_fleet_never_load():
     assert run_fleet(Assumptions(never_loading_share=0.8)).get("rounds_committed", 40) == 40
+
+
+def run_default_fleet(never_loading_share, seed=1, **settings):
+    random.seed(1)
+    scenario = Scenario(
+        rounds=40,
+        seed=seed,
+        model=ModelTable(block_count=12, block_parameters=100_000),
+        fleet=FleetTable(population=400, clients_per_round=60, train_seconds=12.0),
+        job={"fleet_size": None} | settings,
+    )
+    service = Service(scenario, Assumptions(never_loading_share=never_loading_share))
+    service.run_job()
+    return service
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("share", [0.7, 0.75])
+def test_a_job_with_the_default_fleet_size_finishes_with_smaller_cohorts(share, seed):
+    assert run_default_fleet(share, seed).job.phase == "finished"
+
+
+@pytest.mark.parametrize(("share", "settings"), [(0.85, {}), (0.9, {}), (0.75, {"min_updates": 60})], ids=str)
+def test_a_job_that_its_clients_cannot_pay_for_spends_nothing_and_its_remedy_finishes(share, settings):
+    service = run_default_fleet(share, **settings)
+    assert not any(client.budget.charged_rounds for client in service.clients.values())
+    code, message = service.scheduler.reason
+    fleet_size = int(re.search(r"none is spent yet: .* fleet_size = (\d+)", message)[1])
+    assert code == "waiting_for_clients"
+    assert run_default_fleet(share, **settings, fleet_size=fleet_size).job.phase == "finished"
+
+
+@pytest.mark.parametrize(
+    ("min_updates", "present_count", "max_start_seconds"),
+    [(None, 0, 60), (30, 300, 60), (30, 0, 240)],
+    ids=["default", "whole cohorts of known clients", "whole cohorts of new clients"],
+)
+def test_a_default_fleet_that_is_online_a_third_of_the_time_starts_and_finishes(
+    min_updates, present_count, max_start_seconds
+):
+    random.seed(1)
+    fields = {"online_rounds": 40, "offline_rounds": 80, "train_seconds": 12.0}
+    scenario = Scenario(
+        rounds=100,
+        model=ModelTable(block_count=12, block_parameters=100_000),
+        fleet=FleetTable(population=300, clients_per_round=30, **fields),
+        job={"fleet_size": None, "min_updates": min_updates},
+    )
+    service = Service(scenario, Assumptions())
+    service.scheduler.invitations.supply.present_count = present_count
+    assert service.run_job().start_time < max_start_seconds
+    assert service.job.phase == "finished"
+    assert min(item.counted_count for item in list(service.job.history)[2:]) >= 27
 
 
 def test_blocks_of_unequal_cost_lose_neither_time_nor_steps():

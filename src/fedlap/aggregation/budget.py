@@ -24,14 +24,15 @@ _ROUND_MARGIN = 2.2
 # A client is released before its budget ends, which wastes a large share of a short one.
 _UNUSED_ROUND_COUNT = 4
 _MAX_ROUND_MARGIN = 3.0
-# Without a stated fleet_size, 60% of the enrolled clients may never train.
-_ENROLLED_ROUND_MARGIN = 2.75
+USABLE_BUDGET_SHARE = 0.8
+"""Of a budget that ends before the job. The rest is left with too few clients for a round."""
+# The clients that are present can pay for this many times the updates that the job needs to finish.
+_MIN_UPDATES_MARGIN = 1.1
+# Without a stated fleet_size, up to this share of the enrolled clients is assumed never to train.
 _MAX_ABSENT_SHARE = 0.6
 _CORRELATIONS = [index / 20 for index in range(20)]
 # A client with less than this share of the budget left does not count.
 _MIN_REMAINING_SHARE = 0.05
-# In a fleet that is too small for _ROUND_MARGIN, this share of the clients must be able to pay the plan.
-_MIN_PAYING_SHARE = 0.9
 _RUNBOOK_LINK = "docs/runbook.md#clients-have-spent-their-budgets"
 
 
@@ -73,14 +74,25 @@ class _Budget(NamedTuple):
     account_cost: float
 
 
+class _NoisePlan(NamedTuple):
+    noise_multiplier: float
+    correlation: float
+    round_count: int
+    """The consecutive rounds that the clients of `budget` can pay for."""
+    budget: _Budget
+
+
 def _choose_budget(
-    job: JobDescriptor, epsilon: float, fleet_size: int, account_costs: CostQuantiles, reply: PolicyReply
+    job: JobDescriptor,
+    epsilon: float,
+    fleet_size: int,
+    absent_count: int,
+    account_costs: CostQuantiles,
+    reply: PolicyReply,
 ) -> _Budget:
     """Return the clients that the plan relies on. Those that have spent most are part of the fleet."""
     total_costs, total_epsilon = reply.costs.total_costs, reply.policy.total_epsilon
     # Absent clients have the last ranks, with budget that no job can use.
-    max_absent_count = min(int(_MAX_ABSENT_SHARE * fleet_size), max(fleet_size - job.max_cohort_size, 0))
-    absent_count = 0 if job.spec.fleet_size else min(reply.costs.absent_count, max_absent_count)
     active_count = fleet_size - absent_count
     ranks = list_last_ranks([account_costs, total_costs, (CostQuantile(active_count, 0.0),)])
     ranks = ranks[(ranks > 0) & (ranks <= active_count)]
@@ -94,13 +106,13 @@ def _choose_budget(
         return int(client_counts[remaining_costs >= _MIN_REMAINING_SHARE * max_cost].max(initial=0))
 
     if (paying_count := count_paying_clients(remainders)) < cohort_size:
-        cause, option = _describe_shared_budget(epsilon), "it and the key holders' --max-epsilon"
+        cause, option = _describe_shared_budget(job, epsilon), "it and the key holders' --max-epsilon"
         if count_paying_clients(max_cost - spent_costs) >= cohort_size:
             cause = f"the policy's max_total_epsilon = {total_epsilon:g} covers all jobs of a client"
             option = "the key holders' --max-total-epsilon"
         absent_note = (
-            f"The plan omits {absent_count:,} clients that did not train in earlier jobs: if they now run, "
-            "state fleet_size. "
+            f"The plan omits {absent_count:,} clients that did not train in earlier jobs and have not "
+            "checked in: start them, or state fleet_size. "
         )
         raise InvalidInputError(
             f"{cause}, so only {paying_count:,} clients of fleet_size = {fleet_size:,} have privacy budget "
@@ -108,33 +120,56 @@ def _choose_budget(
             f"enrol more clients and count them in fleet_size, or raise {option}. "
             f"{absent_note if absent_count else ''}See {_RUNBOOK_LINK}"
         )
-    min_count = max(cohort_size, min(_MIN_PAYING_SHARE * paying_count, _ROUND_MARGIN * cohort_size))
-    is_eligible = (client_counts >= min_count) & (client_counts <= paying_count)
+    is_eligible = (client_counts >= cohort_size) & (client_counts <= paying_count)
     index = np.argmax(client_counts * remainders * is_eligible)
     return _Budget(int(client_counts[index]), float(remainders[index]), float(spent_costs[index]))
 
 
-def _describe_shared_budget(epsilon: float) -> str:
+def _describe_shared_budget(job: JobDescriptor, epsilon: float) -> str:
+    if job.origin is None:
+        return f"privacy_epsilon = {epsilon:g} also covers an earlier job with the id {job.job_id!r}"
     return (
         f"privacy_epsilon = {epsilon:g} also covers the job that this one continues and its other "
         "continuations"
     )
 
 
-def _count_budget_rounds(job: JobDescriptor, client_count: int, min_sum_size: int) -> int:
-    """Return the consecutive rounds that each of `client_count` clients must be able to pay for."""
+def _plan_noise(job: JobDescriptor, budget: _Budget, cohort_share: float, min_margin: float) -> _NoisePlan:
+    """Return the noise at which the clients of `budget` pay for `cohort_share` of each round's cohort."""
     spec = job.spec
-    mean_rounds = spec.rounds * spec.clients_per_round / client_count
-    margin = min(_ROUND_MARGIN + _UNUSED_ROUND_COUNT / mean_rounds, _MAX_ROUND_MARGIN)
-    if spec.fleet_size is None:
-        # A round that needs nearly all of clients_per_round cannot shrink when budgets end.
-        needed_share = max(job.min_updates, min_sum_size) / spec.clients_per_round
-        cohort_factor = max(needed_share * job.max_cohort_size / spec.clients_per_round, 1)
-        margin = max(margin, _ENROLLED_ROUND_MARGIN * cohort_factor)
+    mean_rounds = spec.rounds * spec.clients_per_round / budget.client_count
+    margin = cohort_share * min(_ROUND_MARGIN + _UNUSED_ROUND_COUNT / mean_rounds, _MAX_ROUND_MARGIN)
     # A client that could not stay for one pass would download more to catch up than it uploads.
     tenure_rounds = spec.tenure_rounds or len(job.layout.blocks)
     # An invitation needs the budget for the open rounds and the next one.
-    return min(max(math.ceil(margin * mean_rounds), tenure_rounds, job.open_round_count + 1), spec.rounds)
+    min_round_count = max(tenure_rounds, job.open_round_count + 1)
+    round_count = min(max(math.ceil(max(margin, min_margin) * mean_rounds), min_round_count), spec.rounds)
+    stay_costs = {key: compute_stay_cost(job, round_count, key) for key in _CORRELATIONS}
+    correlation = min(stay_costs, key=lambda key: stay_costs[key] * estimate_noise_variance(job, key))
+    # Rounded up, so that no platform's arithmetic finds the budget short.
+    noise_multiplier = math.sqrt(stay_costs[correlation] / budget.remaining_cost) * (1 + 1e-6)
+    return _NoisePlan(noise_multiplier, correlation, round_count, budget)
+
+
+def _choose_noise(
+    job: JobDescriptor, epsilon: float, fleet_size: int, account_costs: CostQuantiles, reply: PolicyReply
+) -> _NoisePlan:
+    """The fleet must pay for whole cohorts, and without a stated fleet_size its present part for min_updates.
+
+    The scheduler shrinks the cohorts if the others never train.
+    """
+    budget = _choose_budget(job, epsilon, fleet_size, 0, account_costs, reply)
+    if job.spec.fleet_size is not None:
+        return _plan_noise(job, budget, 1.0, 0.0)
+    required_share = max(job.min_updates, reply.policy.min_sum_size) / job.spec.clients_per_round
+    present_share = max(reply.costs.present_count / fleet_size, 1 - _MAX_ABSENT_SHARE)
+    min_margin = _MIN_UPDATES_MARGIN / USABLE_BUDGET_SHARE * required_share / present_share
+    plans = [_plan_noise(job, budget, 1.0, min_margin)]
+    max_absent_count = min(int(_MAX_ABSENT_SHARE * fleet_size), max(fleet_size - job.max_cohort_size, 0))
+    if absent_count := min(reply.costs.absent_count, max_absent_count):
+        budget = _choose_budget(job, epsilon, fleet_size, absent_count, account_costs, reply)
+        plans.append(_plan_noise(job, budget, required_share, 0.0))
+    return max(plans, key=lambda plan: plan.noise_multiplier)
 
 
 def plan_guarantee(
@@ -143,19 +178,16 @@ def plan_guarantee(
     """Return the guarantee and its noise multiplier."""
     spec, inherited = job.spec, origin.job.guarantee if origin else None
     fleet_size = spec.fleet_size or max(reply.enrolled_count, spec.clients_per_round)
-    account_costs: CostQuantiles = ()
+    account_costs = reply.costs.account_costs.quantiles
     if origin and inherited:
         if epsilon < inherited.epsilon:
             raise InvalidInputError(
-                f"{_describe_shared_budget(epsilon)}: raise it to at least their {inherited.epsilon:g}"
+                f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
             )
         account_costs = predict_costs(reply.costs.account_costs, origin.list_runs(), inherited.account)
-    budget = _choose_budget(job, epsilon, fleet_size, account_costs, reply)
-    round_count = _count_budget_rounds(job, budget.client_count, reply.policy.min_sum_size)
-    stay_costs = {key: compute_stay_cost(job, round_count, key) for key in _CORRELATIONS}
-    correlation = min(stay_costs, key=lambda key: stay_costs[key] * estimate_noise_variance(job, key))
-    # Rounded up, so that no platform's arithmetic finds the budget short.
-    noise_multiplier = math.sqrt(stay_costs[correlation] / budget.remaining_cost) * (1 + 1e-6)
+    noise_multiplier, correlation, round_count, budget = _choose_noise(
+        job, epsilon, fleet_size, account_costs, reply
+    )
     round_share = min(job.max_cohort_size / fleet_size / round_count, 1 / spec.rounds)
     guarantee = FormalGuarantee(
         epsilon=epsilon,

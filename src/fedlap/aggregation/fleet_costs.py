@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
-from fedlap.aggregation.tenure import NEW_CLIENT_CATCH_UP_RATIO, compute_tenure
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, RecordedCosts
 from fedlap.protocol.operator_messages import JobPhase
@@ -106,20 +105,15 @@ def predict_costs(recorded: RecordedCosts, runs: Iterable[JobRun], account: str 
 
 
 def count_absent_clients(
-    recorded: RecordedCosts, runs: Iterable[JobRun], account: str | None, enrolled_count: int
+    recorded: RecordedCosts, enrolled_count: int, earlier_present_count: int, present_count: int
 ) -> int:
-    """Return the enrolled clients that did not train when the jobs in `account`, or all jobs, needed them.
+    """Return the clients that were enrolled when the jobs of `recorded` ran, and have not checked in.
 
-    A job invites new clients first, at least one cohort per tenure. If fewer have a recorded cost, the rest
-    of its fleet was absent. Only a default fleet_size records how many were enrolled then.
+    `earlier_present_count` had checked in at a job's commit, and `present_count` have with this leader.
     """
     charged_count = max((item.last_rank for item in recorded.quantiles), default=0)
-    recorded_count, fleet_size = charged_count + recorded.revoked_count, 0
-    for run in runs:
-        job, version = run.job, run.latest_version
-        if job.guarantee and account in (None, job.guarantee.account) and job.spec.fleet_size is None:
-            cohort_count = version / compute_tenure(job, version, NEW_CLIENT_CATCH_UP_RATIO)
-            # The clients that were invited last may still have been catching up when the job ended.
-            if recorded_count < (cohort_count - 0.5) * job.spec.clients_per_round:
-                fleet_size = max(fleet_size, job.guarantee.fleet_size)
-    return max(min(fleet_size - recorded_count, enrolled_count - charged_count), 0)
+    if recorded.new_count is None or charged_count == 0:
+        return 0
+    earlier_count = max(earlier_present_count - recorded.revoked_count, charged_count)
+    expected_count = max(earlier_count + recorded.new_count, present_count - recorded.revoked_count)
+    return max(enrolled_count - expected_count, 0)

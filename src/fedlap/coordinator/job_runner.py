@@ -106,6 +106,7 @@ class JobRunner:
         reports = [report for report in reports if report.check_in.job_id in (None, self.job_id)]
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
+        invitations.supply.present_count = self._pool.census.present_count
         invited_ids = invitations.record_reports(reports, get_time())
         # A new leader's first announcement must have deadlines, or clients would plan without them.
         is_takeover = self.scheduler.plan is None and any(report.is_inherited for report in reports)
@@ -252,7 +253,9 @@ class JobRunner:
         )
 
         def record_commit(job: JobRecord) -> JobRecord:
-            job = transitions.record_cohorts(replace(job, timing=timing), change.cohorts)
+            present_count = max(job.present_count, self._pool.census.present_count)
+            job = replace(job, timing=timing, present_count=present_count)
+            job = transitions.record_cohorts(job, change.cohorts)
             return transitions.record_version(job, version.manifest_digest, version.change, summaries)
 
         await self._store.update_job(self.job_id, record_commit)

@@ -127,16 +127,17 @@ class KeyHolderLeader:
                 pass
 
     async def get_policy(self, request: None) -> api.PolicyReply:
-        """The count reaches the leader in its directory or through record_enrolled_count."""
-        enrolments = max(self.store.state.enrolments, self._load_enrolments(), key=lambda item: item.position)
-        count = enrolments.count_valid_clients(time.time(), self._revocations.count_subjects())
+        count = self._get_enrolments().count_valid_clients(time.time(), self._revocations.count_subjects())
         return replace(self._policy, enrolled_count=count)
 
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
         async with self._lock:
             await self._leadership.confirm()
             parts = await self.store.list_client_costs(request.account)
-        return await asyncio.to_thread(summarise_client_costs, parts, self._revocations.entries)
+        costs = await asyncio.to_thread(summarise_client_costs, parts, self._revocations.entries)
+        if (earlier_count := self.store.state.released_enrolled_count) is None:
+            return costs
+        return replace(costs, new_count=max(self._get_enrolments().count - earlier_count, 0))
 
     async def record_enrolled_count(self, request: api.EnrolledCount) -> None:
         async with self._lock:
@@ -246,6 +247,12 @@ class KeyHolderLeader:
         return await self._cache.read_sums(
             job, released.masks, released.released_count, request.start, request.stop
         )
+
+    def _get_enrolments(self) -> api.EnrolledCount:
+        """The count reaches the leader in its directory or through record_enrolled_count."""
+        loaded = self._load_enrolments()
+        self.store.loaded_enrolled_count = loaded.count
+        return max(self.store.state.enrolments, loaded, key=lambda item: item.position)
 
     async def _enforce_policy(self, job: JobKeyRecord) -> None:
         """The policy or the identity keys may have changed since the registration of `job`."""

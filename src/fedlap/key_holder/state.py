@@ -100,6 +100,8 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     revocation_log: LogReference[str] = LogReference()
     enrolled_count: int = 0
     credentials_summary: CredentialSummary = CredentialSummary()
+    released_enrolled_count: int | None = None
+    """The clients that had ever been enrolled at the latest release."""
 
     @property
     def enrolments(self) -> EnrolledCount:

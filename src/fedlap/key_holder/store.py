@@ -46,6 +46,8 @@ class KeyHolderStore:
     ) -> None:
         self.state = decode_state(leadership.payload)
         """Only ever what is durable on a majority."""
+        self.loaded_enrolled_count = 0
+        """From the last read of node.toml, on which a release must not depend."""
         self._leadership = leadership
         self._blobs = blobs
         self._cache = cache
@@ -143,7 +145,11 @@ class KeyHolderStore:
         release_digest = await self._blobs.write_blob(encode_message(release))
         draw_secrets = await self._cache.load_draw_secrets(job, round_number)
         job = job.record_release(descriptor, round_number, release_digest, draw_secrets)
-        await self.write_state(self.state.put_job(job))
+        state = self.state
+        enrolled_count = max(
+            self.loaded_enrolled_count, state.enrolled_count, state.released_enrolled_count or 0
+        )
+        await self.write_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))
         self._released_rounds[job.rounds[round_number].tag_key] = released
         await reach_step("key_holder.release_recorded", round_number)
         return job

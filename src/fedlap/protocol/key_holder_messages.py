@@ -55,6 +55,8 @@ class RecordedCosts(Message, frozen=True):
     quantiles: CostQuantiles = ()
     revoked_count: Count = 0
     """Subjects with a cost that `quantiles` omits, because they are revoked."""
+    new_count: Count | None = None
+    """Clients that were enrolled after the latest release of any job. None if no release is recorded."""
 
 
 class FleetCosts(Message, frozen=True):
@@ -63,7 +65,9 @@ class FleetCosts(Message, frozen=True):
     total_costs: CostQuantiles = ()
     """In all jobs, with what those that have not ended reserve. Empty without a limit."""
     absent_count: Count = 0
-    """Enrolled clients that earlier jobs would have invited, and that have no recorded cost."""
+    """Clients that were enrolled while the earlier jobs ran, and have not checked in."""
+    present_count: Count = 0
+    """Clients that have checked in."""
 
 
 class PolicyReply(Message, frozen=True):

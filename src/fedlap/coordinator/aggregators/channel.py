@@ -185,6 +185,7 @@ class AggregatorChannels:
             return 0.0
         await self._leases.record_reply(address.node_id, revocation_count, grant, reply)
         pool.record_status(address, job_id, reply.status)
+        pool.census.record_reports(reply.reports, time.monotonic())
         runner = self._supervisor.runner
         session.view, session.idle_count = view, reply.idle_count
         session.announcement_number = number or session.announcement_number

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.aggregators.census import ClientCensus
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS
@@ -59,6 +60,7 @@ class AggregatorPool:
         self.connected: dict[str, LiveAggregator] = {}
         """The aggregators that answer, evicted or not."""
         self.evictions: dict[str, Eviction] = {}
+        self.census = ClientCensus()
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""
         self.timeout_seconds = UNMEASURED_SECONDS

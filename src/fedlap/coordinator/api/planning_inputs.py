@@ -18,18 +18,18 @@ async def list_runs(leader: Leader) -> list[JobRun]:
 
 
 async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
-    """Return the key holders' reply with the costs that limit a new job, which continues `account`."""
+    """Return the key holders' reply with the costs and the clients that limit a new job in `account`."""
     key_holders = leader.key_holders
     reply = await key_holders.get_policy()
-    has_total_limit = reply.policy.total_epsilon < math.inf
-    if account is None and not has_total_limit:
-        return replace(reply, costs=FleetCosts())
     # In this order a round that commits in between counts twice, and not never.
     runs = await list_runs(leader)
     recorded = RecordedCosts() if account is None else await key_holders.get_costs(account)
     costs = FleetCosts(recorded)
-    if has_total_limit:
-        account, recorded = None, await key_holders.get_costs(None)
+    if reply.policy.total_epsilon < math.inf:
+        recorded = await key_holders.get_costs(None)
         costs = replace(costs, total_costs=await asyncio.to_thread(predict_costs, recorded, runs, None))
-    absent_count = count_absent_clients(recorded, runs, account, reply.enrolled_count)
-    return replace(reply, costs=replace(costs, absent_count=absent_count))
+    earlier_count = max((job.present_count for job in leader.store.state.jobs), default=0)
+    present_count = leader.pool.census.present_count
+    absent_count = count_absent_clients(recorded, reply.enrolled_count, earlier_count, present_count)
+    costs = replace(costs, absent_count=absent_count, present_count=max(earlier_count, present_count))
+    return replace(reply, costs=costs)

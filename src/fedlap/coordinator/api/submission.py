@@ -120,7 +120,8 @@ class Submission:
     async def _plan_job(self, descriptor: JobDescriptor) -> JobDescriptor:
         origin, policy = await self._load_origin(), None
         if self._leader.key_holders.is_configured:
-            policy = await fetch_policy(self._leader, origin.account if origin else None)
+            # The key holders keep the account of a job that a restore has dropped, under the job's id.
+            policy = await fetch_policy(self._leader, (origin and origin.account) or descriptor.job_id)
         return await asyncio.to_thread(plan_job, descriptor, policy, origin)
 
     async def _load_origin(self) -> Origin | None:

@@ -45,7 +45,7 @@ class FleetEstimator:
         block_size_bytes = max(block.size_bytes for block in job.layout.blocks)
         self.patch_size_bytes = float(block_size_bytes if job.spec.download == "raw" else 0)
         self._commit_seconds = self._unmeasured_seconds = 0.0
-        self._delivery_share = UNMEASURED_DELIVERY_SHARE
+        self.delivery_share = UNMEASURED_DELIVERY_SHARE
 
     def fit_reports(self, clients: Collection[InvitedClient], round_numbers: range, now: float) -> None:
         """Fit the blocks' costs and the clients' offsets to the members' paces in `round_numbers`."""
@@ -83,7 +83,7 @@ class FleetEstimator:
             shares = (
                 item.counted_count / max(item.assigned_count, item.counted_count, 1) for item in summaries
             )
-            self._delivery_share = median(shares)
+            self.delivery_share = median(shares)
             if self._job.spec.download != "raw":
                 self.patch_size_bytes = max(item.patch_size_bytes for item in summaries)
 
@@ -119,7 +119,7 @@ class FleetEstimator:
             preferred_upload_seconds=preferred_seconds if uploads else train_seconds,
             rates=LinkRates(round(median(uploads)), round(median(downloads))) if uploads else None,
             commit_seconds=self._commit_seconds,
-            delivery_share=self._delivery_share,
+            delivery_share=self.delivery_share,
         )
 
     def _get_block_seconds(self, block: int) -> float:

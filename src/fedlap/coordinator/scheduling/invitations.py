@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Sequence, Set
 from statistics import median
 
+from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
 from fedlap.coordinator.scheduling.planner import (
     UNMEASURED_SECONDS,
@@ -12,6 +13,7 @@ from fedlap.coordinator.scheduling.planner import (
     compute_stall_timeout,
 )
 from fedlap.coordinator.scheduling.selection import (
+    BUDGET_LEAD_ROUNDS,
     CatchUpBudget,
     can_afford,
     count_required_clients,
@@ -28,6 +30,8 @@ _MIN_REPORT_INTERVAL_SECONDS = 0.4
 _MAX_REPORTS_PER_SECOND = 1000
 # Uninvited clients of each class that check in per round, as a share of the cohort. Rotation needs 1/7.
 _IDLE_CHECK_IN_SHARE = 0.25
+# Clients that cannot load the model check in too, which raises that rate by up to 1 / this.
+_MIN_ABLE_SHARE = 0.125
 # The progress timeout is this many periods, and at least the time to load the model at the rate below.
 _PROGRESS_ROUNDS = 3
 _LOAD_BYTES_PER_SECOND = 20e6
@@ -62,6 +66,13 @@ class Invitations:
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
         self.budget = CatchUpBudget(job)
+        self.supply = BudgetSupply(job)
+        self._sample_count = 0
+        """Further invitations that only measure the supply."""
+        self.is_budget_limited = False
+        """The privacy budgets shrink the cohort, so clients with more budget replace its members."""
+        self._replaceable_counts: list[int] = []
+        """Then the members' affordable rounds, descending. Each invitation removes the last one."""
         self.readiness = ClientReadiness()
         self.latest_version = 0
         self._grown_at = now
@@ -84,7 +95,8 @@ class Invitations:
 
     @property
     def idle_check_ins_per_second(self) -> float | None:
-        return self.period_seconds and _IDLE_CHECK_IN_SHARE * self.cohort_size / self.period_seconds
+        share = _IDLE_CHECK_IN_SHARE / max(self.supply.able_share, _MIN_ABLE_SHARE)
+        return self.period_seconds and share * self.cohort_size / self.period_seconds
 
     @property
     def lacks_privacy_budget(self) -> bool:
@@ -107,6 +119,13 @@ class Invitations:
             parts.append("busy aggregators limit the catch-up traffic")
         return "; ".join(parts)
 
+    def describe_budget_shortage(self) -> str | None:
+        """Return why round 1 does not open although min_updates clients are ready."""
+        if self._member_ids or len(self.readiness.ready) < self._job.min_updates:
+            return None
+        loading_ids = {client.client_id for client in self.readiness.catching_up}
+        return self.supply.describe_shortage(len(loading_ids & self.supply.unmeasured_ids))
+
     def record_reports(self, reports: Sequence[ClientReport], now: float) -> list[str]:
         """Return the invited clients among those whose aggregator did not know of an invitation."""
         required_count = count_required_clients(self.cohort_size)
@@ -115,6 +134,7 @@ class Invitations:
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
             client = self.clients.get(client_id)
+            self.supply.record_report(client_id, check_in)
             if can_afford(self._job, check_in, [min(self.latest_version + 1, self._job.spec.rounds)]):
                 self._exhausted_ids.discard(client_id)
             else:
@@ -165,6 +185,11 @@ class Invitations:
         for client in readiness.ready:
             if client.client_id not in self._member_ids:
                 client.progress_at = now
+        for client in readiness.stalled:
+            if client.load_seconds is None and not client.was_assigned:
+                self.supply.record_load_failure(client.client_id)
+        is_blocked = self.describe_budget_shortage() is not None
+        self._sample_count = self.cohort_size - len(readiness.catching_up) if is_blocked else 0
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
         unreplaced_count = max(len(readiness.absent) - count_required_clients(self.cohort_size), 0)
         loading = readiness.catching_up
@@ -181,7 +206,9 @@ class Invitations:
                 del self.clients[client.client_id]
 
     def choose_first_cohort(self, now: float) -> tuple[str, ...]:
-        """Return no client while more are likely to become ready."""
+        """Return no client while more are likely to become ready, or the budgets cannot finish the job."""
+        if self.describe_budget_shortage():
+            return ()
         ready = self.readiness.ready
         is_short = len(ready) < self._job.spec.clients_per_round
         # Every ready client reports within one interval. Spare clients are worth only a short wait.
@@ -204,6 +231,7 @@ class Invitations:
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
         if has_new_round:
+            self.supply.record_new_round()
             self._exhausted_ids.clear()
             self._invitation_counts.clear()
             members = [self.clients[key] for key in job.cohorts[-1].client_ids if key in self.clients]
@@ -218,6 +246,11 @@ class Invitations:
         )
         for client_id in released_ids:
             self.clients.pop(client_id, None)
+
+    def limit_cohort_size(self, cohort_size: int, cohort_limit: int) -> None:
+        self.cohort_size, self.is_budget_limited = min(cohort_size, cohort_limit), cohort_limit < cohort_size
+        counts = sorted(map(self.supply.get_affordable_count, self._member_ids & self.clients.keys()))
+        self._replaceable_counts = counts[::-1] if self.is_budget_limited else []
 
     def _exclude_overdue_clients(self, loading: list[InvitedClient], now: float) -> list[InvitedClient]:
         """Clients that load for ever must not keep out others, whatever they report.
@@ -244,5 +277,14 @@ class Invitations:
         failure_count = self._count_failures(report.client_id)
         if sum(count for key, count in self._supply_counts.items() if key <= failure_count) < required_count:
             return True
-        is_candidate = not report.is_invited and report.client_id not in self._excluded_until
-        return is_candidate and self.budget.try_spend(report.check_in, self.latest_version)
+        if report.is_invited or report.client_id in self._excluded_until:
+            return False
+        # The clients that were invited first may have less budget than the others.
+        if self._sample_count > 0 and report.client_id in self.supply.unmeasured_ids:
+            self._sample_count -= 1
+            return True
+        counts = self._replaceable_counts
+        if counts and self.supply.get_affordable_count(report.client_id) >= counts[-1] + BUDGET_LEAD_ROUNDS:
+            counts.pop()
+            return True
+        return self.budget.try_spend(report.check_in, self.latest_version)

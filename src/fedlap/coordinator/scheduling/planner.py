@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.upload_margin import LARGER_WIDTH_FACTOR
 from fedlap.protocol.device_messages import LinkRates
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import MAX_SELECTION_FACTOR, JobDescriptor
 
 Seconds = NDArray[np.float64]
 
@@ -104,6 +104,11 @@ def compute_first_cohort_size(job: JobDescriptor) -> int:
         if _count_updates(size, UNMEASURED_DELIVERY_SHARE, _COHORT_DEVIATION_COUNT) >= required_count
     )
     return next(sizes, job.max_cohort_size)
+
+
+def compute_min_cohort_size(job: JobDescriptor, delivery_share: float) -> int:
+    """Return the smallest size that is expected to deliver min_updates."""
+    return math.ceil(_MIN_SELECTION_FACTOR * job.min_updates / max(delivery_share, 1 / MAX_SELECTION_FACTOR))
 
 
 def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:

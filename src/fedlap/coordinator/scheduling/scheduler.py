@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.invitations import Invitations
-from fedlap.coordinator.scheduling.planner import PeriodPlan, plan_round
+from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_min_cohort_size, plan_round
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
 from fedlap.coordinator.scheduling.selection import replace_members, select_cohort
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
@@ -40,6 +40,8 @@ class Scheduler:
         self.open_rounds: list[RoundMachine] = []
         self.plan: PeriodPlan | None = None
         """The plan of the newest open round that has one."""
+        self._cohort_limit = descriptor.max_cohort_size
+        """Lower if the privacy budgets would otherwise end before the job."""
         self._outage: Reason | None = None
         self._previous_end = -math.inf
         self._next_refresh_at = now
@@ -65,6 +67,8 @@ class Scheduler:
                 f"{invitations.describe_readiness()}; round 1 expects {invitations.cohort_size} "
                 f"and needs min_updates = {self.descriptor.min_updates}"
             )
+            if shortage := invitations.describe_budget_shortage():
+                message += f"; {shortage}"
         return Reason(code, f"{message}; {BUDGET_REMEDY}" if invitations.lacks_privacy_budget else message)
 
     def decide_action(self, now: float) -> Literal["wait", "announce", "seal"] | CohortChange:
@@ -124,8 +128,10 @@ class Scheduler:
         if newest.number == job.spec.rounds:
             return CohortChange()
         readiness = self.invitations.classify_clients(self.estimator.patch_size_bytes, now)
+        invitations = self.invitations
+        supply = invitations.supply if invitations.is_budget_limited else None
         client_ids, released_ids = select_cohort(
-            job, readiness, newest.number + 1, newest.client_ids, self.invitations.cohort_size
+            job, readiness, newest.number + 1, newest.client_ids, invitations.cohort_size, supply
         )
         if newest.number + 1 == job.spec.rounds:
             released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)
@@ -144,10 +150,25 @@ class Scheduler:
             open_round.handle_event(events.CohortRecorded(cohort.client_ids), now)
         delivered_ids = {key for item in self.open_rounds for key in item.progress.delivered_ids}
         self.invitations.apply_record(job, released_ids, bool(new_cohorts), delivered_ids)
+        if new_cohorts:
+            self._limit_cohort_size(new_cohorts[-1].round)
         self.refresh_plans(now, is_forced=True)
 
     def list_reasons(self) -> tuple[str, ...]:
-        return (*self.plan.reasons, self.invitations.describe_readiness()) if self.plan else ()
+        if self.plan is None:
+            return ()
+        reasons = (*self.plan.reasons, self.invitations.describe_readiness())
+        if self.invitations.is_budget_limited:
+            reasons += (f"the privacy budgets of the clients limit the cohort to {self._cohort_limit}",)
+        return reasons
+
+    def _limit_cohort_size(self, newest_round: int) -> None:
+        job = self.descriptor
+        limit = self.invitations.supply.compute_cohort_limit(job.spec.rounds - newest_round)
+        min_size = compute_min_cohort_size(job, self.estimator.delivery_share)
+        self._cohort_limit = max(int(min(limit, job.max_cohort_size)), min_size)
+        if self.plan is not None:
+            self.invitations.limit_cohort_size(self.plan.cohort_size, self._cohort_limit)
 
     def _plan_first_cohorts(self, now: float) -> CohortChange:
         job, client_ids = self.descriptor, self.invitations.choose_first_cohort(now)
@@ -221,7 +242,7 @@ class Scheduler:
                 if has_changed or open_round.is_plan_outdated(plan):
                     open_round.handle_event(events.PlanChanged(plan, previous_end), now)
                     invitations.period_seconds = plan.period_seconds
-                    invitations.cohort_size = plan.cohort_size
+                    invitations.cohort_size = min(plan.cohort_size, self._cohort_limit)
                     self.plan, has_changed = plan, True
             if open_round.plan is None or open_round.deadline is None:
                 break

@@ -14,6 +14,7 @@ from fedlap.aggregation.tenure import (
     RETURNING_CLIENT_CATCH_UP_RATIO,
     compute_tenure,
 )
+from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
@@ -25,6 +26,8 @@ _STANDBY_SHARE = 0.05
 _SLOWNESS_EXPONENT = 3.0
 # So even the slowest client contributes to 40% as many rounds as a fast one.
 _MAX_SLOWNESS_PENALTY = 2.5
+BUDGET_LEAD_ROUNDS = 4
+"""If budgets limit the cohort, a client replaces a member that can pay for this many rounds fewer."""
 
 
 class CatchUpBudget:
@@ -73,15 +76,26 @@ def count_required_clients(cohort_size: int) -> int:
 
 
 def select_cohort(
-    job: JobDescriptor, readiness: ClientReadiness, number: int, previous_ids: Sequence[str], cohort_size: int
+    job: JobDescriptor,
+    readiness: ClientReadiness,
+    number: int,
+    previous_ids: Sequence[str],
+    cohort_size: int,
+    supply: BudgetSupply | None = None,
 ) -> tuple[tuple[str, ...], set[str]]:
-    """Return the cohort of round `number`, and the ready clients that are no longer needed."""
+    """Return the cohort of round `number`, and the ready clients that are no longer needed.
+
+    With `supply`, the most budget ranks first: the last rounds need min_updates clients that have some left.
+    """
     member_ids = set(previous_ids)
     median_offset = median(
         [client.offset for client in readiness.ready if client.offset is not None] or [0.0]
     )
 
     def rank_client(client: InvitedClient) -> tuple[bool, float]:
+        if supply is not None:
+            lead_rounds = (BUDGET_LEAD_ROUNDS - 1) * (client.client_id in member_ids)
+            return False, -supply.get_affordable_count(client.client_id) - lead_rounds
         slowness = 0.0 if client.offset is None else max(client.offset - median_offset, 0.0)
         penalty = min(math.exp(_SLOWNESS_EXPONENT * slowness), _MAX_SLOWNESS_PENALTY)
         return client.was_assigned, client.report.contributed_rounds * penalty
@@ -93,7 +107,8 @@ def select_cohort(
         : count_required_clients(cohort_size)
     ]
     # A member that swapped with a standby client would lose its provisional block.
-    retained.sort(key=lambda client: client.was_assigned and client.client_id not in member_ids)
+    if supply is None:
+        retained.sort(key=lambda client: client.was_assigned and client.client_id not in member_ids)
     retained_ids = [client.client_id for client in retained]
     ready_ids = {client.client_id for client in readiness.ready}
     # An otherwise unused assignment costs nothing, and a member that is away may be back in time for it.

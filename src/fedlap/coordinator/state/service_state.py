@@ -90,6 +90,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     sealed_round: SealedRound | None = None
     history: Log[RoundSummary] = msgspec.field(default_factory=Log)
     timing: TimingHints = TimingHints()
+    present_count: int = 0
+    """The most clients that had checked in with one leader at a commit of the job. 0 if not recorded."""
 
     @property
     def latest_version(self) -> int:

@@ -1,0 +1,41 @@
+"""The clients that have checked in during this term, with or without a job. No I/O."""
+
+from collections import OrderedDict
+from collections.abc import Iterable
+
+from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn
+
+_RETENTION_SECONDS = 7 * 86_400.0
+
+
+def is_unable_to_train(check_in: CheckIn) -> bool:
+    """A refusal for a spent privacy budget has a budget report, and does not count."""
+    refusal = check_in.refusal
+    return not check_in.has_examples or (
+        refusal is not None and (refusal.reason != "policy" or check_in.budget is None)
+    )
+
+
+class ClientCensus:
+    def __init__(self) -> None:
+        self._check_in_times: OrderedDict[str, float] = OrderedDict()
+        """By client, oldest first."""
+        self._unable_ids: set[str] = set()
+        """They were unable to train a job, and have loaded no model since."""
+
+    @property
+    def present_count(self) -> int:
+        return len(self._check_in_times) - len(self._unable_ids)
+
+    def record_reports(self, reports: Iterable[ClientReport], now: float) -> None:
+        times = self._check_in_times
+        for report in reports:
+            times[report.client_id] = now
+            times.move_to_end(report.client_id)
+            if is_unable_to_train(report.check_in):
+                self._unable_ids.add(report.client_id)
+            elif report.check_in.pending_bytes is not None:
+                self._unable_ids.discard(report.client_id)
+        while times and next(iter(times.values())) < now - _RETENTION_SECONDS:
+            self._unable_ids.discard(times.popitem(last=False)[0])
