@@ -122,9 +122,10 @@ async def test_a_retry_succeeds_although_its_first_attempt_registered_another_pl
 
     async def lose_first_reply(client, descriptor_bytes):
         attempts.append(descriptor_bytes)
-        await register_job(client, descriptor_bytes)
+        recovery_key = await register_job(client, descriptor_bytes)
         if len(attempts) == 1:
             raise UnavailableError("the reply is lost")
+        return recovery_key
 
     async def enrol_between_attempts(client, *arguments):
         return replace(await get_policy(client, *arguments), enrolled_count=11 if attempts else 10)

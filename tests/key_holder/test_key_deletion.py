@@ -5,62 +5,21 @@ import shutil
 from types import SimpleNamespace
 
 import pytest
-from typer.testing import CliRunner
 
-from fedlap.cli.main import app
+from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder import claims
-from fedlap.key_holder.server import run_key_holder
-from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.backup import create_backup, restore_backup
 from fedlap.operations.key_holders import connect_key_holders
-from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import ProfileIssuer, create_access_profile, get_node_directory
+from fedlap.operations.provisioning import ProfileIssuer, get_node_directory
 from fedlap.protocol import key_holder_messages
 from fedlap.protocol.errors import ConflictError, NotFoundError
-from fedlap.protocol.job import JobSpec
 from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.node import open_node
 from fedlap.storage.toml_files import write_toml_file
 from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import provision_cluster, wait_until
-from tests.support.trainer import submit_tiny_job
-
-SPEC = JobSpec(rounds=2, clients_per_round=2)
-
-
-class Deployment:
-    def __init__(self, directory):
-        provision_cluster(directory)
-        self.directory, self.coordinator = directory, get_node_directory(directory, "coordinator-1")
-        self.operator = OperatorClient(create_access_profile(directory, "operator", "test"), 120)
-        self.job_ids = set()
-        """Those in the key holder's latest record."""
-
-    def run_coordinator(self):
-        return run_tasks([run_coordinator(self.coordinator)])
-
-    async def submit_job(self, job_id):
-        await submit_tiny_job(self.operator, self.directory / "model", SPEC, job_id)
-
-    async def run_command(self, *arguments):
-        arguments = ["key-holder", *arguments, "--directory", str(self.directory / "key-holders")]
-        return (await asyncio.to_thread(CliRunner().invoke, app, arguments, catch_exceptions=False)).output
-
-
-@pytest.fixture
-async def deployment(tmp_path, monkeypatch):
-    deployment, write_state = Deployment(tmp_path / "cluster"), KeyHolderStore.write_state
-
-    async def record_job_ids(store, state):
-        await write_state(store, state)
-        deployment.job_ids = set(state.jobs)
-
-    monkeypatch.setattr(KeyHolderStore, "write_state", record_job_ids)
-    key_holder = run_key_holder(get_node_directory(deployment.directory, "key-holder-1"))
-    async with run_tasks([key_holder]), deployment.operator:
-        yield deployment
 
 
 async def test_restore_deletes_the_keys_of_jobs_that_are_newer_than_the_backup(
@@ -140,9 +99,10 @@ async def test_key_of_a_submission_in_progress_survives_the_end_of_another_job(d
     register_job = KeyHolderClient.register_job
 
     async def register_and_end_first_job(client, descriptor_bytes):
-        await register_job(client, descriptor_bytes)
+        recovery_key = await register_job(client, descriptor_bytes)
         await deployment.operator.control_job("first", "cancel")
         await wait_until(lambda: "first" not in deployment.job_ids)
+        return recovery_key
 
     async with deployment.run_coordinator():
         await deployment.submit_job("first")
@@ -236,7 +196,8 @@ async def test_leader_on_an_old_copy_of_its_disk_spares_the_claimed_key_of_a_lat
     data_directory = deployment.coordinator / "data"
     async with deployment.run_coordinator():
         await deployment.submit_job("earlier")
-    shutil.copytree(data_directory, tmp_path / "snapshot")
+    # A write that the stop has cancelled may still rename its temporary file.
+    shutil.copytree(data_directory, tmp_path / "snapshot", ignore=shutil.ignore_patterns(".*"))
     async with deployment.run_coordinator():
         await deployment.submit_job("later")
     shutil.rmtree(data_directory)
@@ -246,3 +207,18 @@ async def test_leader_on_an_old_copy_of_its_disk_spares_the_claimed_key_of_a_lat
         await wait_until(lambda: len(listings) >= 3)
         assert deployment.job_ids == {"earlier", "later"}
         await wait_until(advance_clock_and_check_deletion)
+
+
+async def test_leader_logs_the_audit_entry_of_a_restore_once(deployment, tmp_path, caplog):
+    caplog.set_level("INFO", "fedlap.coordinator.state.store")
+    async with deployment.run_coordinator():
+        await deployment.submit_job("saved")
+        await asyncio.to_thread(create_backup, deployment.coordinator, tmp_path / "backup")
+    shutil.rmtree(deployment.coordinator / "data")
+    await asyncio.to_thread(restore_backup, tmp_path / "backup", deployment.coordinator)
+    async with run_tasks([run_aggregator(get_node_directory(deployment.directory, "aggregator-1"))]):
+        for job_id in ("first", "second"):
+            async with deployment.run_coordinator():
+                await deployment.submit_job(job_id)
+    actions = [record.action for record in caplog.records if record.message == "audit"]
+    assert actions == ["submit", "restore", "submit", "submit"]

@@ -124,6 +124,7 @@ def test_key_holders_appear_as_the_leader_reaches_them(roles, expected_codes):
     [
         ("minority", "back this one up"),
         ("other_lineage", "move the data directory of coordinator-3 away"),
+        ("other_branch", "back up coordinator-3 into a new directory"),
         ("lost_record", "restore the latest backup"),
     ],
 )

@@ -174,13 +174,19 @@ def revoke_credential(
 
 
 @app.command("jobs")
-def list_jobs(directory: DirectoryOption = _DEFAULT_DIRECTORY) -> None:
+def list_jobs(
+    directory: DirectoryOption = _DEFAULT_DIRECTORY,
+    is_suspended: Annotated[
+        bool, typer.Option("--suspended", help="List the keys that a restore has left encrypted.")
+    ] = False,
+) -> None:
     """List the jobs whose keys the key holders have."""
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
 
-    for key in run_operator_call(
-        directory / OPERATOR_PROFILE_NAME, lambda client: client.list_job_keys(), _DIRECTORY_HINT
-    ):
+    key_list = run_operator_call(
+        directory / OPERATOR_PROFILE_NAME, lambda client: client.get_key_list(), _DIRECTORY_HINT
+    )
+    for key in key_list.suspended_keys if is_suspended else key_list.keys:
         typer.echo(key.job_id)
 
 

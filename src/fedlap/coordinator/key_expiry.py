@@ -1,6 +1,6 @@
 """Has the key holders delete the keys of this cluster's jobs that have ended, or that it no longer has.
 
-A restored cluster may be a copy beside the original. So it deletes a key of another lineage only once no
+A restored cluster may be a copy beside the original. So it only suspends a key of another lineage, once no
 leader has claimed that job for CLAIM_SECONDS. A cluster on old copies of its disks keeps its lineage, so
 the same holds for the key of a job that it has never had.
 """
@@ -8,12 +8,14 @@ the same holds for the key of a job that it has never had.
 import asyncio
 import functools
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
+from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import FedlapError
-from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.retry import Backoff
 
@@ -70,32 +72,52 @@ class KeyExpiry:
         """Claim the jobs that have not ended. Return whether the key holders had any key of this cluster."""
         state = self._store.state
         digests = {job.descriptor_digest for job in state.jobs}
-        ended_digests = {job.descriptor_digest for job in state.jobs if job.has_ended}
+        claims = {job.descriptor_digest: job.recovery_key for job in state.jobs if not job.has_ended}
         # A key without a descriptor has opened no envelope, and a submission may be about to use it.
         keys = [
             key
-            for key in await self._key_holders.list_keys(digests - ended_digests)
+            for key in await self._key_holders.list_keys(claims)
             if key.descriptor_digest
             and (key.cluster_id == state.cluster_id or key.descriptor_digest in digests)
         ]
+        if any(key.recovery_key and not claims[key.descriptor_digest or ""] for key in keys):
+            await self._store.update_state(lambda state: _add_recovery_keys(state, keys))
         free_keys = [key for key in keys if is_key_free(key, self._store.lineage_id)]
-        if ended_keys := [key.envelope_key for key in free_keys if key.descriptor_digest in ended_digests]:
-            await self._key_holders.end_jobs(ended_keys)
+        ended_digests = digests - claims.keys()
+        await self._delete_keys([key for key in free_keys if key.descriptor_digest in ended_digests])
         # A listed key may be that of a submission in progress, here or under a later leader.
         if self._select_orphaned_keys(free_keys) and not self._submission_lock.locked():
             async with self._submission_lock:
                 await self._store.confirm_state()
                 orphaned_keys = self._select_orphaned_keys(free_keys)
-            await self._key_holders.end_jobs(orphaned_keys)
+            await self._delete_keys(orphaned_keys)
         return bool(keys)
 
-    def _select_orphaned_keys(self, keys: Iterable[api.HeldKey]) -> list[EnvelopeKey]:
+    async def _delete_keys(self, keys: Sequence[api.HeldKey]) -> None:
+        """Only the history that submitted a job knows that it has ended. Any other suspends its key."""
+        lineage_id, ended_job_ids = self._store.lineage_id, self._store.state.ended_job_ids
+        ended_keys = [key for key in keys if key.lineage_id == lineage_id and key.job_id in ended_job_ids]
+        if ended_keys:
+            await self._key_holders.end_jobs(key.envelope_key for key in ended_keys)
+        if other_keys := [key.envelope_key for key in keys if key not in ended_keys]:
+            await self._key_holders.suspend_jobs(other_keys)
+
+    def _select_orphaned_keys(self, keys: Iterable[api.HeldKey]) -> list[api.HeldKey]:
         """Return those whose jobs a restore, an expiry or a failed submission has removed."""
         state = self._store.state
         digests = {job.descriptor_digest for job in state.jobs}
         return [
-            key.envelope_key
+            key
             for key in keys
             if key.descriptor_digest not in digests
             and (not key.is_claimed or key.job_id in state.ended_job_ids)
         ]
+
+
+def _add_recovery_keys(state: ServiceState, keys: Iterable[api.HeldKey]) -> ServiceState:
+    """A job from before release 0.4.0 did not get its recovery key at its submission."""
+    recovery_keys = {key.descriptor_digest: key.recovery_key for key in keys}
+    for job in state.jobs:
+        if not (job.has_ended or job.recovery_key) and (key := recovery_keys.get(job.descriptor_digest)):
+            state = state.replace_job(replace(job, recovery_key=key))
+    return state

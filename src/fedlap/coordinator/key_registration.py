@@ -31,12 +31,12 @@ async def register_job(
     confirm_leadership: Callable[[], Awaitable[None]],
     cluster_id: str = "",
     lineage_id: str = "",
-) -> JobDescriptor:
-    """Return the masked `job` with a registered key. No job of the leader's state may have its id."""
+) -> tuple[JobDescriptor, bytes]:
+    """Return the masked `job` with a registered key, and its recovery key. No job may have its id yet."""
 
     async def delete_abandoned_key(key: EnvelopeKey) -> None:
         """Key holders know a key by its job's id, which another cluster or a restored copy can use too."""
-        for held in await key_holders.list_keys(()):
+        for held in await key_holders.list_keys({}):
             is_own = held.cluster_id == cluster_id and is_key_free(held, lineage_id)
             if held.envelope_key == key and held.descriptor_digest and not is_own:
                 raise ConflictError(
@@ -44,14 +44,13 @@ async def register_job(
                     "use another id, or have them run `key-holder end-job` if that job has ended"
                 )
         await confirm_leadership()  # The key is not that of a later leader's job.
-        await key_holders.end_jobs([key])
+        await key_holders.suspend_jobs([key])
 
     while True:
         key = await key_holders.create_key(job.job_id, cluster_id, lineage_id)
         job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
         try:
-            await key_holders.register_job(encode_message(job))
-            return job
+            return job, await key_holders.register_job(encode_message(job))
         except ConflictError:
             # Descriptors have a nonce, so an earlier attempt can no longer be committed.
             await delete_abandoned_key(key)

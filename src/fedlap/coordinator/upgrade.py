@@ -1,4 +1,4 @@
-"""The first record that a leader writes to a new cluster, or to one of an earlier release."""
+"""The first record that a leader writes to a new or restored cluster, or to one of an earlier release."""
 
 import secrets
 
@@ -16,6 +16,7 @@ _CONTROLLER = "the upgrade from 0.2.0; continue it with `fedlap job submit --fro
 
 async def upgrade_state(store: StateStore, blobs: LocalBlobs) -> None:
     """Give the cluster its id, end the masked jobs of 0.2.0, and correct their privacy statements."""
+    await store.update_state(lambda state: state)  # This logs the audit entry of a restore.
     if store.state.cluster_id:
         return
     descriptors = [

@@ -112,10 +112,24 @@ class JobCosts(NamedTuple):
     """See JobBudgets.estimate_open_costs. They enter plans, and no verdict."""
 
 
-async def archive_costs(blobs: ReplicaBlobs, head: str | None, account: str, costs: JobCosts) -> str:
-    """Append the `costs` of a job that ends to the chain `head`. Its rounds are not kept."""
-    digests = [await blobs.write_blob(encode_message(item)) for item in costs]
-    return await _extend_chain(blobs, head, account, *digests)
+async def archive_costs(
+    blobs: ReplicaBlobs, head: str | None, account: str, costs: JobCosts
+) -> tuple[str, tuple[str, ...]]:
+    """Append the `costs` of a job that ends to the chain `head`. Return the new head, and its blobs."""
+    digests = tuple([await blobs.write_blob(encode_message(item)) for item in costs])
+    return await _extend_chain(blobs, head, account, *digests), digests
+
+
+async def remove_archived_costs(
+    blobs: ReplicaBlobs, head: str | None, account: str, digests: tuple[str, ...]
+) -> str | None:
+    """Undo one call of archive_costs, and return the new head."""
+    links = await _read_chain(blobs, head, str)
+    index = [(link.content, link.blobs) for link in links].index((account, digests))
+    head = next(iter(links[index].indexes), None)
+    for link in links[index + 1 :]:
+        head = await _extend_chain(blobs, head, link.content, *link.blobs)
+    return head
 
 
 async def load_archived_costs(blobs: ReplicaBlobs, head: str | None, account: str | None) -> JobCosts:

@@ -24,5 +24,11 @@ class KeyClaims:
             key, digest = job.envelope_key, job.descriptor_digest
             self._claim_times[key] = now if digest in claimed_digests else previous_times.get(key, now)
             is_claimed = now - self._claim_times[key] < api.CLAIM_SECONDS
-            keys.append(api.HeldKey(job.job_id, job.cluster_id, job.lineage_id, key, digest, is_claimed))
-        return api.KeyList(tuple(keys))
+            recovery_key = job.recovery_key if digest in claimed_digests else b""
+            keys.append(
+                api.HeldKey(job.job_id, job.cluster_id, job.lineage_id, key, digest, is_claimed, recovery_key)
+            )
+        suspended_keys = (
+            api.SuspendedKey(job.job_id, job.envelope_key) for job in state.suspended_jobs.values()
+        )
+        return api.KeyList(tuple(keys), tuple(suspended_keys))

@@ -1,6 +1,7 @@
 """One term of the key holders' leader. It answers nothing that depends on a mask before that is durable."""
 
 import asyncio
+import logging
 import secrets
 import time
 from collections.abc import Callable, Sequence
@@ -27,7 +28,13 @@ from fedlap.key_holder.state import JobKeyRecord
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import compute_digest, decode_message
-from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from fedlap.protocol.errors import (
+    ConflictError,
+    IntegrityError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.protocol.privacy import EnvelopeKey
@@ -49,6 +56,8 @@ _SUM_INTERVAL_SECONDS = 0.2
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -158,10 +167,17 @@ class KeyHolderLeader:
             return job.envelope_key
 
     async def list_keys(self, request: api.KeyListRequest) -> api.KeyList:
+        for digest in request.claims.keys() & self.store.state.suspended_jobs.keys():
+            async with self._lock:
+                try:
+                    if digest in self.store.state.suspended_jobs:
+                        await self.store.resume_job(digest, request.claims[digest])
+                except (ConflictError, IntegrityError) as error:
+                    logger.warning("the key of descriptor %s stays suspended: %s", digest, error)
         await self._leadership.confirm()
-        return self._claims.list_keys(self.store.state, request.claimed_digests)
+        return self._claims.list_keys(self.store.state, request.claims)
 
-    async def register_job(self, request: api.JobRegistration) -> None:
+    async def register_job(self, request: api.JobRegistration) -> api.RegistrationReply:
         descriptor = decode_message(request.descriptor, JobDescriptor)
         if violation := find_policy_violation(descriptor, self._policy.policy, self._policy.identity_keys):
             raise InvalidInputError(f"the key holders refuse the job: {violation}")
@@ -173,10 +189,15 @@ class KeyHolderLeader:
             if job.descriptor_digest not in (None, compute_digest(request.descriptor)):
                 raise ConflictError(f"another job already has the id {job.job_id!r}")
             await self.store.record_descriptor(job, request.descriptor)
+            return api.RegistrationReply(self.store.state.jobs[job.job_id].recovery_key)
 
     async def end_jobs(self, request: api.EndRequest) -> None:
         async with self._lock:
             await self.store.delete_jobs(request.envelope_keys)
+
+    async def suspend_jobs(self, request: api.EndRequest) -> None:
+        async with self._lock:
+            await self.store.delete_jobs(request.envelope_keys, is_suspension=True)
 
     async def add_revocation(self, request: Revocation) -> None:
         validate_revocation(request.entry)
@@ -289,6 +310,11 @@ class KeyHolderLeader:
 
     async def _get_job(self, reference: api.RoundReference) -> JobKeyRecord:
         if (job := self.store.state.find_job(reference.descriptor_digest)) is None:
+            if suspended_job := self.store.state.suspended_jobs.get(reference.descriptor_digest):
+                raise UnavailableError(
+                    f"a copy of the cluster has suspended the key of job {suspended_job.job_id}. If the job "
+                    "does not continue, end that copy's job with this id, or continue it with --from"
+                )
             # A successor may know the job.
             await self._leadership.confirm()
             raise NotFoundError(

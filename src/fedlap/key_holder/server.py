@@ -52,6 +52,7 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.KEY_PATH: (api.KeyRequest, KeyHolderLeader.create_key, ["coordinator"]),
     api.REGISTRATION_PATH: (api.JobRegistration, KeyHolderLeader.register_job, ["coordinator"]),
     api.END_PATH: (api.EndRequest, KeyHolderLeader.end_jobs, ["coordinator", "operator"]),
+    api.SUSPEND_PATH: (api.EndRequest, KeyHolderLeader.suspend_jobs, ["coordinator"]),
     api.KEY_LIST_PATH: (api.KeyListRequest, KeyHolderLeader.list_keys, ["coordinator", "operator"]),
     api.RECORDED_RELEASE_PATH: (api.RoundReference, KeyHolderLeader.get_recorded_release, ["coordinator"]),
     api.RELEASE_PATH: (api.ReleaseRequest, KeyHolderLeader.release_round, ["coordinator"]),

@@ -52,6 +52,10 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Every replica and every copy of the record derives the same one, and no other descriptor does."""
         return derive_seed(bytes.fromhex(self.private_key), f"noise {self.descriptor_digest}".encode())
 
+    @property
+    def recovery_key(self) -> bytes:
+        return derive_seed(bytes.fromhex(self.private_key), f"recovery {self.descriptor_digest}".encode())
+
     def get_draw_secrets(
         self, descriptor: JobDescriptor, round_number: int, term_secret: bytes
     ) -> dict[int, bytes]:
@@ -91,10 +95,23 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
+class SuspendedJob(msgspec.Struct, frozen=True, kw_only=True):
+    """A job that a restore has dropped. Its costs are archived, like those of a job that has ended."""
+
+    job_id: str
+    envelope_key: EnvelopeKey
+    ciphertext: str
+    """The blob of its JobKeyRecord and of that record's blobs, encrypted with its recovery_key."""
+    spending: SpendingChains
+    has_rounds: bool
+
+
 class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2, 3] = 3
     jobs: dict[str, JobKeyRecord] = msgspec.field(default_factory=dict)
     """By job id, oldest first."""
+    suspended_jobs: dict[str, SuspendedJob] = msgspec.field(default_factory=dict)
+    """By descriptor digest, oldest first."""
     archived_costs: str | None = None
     """The chain of what each client spent in the jobs that have ended."""
     revocation_log: LogReference[str] = LogReference()
@@ -122,15 +139,24 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
             del jobs[min(unused_jobs, key=lambda old: old.descriptor_digest is not None).job_id]
         return replace(self, jobs=jobs)
 
+    def put_suspended_job(self, descriptor_digest: str, job: SuspendedJob) -> "KeyHolderState":
+        """Beyond MAX_JOBS, the oldest one is deleted. Those that never received an update go first."""
+        jobs = dict(self.suspended_jobs)
+        if len(jobs) >= MAX_JOBS:
+            del jobs[min(jobs, key=lambda digest: jobs[digest].has_rounds)]
+        return replace(self, suspended_jobs=jobs | {descriptor_digest: job})
+
     def list_tag_keys(self) -> set[bytes]:
         """A tag key identifies its round in caches."""
         return {record.tag_key for job in self.jobs.values() for record in job.rounds.values()}
 
     def list_blobs(self) -> set[str]:
-        return {digest for job in self.jobs.values() for digest in job.list_blobs() if digest}
+        ciphertexts = {job.ciphertext for job in self.suspended_jobs.values()}
+        return ciphertexts | {digest for job in self.jobs.values() for digest in job.list_blobs() if digest}
 
     def list_indexes(self) -> set[str]:
-        chains = (job.spending for job in self.jobs.values())
+        chains = [job.spending for job in self.jobs.values()]
+        chains += [job.spending for job in self.suspended_jobs.values()]
         heads = (head for chain in chains for head in (chain.previous, chain.current))
         return {digest for digest in (self.archived_costs, self.revocation_log.head, *heads) if digest}
 

@@ -11,12 +11,20 @@ from msgspec.structs import replace
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.failpoints import reach_step
-from fedlap.key_holder.budgets import CostLimit, JobBudgets, JobCosts, archive_costs, load_archived_costs
+from fedlap.key_holder.budgets import (
+    CostLimit,
+    JobBudgets,
+    JobCosts,
+    archive_costs,
+    load_archived_costs,
+    remove_archived_costs,
+)
 from fedlap.key_holder.ledger import CheckedEnvelope, RoundLedger, list_masks
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, RoundRecord, decode_state
+from fedlap.key_holder.suspension import decrypt_job, encrypt_job
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
@@ -70,6 +78,8 @@ class KeyHolderStore:
         if state == self.state:
             return await self._leadership.confirm()
         await self._leadership.write(encode_message(state), state.list_blobs(), state.list_indexes())
+        if state.archived_costs != self.state.archived_costs:
+            self._archived_costs.clear()
         self.state = state
         tag_keys, job_keys = state.list_tag_keys(), {job.envelope_key for job in state.jobs.values()}
         self._ledgers = {key: item for key, item in self._ledgers.items() if key in tag_keys}
@@ -88,15 +98,38 @@ class KeyHolderStore:
         digest = await self._blobs.write_blob(descriptor_bytes)
         await self.write_state(self.state.put_job(replace(job, descriptor_digest=digest)))
 
-    async def delete_jobs(self, keys: Collection[EnvelopeKey]) -> None:
+    async def delete_jobs(self, keys: Collection[EnvelopeKey], *, is_suspension: bool = False) -> None:
         """One record deletes the keys and archives what the clients have spent."""
-        head, jobs = self.state.archived_costs, dict(self.state.jobs)
+        state = self.state
+        head, jobs = state.archived_costs, dict(state.jobs)
         for job in [job for job in jobs.values() if job.envelope_key in keys]:
             del jobs[job.job_id]
+            cost_digests: tuple[str, ...] = ()
             if job.rounds and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
-                head = await archive_costs(self._blobs, head, guarantee.account, await self._copy_costs(job))
-                self._archived_costs.clear()
-        await self.write_state(replace(self.state, jobs=jobs, archived_costs=head))
+                costs = await self._copy_costs(job)
+                head, cost_digests = await archive_costs(self._blobs, head, guarantee.account, costs)
+            if is_suspension and job.descriptor_digest:
+                suspended_job = await encrypt_job(self._blobs, job, cost_digests)
+                state = state.put_suspended_job(job.descriptor_digest, suspended_job)
+        suspended_jobs = {
+            digest: job
+            for digest, job in state.suspended_jobs.items()
+            if is_suspension or job.envelope_key not in keys
+        }
+        await self.write_state(replace(state, jobs=jobs, suspended_jobs=suspended_jobs, archived_costs=head))
+
+    async def resume_job(self, descriptor_digest: str, recovery_key: bytes) -> None:
+        """Undo a suspension. One record deletes the ciphertext, so no round is released twice."""
+        head, suspended_jobs = self.state.archived_costs, dict(self.state.suspended_jobs)
+        suspended_job = suspended_jobs.pop(descriptor_digest)
+        if (other := self.state.jobs.get(suspended_job.job_id)) and other.descriptor_digest:
+            raise ConflictError(f"another job has the id {suspended_job.job_id!r}")
+        job, cost_digests = await decrypt_job(self._blobs, suspended_job, recovery_key)
+        if cost_digests and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
+            head = await remove_archived_costs(self._blobs, head, guarantee.account, cost_digests)
+        await self.write_state(
+            replace(self.state.put_job(job), suspended_jobs=suspended_jobs, archived_costs=head)
+        )
 
     async def list_client_costs(self, account: str | None) -> list[JobCosts]:
         """Return the costs in the jobs of `account`, or with None in all. No later call changes them."""

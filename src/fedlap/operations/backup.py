@@ -184,6 +184,7 @@ def _copy_ended_state(
             awaited_aggregator_ids=_list_awaited_aggregators(state, restored_node),
             draining_node_ids=(),
             audit_log=state.audit_log.append(_create_restore_entry(state, restored_node.node_id)),
+            unlogged_entry_count=state.unlogged_entry_count + 1,
         )
     record = create_record(record.position, state, target, source.has_blob)
     live_blobs: set[str] = set()

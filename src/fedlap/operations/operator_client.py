@@ -8,8 +8,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
-import aiohttp
-
+from fedlap.operations.blob_upload import BlobUploader
 from fedlap.protocol import key_holder_messages as key_api
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import (
@@ -48,6 +47,7 @@ class OperatorClient:
         self._urls = profile.coordinator_urls
         self._leader_finder = LeaderFinder(self._urls, "leader")
         self._retry_seconds = retry_seconds
+        self._uploader = BlobUploader(self.http)
 
     async def __aenter__(self) -> Self:
         return self
@@ -78,7 +78,9 @@ class OperatorClient:
                     staged_urls.add(blob_url)
             return await post_submission(url + api.JOBS_PATH, api.JobStatus)
 
-        return await self._run_transfer(submit_to, lambda: len(staged_urls))
+        return await self._run_transfer(
+            submit_to, lambda: len(staged_urls) + self._uploader.count_staged_bytes()
+        )
 
     async def get_job(self, job_id: str) -> api.JobStatus:
         path = api.JOB_PATH.format(job_id=quote(job_id, safe=""))
@@ -111,12 +113,20 @@ class OperatorClient:
 
     async def list_job_keys(self) -> tuple[key_api.HeldKey, ...]:
         """The profile must be that of the key holders."""
-        request = key_api.KeyListRequest()
-        return (await self._call_leader("POST", key_api.KEY_LIST_PATH, request, key_api.KeyList)).keys
+        return (await self.get_key_list()).keys
+
+    async def get_key_list(self) -> key_api.KeyList:
+        """The profile must be that of the key holders."""
+        return await self._call_leader(
+            "POST", key_api.KEY_LIST_PATH, key_api.KeyListRequest(), key_api.KeyList
+        )
 
     async def delete_job_key(self, job_id: str) -> None:
         """The profile must be that of the key holders. No round of the job can be released afterwards."""
-        keys = tuple(key.envelope_key for key in await self.list_job_keys() if key.job_id == job_id)
+        key_list = await self.get_key_list()
+        keys = tuple(key.envelope_key for key in key_list.keys if key.job_id == job_id) or tuple(
+            key.envelope_key for key in key_list.suspended_keys if key.job_id == job_id
+        )
         if not keys:
             raise NotFoundError(
                 f"the key holders have no key of job {job_id!r}; see `fedlap key-holder jobs`"
@@ -181,10 +191,7 @@ class OperatorClient:
     async def _stage_blob(self, url: str, path: Path) -> None:
         with contextlib.suppress(NotFoundError):
             return await self.http.request_json("HEAD", url, timeout_seconds=_CALL_TIMEOUT_SECONDS)
-        with path.open("rb") as file:
-            timeout = aiohttp.ClientTimeout(total=api.compute_staging_timeout(path.stat().st_size))
-            async with self.http.request("PUT", url, data=file, timeout=timeout):
-                pass
+        await self._uploader.upload_blob(url, path)
 
     async def _run_transfer(
         self, operation: Callable[[str], Coroutine[Any, Any, ResultT]], get_progress: Callable[[], int]

@@ -12,9 +12,10 @@ from fedlap.protocol.privacy import EnvelopeKey, Key, PrivacyPolicy
 POLICY_PATH = "/key-holder/v1/policy"  # empty -> PolicyReply
 COSTS_PATH = "/key-holder/v1/costs"  # CostRequest -> RecordedCosts
 KEY_PATH = "/key-holder/v1/keys"  # KeyRequest -> EnvelopeKey
-REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> empty
+REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> RegistrationReply
 KEY_LIST_PATH = "/key-holder/v1/keys/list"  # KeyListRequest -> KeyList
 END_PATH = "/key-holder/v1/jobs/end"  # EndRequest -> empty
+SUSPEND_PATH = "/key-holder/v1/jobs/suspend"  # EndRequest -> empty
 RECORDED_RELEASE_PATH = "/key-holder/v1/releases/recorded"  # RoundReference -> RecordedRelease
 RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> Release; 409 if the selection is refused
 MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian words
@@ -24,7 +25,7 @@ CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
 
 CLAIM_SECONDS = 60.0
-"""For this long after a leader has claimed a job, no restored copy of its cluster deletes the job's key."""
+"""For this long after a leader has claimed a job, no restored copy of its cluster suspends the job's key."""
 MAX_QUERIES_PER_REQUEST = 1024
 MAX_MASK_SUM_COUNT = 2**23
 
@@ -117,8 +118,8 @@ class KeyRequest(Message, frozen=True):
 
 
 class KeyListRequest(Message, frozen=True):
-    claimed_digests: tuple[Digest, ...] = ()
-    """The descriptors of the caller's jobs that have not ended."""
+    claims: dict[Digest, bytes] = msgspec.field(default_factory=dict)
+    """The recovery keys of the caller's jobs that have not ended, by descriptor. Each ends a suspension."""
 
 
 class HeldKey(Message, frozen=True):
@@ -131,10 +132,18 @@ class HeldKey(Message, frozen=True):
     """None until the registration."""
     is_claimed: bool
     """A claim, or the key's first listing in this term, is less than CLAIM_SECONDS ago."""
+    recovery_key: bytes = b""
+    """Only for a job that the request claims."""
+
+
+class SuspendedKey(Message, frozen=True):
+    job_id: Identifier
+    envelope_key: EnvelopeKey
 
 
 class KeyList(Message, frozen=True):
     keys: tuple[HeldKey, ...]
+    suspended_keys: tuple[SuspendedKey, ...] = ()
 
 
 class JobRegistration(Message, frozen=True):
@@ -143,8 +152,13 @@ class JobRegistration(Message, frozen=True):
     descriptor: bytes
 
 
+class RegistrationReply(Message, frozen=True):
+    recovery_key: bytes
+    """Decrypts the job's key after a suspension, when the key holders no longer have either."""
+
+
 class EndRequest(Message, frozen=True):
-    """Deletes the keys of jobs, so that nothing of them can ever be unmasked."""
+    """Deletes the keys of jobs, so that nothing of them can be unmasked. SUSPEND_PATH keeps a ciphertext."""
 
     envelope_keys: tuple[EnvelopeKey, ...]
 

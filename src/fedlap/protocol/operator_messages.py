@@ -1,10 +1,10 @@
 """Messages of the operator API, served by the leader."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
-from fedlap.protocol.encoding import Digest, Identifier, Message
+from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.layout import ModelLayout
 from fedlap.protocol.losses import LossDetail
@@ -14,6 +14,7 @@ JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
 JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or cancel -> JobStatus
 SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> empty; it has no effect
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
+BLOB_SEGMENT_PATH = "/operator/v1/blobs/{digest}/segments"  # PUT ?offset=N&size_bytes=TOTAL -> StagedSize
 POLICY_PATH = "/operator/v1/policy"  # GET [?account=ID] -> the key holders' PolicyReply
 REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty, once it is in force
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
@@ -28,6 +29,7 @@ JobPhase = Literal["queued", "running", "paused", "finished", "cancelled"]
 MAX_CLOCK_SKEW_SECONDS = 300.0
 """Between replicas. Each judges the expiry of tokens by its own clock."""
 MAX_BLOB_SIZE_BYTES = 16 * 2**30
+MAX_SEGMENT_SIZE_BYTES = 8 * 2**20
 MAX_SUBMISSION_SIZE_BYTES = 16 * 2**20
 # An upload slower than this counts as stalled.
 _MIN_STAGING_BYTES_PER_SECOND = 100_000
@@ -36,6 +38,19 @@ _MIN_STAGING_TIMEOUT_SECONDS = 30.0
 
 def compute_staging_timeout(size_bytes: int) -> float:
     return _MIN_STAGING_TIMEOUT_SECONDS + size_bytes / _MIN_STAGING_BYTES_PER_SECOND
+
+
+class BlobSegment(Message, frozen=True):
+    """The query of BLOB_SEGMENT_PATH."""
+
+    offset: Count
+    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=MAX_BLOB_SIZE_BYTES)]
+    """Of the whole blob."""
+
+
+class StagedSize(Message, frozen=True):
+    size_bytes: Count
+    """The offset of the next segment. A segment with another offset is ignored."""
 
 
 class ImportedModel(Message, frozen=True):
@@ -209,8 +224,9 @@ class Resignation(msgspec.Struct, frozen=True):
     age_seconds: float = 0.0
 
 
-ConflictReason = Literal["minority", "other_lineage", "lost_record"]
-"""Too few disks hold the data; other replicas hold another history; or no disk has an intact record."""
+ConflictReason = Literal["minority", "other_lineage", "other_branch", "lost_record"]
+"""Too few disks hold the data; other replicas hold another lineage, or a branch of this one; or no disk
+has an intact record."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

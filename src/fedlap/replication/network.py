@@ -15,6 +15,7 @@ from fedlap.runtime.config import NodeConfig, PeerConfig
 from fedlap.runtime.node import NodeContext, create_node_client
 from fedlap.security.files import load_node_credentials
 from fedlap.storage.blobs import BlobStore, BlobWriter
+from fedlap.storage.partial_blobs import PartialBlobs
 from fedlap.transport.access import protect_route
 from fedlap.transport.server import create_server_context, serve_https
 
@@ -60,7 +61,7 @@ class HttpNetwork:
         self.urls = {peer.node_id: peer.url for peer in node.config.coordinators}
         self._replication_urls = {peer.node_id: peer.replication_url for peer in node.config.coordinators}
         self._http = node.http
-        self._blobs = blobs
+        self.partial_blobs = PartialBlobs(blobs)
 
     async def send_request(self, peer_id: str, request: Request) -> ReplicaState:
         url = self._replication_urls[peer_id] + REPLICA_PATH
@@ -72,10 +73,9 @@ class HttpNetwork:
             raise UnavailableError(f"{peer_id}: {error}") from error
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
-        with await asyncio.to_thread(self._blobs.open_writer) as writer:
-            await self._copy_blob(
-                self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest), writer
-            )
+        url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)
+        async with self.partial_blobs.open_writer(f"{peer_id} {digest}") as writer:
+            await self._copy_blob(url, writer)
             await asyncio.to_thread(writer.finish, digest)
 
     async def _copy_blob(self, url: str, writer: BlobWriter) -> None:

@@ -91,6 +91,7 @@ class ReplicationService:
                     self._commit_file.run(),
                 )
         finally:
+            self._network.partial_blobs.close()
             for task in member_tasks:
                 task.cancel()
                 await asyncio.wait([task])

@@ -6,7 +6,7 @@ import hashlib
 import itertools
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -132,15 +132,20 @@ class KeyHolderClient:
     async def create_key(self, job_id: str, cluster_id: str = "", lineage_id: str = "") -> EnvelopeKey:
         return await self._call(api.KEY_PATH, api.KeyRequest(job_id, cluster_id, lineage_id), EnvelopeKey)
 
-    async def list_keys(self, claimed_digests: Iterable[str]) -> tuple[api.HeldKey, ...]:
-        request = api.KeyListRequest(tuple(claimed_digests))
+    async def list_keys(self, claims: Mapping[str, bytes]) -> tuple[api.HeldKey, ...]:
+        request = api.KeyListRequest(dict(claims))
         return (await self._call(api.KEY_LIST_PATH, request, api.KeyList)).keys
 
     async def get_costs(self, account: str | None) -> api.RecordedCosts:
         return await self._call(api.COSTS_PATH, api.CostRequest(account), api.RecordedCosts)
 
-    async def register_job(self, descriptor_bytes: bytes) -> None:
-        await self._post(api.REGISTRATION_PATH, api.JobRegistration(descriptor_bytes))
+    async def register_job(self, descriptor_bytes: bytes) -> bytes:
+        """Return the job's recovery key."""
+        request = api.JobRegistration(descriptor_bytes)
+        return (await self._call(api.REGISTRATION_PATH, request, api.RegistrationReply)).recovery_key
+
+    async def suspend_jobs(self, envelope_keys: Iterable[EnvelopeKey]) -> None:
+        await self._post(api.SUSPEND_PATH, api.EndRequest(tuple(envelope_keys)))
 
     async def end_jobs(self, envelope_keys: Iterable[EnvelopeKey]) -> None:
         await self._post(api.END_PATH, api.EndRequest(tuple(envelope_keys)))

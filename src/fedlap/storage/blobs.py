@@ -50,6 +50,7 @@ class BlobWriter:
 
     def __init__(self, directory: Path, is_durable: bool, unsynced_digests: set[str]) -> None:
         self.size_bytes = 0
+        self.is_finished = False
         self._unsynced_digests = unsynced_digests
         self._writeback_offset = 0
         self._is_durable = is_durable
@@ -63,6 +64,9 @@ class BlobWriter:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
         self._path.unlink(missing_ok=True)
         # Closing flushes, which fails again on a full disk and would mask the first error.
         with contextlib.suppress(OSError):
@@ -96,6 +100,7 @@ class BlobWriter:
         if self._is_durable:
             sync_directory(self._path.parent)
             self._unsynced_digests.discard(digest)
+        self.is_finished = True
         return digest
 
 

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable, Iterator
 from typing import NoReturn
 
+import msgspec
 from aiohttp import HttpVersion11, web
 from msgspec.structs import replace
 
@@ -29,6 +30,7 @@ from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import validate_revocation
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.streams import read_limited
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
@@ -62,6 +64,7 @@ class OperatorApi:
             web.post(api.SUBMISSION_CHECK_PATH, self._check_submission, roles=_JOB_ROLES),
             web.post(api.JOB_ACTION_PATH, self._control_job, roles=_JOB_ROLES),
             web.put(api.OPERATOR_BLOB_PATH, self._stage_blob, roles=_JOB_ROLES),
+            web.put(api.BLOB_SEGMENT_PATH, self._stage_segment, roles=_JOB_ROLES),
             web.post(api.REVOCATIONS_PATH, self._add_revocation, roles=["operator"]),
             web.post(api.DRAIN_PATH, self._drain_aggregator, roles=["operator"]),
         ]
@@ -135,6 +138,23 @@ class OperatorApi:
         subject = get_identity(request).subject
         await self._staging.stage_blob(subject, digest, size_bytes, request.content, leader.store.state)
         return create_response()
+
+    async def _stage_segment(self, request: web.Request) -> web.Response:
+        leader, digest = await self._confirm_leader(), request.match_info["digest"]
+        try:
+            segment = msgspec.convert(dict(request.query), api.BlobSegment, strict=False)
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(f"invalid query of a segment: {error}") from error
+        max_size_bytes = min(api.MAX_SEGMENT_SIZE_BYTES, segment.size_bytes - segment.offset)
+        async with asyncio.timeout(api.compute_staging_timeout(api.MAX_SEGMENT_SIZE_BYTES)):
+            data = await read_limited(request.content, max_size_bytes)
+        subject = get_identity(request).subject
+        # A caller that disconnects must not discard the earlier segments.
+        task = asyncio.create_task(
+            self._staging.stage_segment(subject, digest, segment, data, leader.store.state)
+        )
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        return create_response(api.StagedSize(await asyncio.shield(task)))
 
     async def _send_blob(self, request: web.Request) -> web.StreamResponse:
         blobs, digest = self._require_leader().blobs, request.match_info["digest"]

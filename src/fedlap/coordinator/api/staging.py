@@ -5,7 +5,7 @@ import contextlib
 import errno
 import time
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import AsyncIterator, Collection, Iterator
 
 from aiohttp import StreamReader
 
@@ -13,8 +13,9 @@ from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS, LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol.errors import ConflictError
-from fedlap.protocol.operator_messages import compute_staging_timeout
+from fedlap.protocol.operator_messages import BlobSegment, compute_staging_timeout
 from fedlap.replication.blobs import COMMIT_PIN_SECONDS
+from fedlap.storage.partial_blobs import PartialBlobs
 from fedlap.transport.streams import copy_to_blob
 
 _MAX_RENEWAL_SECONDS = 86_400.0
@@ -30,6 +31,8 @@ class BlobStaging:
         """By subject and digest, when a request last named the blob."""
         self._submitted_counts: Counter[str] = Counter()
         self._incoming_bytes = 0
+        self.partial_blobs = PartialBlobs(blobs.store)
+        self._segment_lock = asyncio.Lock()
 
     def pin_blobs(self, subject: str, digests: Collection[str], extra_seconds: float = 0.0) -> None:
         """Pin `digests`, and renew the pins of the subject's earlier blobs that no record references."""
@@ -69,16 +72,40 @@ class BlobStaging:
     async def stage_blob(
         self, subject: str, digest: str, size_bytes: int, content: StreamReader, state: ServiceState
     ) -> None:
-        """Raise ConflictError, which callers do not retry, if the disk has no space for the blob."""
-        self._incoming_bytes += size_bytes
-        try:
-            await self._space.require_local_space(state, self._incoming_bytes)
+        async with self._reserve_space(subject, size_bytes, state):
             self.pin_blobs(subject, (), timeout_seconds := compute_staging_timeout(size_bytes))
             with self._blobs.store.open_writer() as writer:
                 async with asyncio.timeout(timeout_seconds):
                     await copy_to_blob(content, writer)
                 self.pin_blobs(subject, [digest])
                 await asyncio.to_thread(writer.finish, digest)
+
+    async def stage_segment(
+        self, subject: str, digest: str, segment: BlobSegment, data: bytes, state: ServiceState
+    ) -> int:
+        """Append `data` if it continues the earlier segments. Return how many bytes are staged."""
+        async with self._segment_lock:
+            if await asyncio.to_thread(self._blobs.store.has_blob, digest):
+                self.pin_blobs(subject, [digest])
+                return segment.size_bytes
+            async with (
+                self.partial_blobs.open_writer(f"{subject} {digest} {segment.size_bytes}") as writer,
+                self._reserve_space(subject, segment.size_bytes - writer.size_bytes, state),
+            ):
+                self.pin_blobs(subject, [digest])
+                if segment.offset == writer.size_bytes:
+                    await asyncio.to_thread(writer.write, data)
+                if writer.size_bytes == segment.size_bytes:
+                    await asyncio.to_thread(writer.finish, digest)
+                return writer.size_bytes
+
+    @contextlib.asynccontextmanager
+    async def _reserve_space(self, subject: str, size_bytes: int, state: ServiceState) -> AsyncIterator[None]:
+        """Raise ConflictError, which callers do not retry, if the disk has no space for `size_bytes`."""
+        self._incoming_bytes += size_bytes
+        try:
+            await self._space.require_local_space(state, self._incoming_bytes)
+            yield
         except ConflictError:
             self.release_blobs(subject)
             raise

@@ -164,8 +164,9 @@ class Submission:
             if await self._is_repeated():
                 return
             descriptor = await self._plan_job(replace(descriptor, nonce=secrets.token_hex(8)))
+            recovery_key = b""
             if descriptor.masking is not None:
-                descriptor = await register_job(
+                descriptor, recovery_key = await register_job(
                     descriptor,
                     self._leader.key_holders,
                     store.confirm_state,
@@ -185,6 +186,7 @@ class Submission:
                 privacy=describe_privacy(descriptor),
                 loss_error=estimate_loss_error(descriptor),
                 descriptor_digest=descriptor_digest,
+                recovery_key=recovery_key,
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
                 permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model))]),
             )

@@ -113,7 +113,12 @@ def _find_progress_problems(
             f"from the other {wording.noun}s' replication ports. Stop no other {wording.noun} meanwhile.",
         )
     if reasons := [each.conflict_reason for each in replicas if node_id in each.restore_conflict_ids]:
-        yield Problem("restore_conflict", node_id, *_explain_conflict(node_id, reasons[0], wording))
+        explanation = (
+            _explain_branch(node_id, replicas, wording)
+            if reasons[0] == "other_branch"
+            else _explain_conflict(node_id, reasons[0], wording)
+        )
+        yield Problem("restore_conflict", node_id, *explanation)
 
 
 def find_clock_problems(reports: Sequence[ReplicaReport]) -> Iterator[Problem]:
@@ -136,12 +141,25 @@ def find_clock_problems(reports: Sequence[ReplicaReport]) -> Iterator[Problem]:
             )
 
 
+def _explain_branch(node_id: str, replicas: Sequence[ReplicaStatus], wording: Wording) -> tuple[str, str]:
+    """Return the message and the fix, which names the halted replica with the latest record."""
+    halted = [each for each in replicas if each.conflict_reason == "other_branch"]
+    latest_id = max(halted, key=lambda each: (each.record_epoch, each.record_index)).node_id
+    return (
+        f"{node_id} is halted and keeps a commit that other {wording.noun}s lack. Either it or they have run "
+        "on old copies of their disks.",
+        f"To continue the history of {node_id}, first return its other disks, which may be later. Then "
+        f"{wording.branch_fix.format(latest_id)}. To continue that of the others, move the data directory of "
+        f"{node_id} away and restart it.",
+    )
+
+
 def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Wording) -> tuple[str, str]:
     """Return the message and the fix."""
     if reason == "other_lineage":
         return (
             f"{node_id} is halted and keeps its data, which the history of other {wording.noun}s lacks. "
-            "They may have started without their disks, on old copies, or from a backup.",
+            "They may have started without their disks, or from a backup.",
             f"To continue the history of {node_id}, restart the other {wording.noun}s on the data "
             f"directories that belong to it; if those are lost, {wording.lost_majority_fix}. To continue "
             f"that of the others, move the data directory of {node_id} away and restart it.",

@@ -15,6 +15,8 @@ class Wording:
     ports: str
     lost_majority_fix: str
     lost_record_fix: str
+    branch_fix: str
+    """With a field for the id of the replica whose history continues."""
 
 
 _KEY_HOLDER_RESET = (
@@ -32,6 +34,9 @@ WORDINGS = {
         "stop all coordinators, back this one up unless a backup is later, move every data directory away, "
         "and restore that backup",
         "stop all coordinators, move every data directory away, and restore the latest backup",
+        # Aggregators and clients have seen the other history's epochs, so only a new lineage reaches them.
+        "stop all coordinators, back up {} into a new directory, move every data directory away, and restore "
+        "that backup",
     ),
     "key-holder": Wording(
         "key holder",
@@ -42,5 +47,7 @@ WORDINGS = {
         "ports",
         _KEY_HOLDER_RESET,
         _KEY_HOLDER_RESET,
+        "stop all key holders, and start them on the data directories that belong to that of {}. Move one "
+        "away if it has run beside the other history without halting",
     ),
 }

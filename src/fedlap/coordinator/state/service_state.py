@@ -66,6 +66,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     loss_error: float = 0.0
     """The standard deviation that the noise of a guarantee gives one round's loss, in nats."""
     descriptor_digest: str
+    recovery_key: bytes = b""
+    """Undoes a suspension of its key at the key holders. No ended job has one, and so no backup."""
     manifest_digests: BlobLog
     permanent_blobs: BlobLog
     """Descriptor, assets, version 0's blocks, patches and contributor lists."""
@@ -131,6 +133,8 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
     """Every pause, resume, cancel and drain."""
+    unlogged_entry_count: int = 0
+    """The last entries of `audit_log` that a restore has added, until a leader has logged them."""
 
     def get_job(self, job_id: str) -> JobRecord:
         for job in self.jobs:
@@ -282,4 +286,4 @@ def _require_running(job: JobRecord) -> None:
 
 
 def _release_working_state(job: JobRecord) -> JobRecord:
-    return replace(job, masters={}, cohorts=(), sealed_round=None, timing=TimingHints())
+    return replace(job, masters={}, cohorts=(), sealed_round=None, recovery_key=b"", timing=TimingHints())

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Collection
 
 import msgspec
+from msgspec.structs import replace
 
 from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
 from fedlap.coordinator.state.local_blobs import LocalBlobs
@@ -65,14 +66,14 @@ class StateStore:
         self, transition: Callable[[ServiceState], ServiceState], actor: Actor
     ) -> None:
         async with self._lock:
-            state = transition(self.state)
+            state = replace(transition(self.state), unlogged_entry_count=0)
             if state == self.state:
                 return
             state = record_changes(self.state, state, actor, time.time())
             encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)
             await asyncio.gather(*map(self._blobs.write_blob, encoded.new_indexes))
             await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
-            for entry in state.audit_log[len(self.state.audit_log) :]:
+            for entry in state.audit_log[len(self.state.audit_log) - self.state.unlogged_entry_count :]:
                 logger.info("audit", extra=msgspec.to_builtins(entry))
             self.state = state
             self._sequence += 1

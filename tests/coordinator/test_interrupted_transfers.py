@@ -1,0 +1,115 @@
+"""A blob reaches the leader and its followers over a link that never lasts for a whole transfer."""
+
+import asyncio
+import contextlib
+import random
+from urllib.parse import urlsplit
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import IntegrityError, InvalidInputError, UnavailableError
+from fedlap.protocol.job import JobSpec
+from fedlap.replication.network import HttpNetwork
+from fedlap.runtime.node import open_node
+from fedlap.storage import partial_blobs
+from fedlap.storage.blobs import BlobStore
+from fedlap.transport.http_client import HttpClient
+from tests.coordinator.fleet import run_servers
+from tests.support.cluster import provision_cluster, wait_until
+from tests.support.trainer import submit_tiny_job
+
+CONNECTION_SIZE_BYTES = 300_000
+CONTENT = random.Random(1).randbytes(1000)
+
+
+@contextlib.asynccontextmanager
+async def run_flapping_proxy(url):
+    """Yield the URL of a proxy that resets each connection after CONNECTION_SIZE_BYTES."""
+
+    async def copy_stream(reader, writer):
+        remaining_bytes = CONNECTION_SIZE_BYTES
+        with contextlib.suppress(ConnectionError):
+            while data := await reader.read(min(remaining_bytes, 2**16)):
+                writer.write(data)
+                remaining_bytes -= len(data)
+        writer.close()
+
+    async def forward_connection(reader, writer):
+        target_reader, target_writer = await asyncio.open_connection(address.hostname, address.port)
+        await asyncio.gather(copy_stream(reader, target_writer), copy_stream(target_reader, writer))
+
+    address = urlsplit(url)
+    server = await asyncio.start_server(forward_connection, "127.0.0.1", 0)
+    try:
+        yield f"https://{address.hostname}:{server.sockets[0].getsockname()[1]}"
+    finally:
+        server.close()
+
+
+async def test_submission_completes_although_no_connection_carries_a_whole_blob(tmp_path):
+    async with run_servers(tmp_path / "cluster") as operator:
+        await operator.list_jobs()
+        profile = create_access_profile(tmp_path / "cluster", "operator", "operator")
+        async with (
+            run_flapping_proxy(profile.coordinator_urls[0]) as url,
+            OperatorClient(replace(profile, coordinator_urls=(url,))) as remote_operator,
+        ):
+            spec = JobSpec(rounds=2, clients_per_round=2)
+            await submit_tiny_job(
+                remote_operator, tmp_path / "model", spec, "job", 2, 2 * CONNECTION_SIZE_BYTES
+            )
+        assert [job.job_id for job in (await operator.list_jobs()).jobs] == ["job"]
+
+
+async def test_segments_are_safe_to_repeat_and_are_verified(tmp_path):
+    async def put_segment(offset, data, size_bytes=1000):
+        url = f"{base_url}/operator/v1/blobs/{compute_digest(CONTENT)}/segments?{offset=}&{size_bytes=}"
+        async with operator.http.request("PUT", url, data=data) as reply:
+            return (await reply.json())["size_bytes"]
+
+    async with run_servers(tmp_path) as operator:
+        await operator.list_jobs()
+        (base_url,) = create_access_profile(tmp_path, "operator", "operator").coordinator_urls
+        assert [await put_segment(offset, CONTENT[:400]) for offset in (400, 0, 0, 500)] == [0, 400, 400, 400]
+        for arguments in ((400, CONTENT), (-1, b""), (0, b"", 2**40)):
+            with pytest.raises(InvalidInputError):
+                await put_segment(*arguments)
+        with pytest.raises(IntegrityError):
+            await put_segment(400, bytes(600))
+        assert await put_segment(400, CONTENT[400:]) == 0
+        assert [await put_segment(offset, CONTENT[offset:][:500]) for offset in (0, 500, 500)] == [
+            500,
+            1000,
+            1000,
+        ]
+
+
+async def test_replica_resumes_a_download_after_an_outage_until_it_expires(tmp_path, monkeypatch):
+    offsets = []
+
+    async def append_one_part(client, url, writer, **options):
+        offsets.append(writer.size_bytes)
+        if len(offsets) % 2:
+            writer.write(CONTENT[writer.size_bytes :][:400])
+        if writer.size_bytes < len(CONTENT):
+            raise UnavailableError("the link is down")
+
+    provision_cluster(tmp_path, 3)
+    monkeypatch.setattr(HttpClient, "append_download", append_one_part)
+    store, digest = BlobStore(tmp_path / "blobs"), compute_digest(CONTENT)
+    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
+        network = HttpNetwork(node, store)
+        for _ in range(3):
+            with contextlib.suppress(UnavailableError):
+                await network.download_blob("coordinator-2", digest)
+        assert offsets == [0, 400, 400, 800, 800] and store.read_blob(digest) == CONTENT
+        store.delete_blob(digest)
+        offsets.clear()
+        monkeypatch.setattr(partial_blobs, "RETENTION_SECONDS", 0.0)
+        with pytest.raises(UnavailableError):
+            await network.download_blob("coordinator-2", digest)
+        await wait_until(lambda: not list(store.directory.iterdir()))
