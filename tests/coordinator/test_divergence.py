@@ -124,6 +124,15 @@ def test_a_change_of_a_small_cohort_explains_only_a_moderate_rise_at_that_change
     assert find_first_pause(history) == expected_round
 
 
+@pytest.mark.parametrize("name", ["train_loss", "held_out_loss"])
+@pytest.mark.parametrize(("other_loss", "expected_round"), [(2.1, 27), (2.8, None)])
+def test_earlier_cohorts_show_how_much_a_change_of_clients_explains(name, other_loss, expected_round):
+    losses = ([2.0] * 3 + [other_loss] * 3) * 4 + [4.0] * 12
+    summaries = list_summaries(losses, name, counted_count=2, initial_held_out_loss=2.0)
+    history = [replace(item, is_cohort_changing=item.round % 3 == 0) for item in summaries]
+    assert find_first_pause(history) == expected_round
+
+
 def test_a_change_to_two_clients_with_twice_the_constant_loss_does_not_pause_the_job():
     summaries = list_summaries([2.0] * 12 + [4.0] * 20, counted_count=2)
     assert (

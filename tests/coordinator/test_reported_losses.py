@@ -67,6 +67,24 @@ async def test_replacements_with_higher_losses_do_not_pause_the_job(tmp_path):
     assert status.phase == "running"
 
 
+async def test_replacements_during_a_pause_do_not_pause_the_job_again(tmp_path):
+    first, later = ([ScriptedTrainer(lambda count, loss=loss: loss) for _ in range(2)] for loss in (2.0, 3.3))
+    async with run_servers(tmp_path) as operator:
+        async with run_clients(tmp_path, first):
+            spec = JobSpec(rounds=10_000, clients_per_round=2, local_steps=4, update_rms=0.01)
+            await submit_tiny_job(operator, tmp_path / "model", spec)
+            await wait_for_status(operator, "tiny", lambda status: status.latest_version >= 5)
+            await operator.control_job("tiny", "pause")
+
+        def has_outcome(status):
+            return status.phase == "paused" or sum((item.train_loss or 0) > 3 for item in status.history) >= 8
+
+        async with run_clients(tmp_path, later, first_index=2):
+            await operator.control_job("tiny", "resume")
+            status = await wait_for_status(operator, "tiny", has_outcome)
+    assert status.phase == "running"
+
+
 async def test_masked_held_out_loss_is_shown_only_for_the_measured_versions(tmp_path):
     trainers = [ScriptedTrainer(lambda count: 2.0) for _ in range(2)]
     status = await run_job(tmp_path, trainers, rounds=12, local_steps=20)

@@ -57,7 +57,8 @@ class JobRunner:
         self._find_outage = find_outage
         self._progress_count = -1
         self._last_step_seconds: dict[str, float] = {}
-        self._last_client_ids: set[str] | None = None
+        # After a pause or a failover, the oldest open round's recorded cohort stands for the previous one.
+        self._last_client_ids = set(self.job.cohorts[0].client_ids) if self.job.cohorts else None
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self._divergence_reason = find_divergence(self.job)
         self.feedback = FeedbackCollector(chain.descriptor)

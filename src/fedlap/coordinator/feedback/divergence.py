@@ -4,8 +4,11 @@ import math
 from collections.abc import Sequence
 from statistics import fmean
 
+import numpy as np
+
 from fedlap.coordinator.feedback.loss_curve import (
     LATEST_COUNT,
+    LossCurve,
     create_held_out_curve,
     create_train_curve,
     list_held_out_losses,
@@ -21,6 +24,8 @@ HELD_OUT_MARGIN_SHARE = 0.5
 # The log losses of two cohorts of n clients may differ by this over sqrt(n - 1). For a large n that is three
 # standard deviations if one client's is 0.3. The best and the worst of many small cohorts differ by more.
 _COHORT_LOG_DIFFERENCE = 1.3
+# After this many changes, cohorts differ by at most this multiple of the largest step so far.
+_MIN_CHANGE_COUNT, _MAX_STEP_MULTIPLE = 5, 4
 _POOLED_COUNT = 10
 _MIN_HIGH_ROUNDS, _HIGH_WINDOW_ROUNDS = 7, 10
 # Release 0.3.0 recorded this training loss for a round in which all clients diverged.
@@ -58,6 +63,16 @@ def _estimate_cohort_share(summaries: Sequence[RoundSummary]) -> float:
     return math.expm1(_COHORT_LOG_DIFFERENCE / math.sqrt(max(cohort_size - 1, 1)))
 
 
+def _limit_cohort_share(share: float, curve: LossCurve, summaries: Sequence[RoundSummary]) -> float:
+    """Return `share`, or less if the cohorts before the latest values of `curve` had similar losses."""
+    losses, versions = curve.losses[:-LATEST_COUNT], curve.versions[:-LATEST_COUNT]
+    cohort_indices = np.searchsorted([item.round for item in summaries if item.is_cohort_changing], versions)
+    if np.count_nonzero(np.diff(cohort_indices)) < _MIN_CHANGE_COUNT or losses.min() <= 0:
+        return share
+    max_step = np.abs(np.diff(np.log(losses))).max()
+    return math.expm1(min(math.log1p(share), _MAX_STEP_MULTIPLE * max_step))
+
+
 def _find_diverged_majority(summaries: Sequence[RoundSummary], has_noise: bool) -> str | None:
     if not has_noise:
         for item in summaries[-REPORT_WINDOW_ROUNDS - 1 :]:
@@ -79,7 +94,7 @@ def _find_train_rise(job: JobRecord, summaries: Sequence[RoundSummary], min_shar
     curve, factor = create_train_curve(summaries, job.loss_error), job.spec.divergence_factor
     if (level := curve.find_best_level()) is None:
         return None
-    name = curve.describe_loss("training loss")
+    name, min_share = curve.describe_loss("training loss"), _limit_cohort_share(min_share, curve, summaries)
     if (loss := curve.find_rise(level, max(factor - 1, min_share))) is None:
         high_count = sum(item.train_detail.is_high for item in summaries[-_HIGH_WINDOW_ROUNDS:])
         if high_count < _MIN_HIGH_ROUNDS or factor * level.loss > HIGH_LOSS:
@@ -124,6 +139,7 @@ def _find_held_out_rise(
     if curve.size - start < LATEST_COUNT:
         return None
     level = max(map(curve.get_level, {0, *range(max(start - LATEST_COUNT, 0), start)}))
+    min_share = _limit_cohort_share(min_share, curve, history)
     share = max(HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1), min_share)
     levels, name = {start: level}, curve.describe_loss("held-out loss")
     if start == 1 and curve.errors[0] > share * level.loss / 4 and curve.size > _POOLED_COUNT:
