@@ -8,7 +8,7 @@ addition inside an existing function. Changes that only follow a renamed functio
 | Test | Change | Now |
 |---|---|---|
 | `coordinator/test_losses.py`: the noise of a small private cohort | Its successor allowed 30 rounds for a rise to 10, where it had allowed 15 for a rise to 8 | The old workload and limits are back in `test_divergence.py`, and pass |
-| `aggregation/test_masked.py`: the error of a noisy loss | The limit of 6% was dropped | Back for losses of 2.3 and 5. **At 1.0 the error is 11 to 15%,** a cost of [the linear mean](bugs/D1-masked-loss-not-mean.md), and the limit is 16% |
+| `aggregation/test_masked.py`: the error of a noisy loss | The limit of 6% was dropped | Back for losses of 2.3 and 5. **At 1.0 the error is 11 to 15%,** a cost of [the linear mean](bugs/D1-masked-loss-not-mean.md), and the limit is 16%. No mean can meet 6% |
 | The same: words that cancel in the range check | They had left the loss within 0.2, and the new decoder removed it | The old assertion passes again, in `aggregation/test_losses.py`. The test that expected no loss asserted the bug, and is gone |
 | `coordinator/test_job_view.py`: a halted job has no end time | Deleted when its function changed | Back with its three cases, in `operations/test_diagnosis.py` |
 | `deterministic/test_promises.py`: the deposed leader | Long leases keep the planted bug visible, but no run had the default ones | Both run |
@@ -51,3 +51,9 @@ Checked by a model that had not written them.
 - `test_words_that_cancel_in_the_range_check_give_no_loss` asserted the bug. Its counterpart, which was expected to fail, now passes.
 - Tests that run aggregators in their own process sampled all of its unlinked files. After a test that had left plain spool files open, four tests of one worker failed with "a spool file does not look
   random". They now sample only their own directory; the planted unmasked update is still found. The author of this change checked it alone.
+
+Not yet checked by another model:
+
+- `test_divergence.py`, a change of a small cohort: the case of a rise from 2 to 4 had the same input as an expected failure, and the [opposite verdict](bugs/new-cohort-change-pauses-job.md). It now rises to 7.5.
+- `aggregation/test_losses.py`, a loss that nobody sent: ignores the raw histogram, which every noisy round now keeps.
+- The same file, words of half the ring: at 100 clients an evaluation round's training loss is too noisy for a value. The test checks both losses' bins, and the last loss's value, within the same limit.

@@ -24,6 +24,13 @@ can pause a job of fewer than about 1,500 updates a round, and without noise of 
 No decoder can tell that sum from a real rise; it takes a proof of the words' range. The strict xfail of
 `one_client_that_forges_the_losses_of_many_does_not_pause_the_job` shows it. In such a cohort, one client can also blank a round's losses.
 
+**Negative losses.** The first bin holds them as 0, so the self-pause missed a rise from -4 to -1. Without noise it now takes the digits' mean if most inliers are in that bin;
+`negative_losses_are_judged_by_their_values` in `tests/coordinator/test_loss_histograms.py` fails on 47fad43. With noise the encoding starts at 0, and a finished job's reason names the rise that can be missed.
+
+**An error of 6% at a loss of 1 is out of reach.** At 2,000 clients the noise along any direction is 1.77% of the cohort times one client's norm. A readout that is the mean for all losses from 0 to 6
+maps an interval of at most twice that norm onto 6 nats, so its error is at least 0.053. With half of the squared norm, as in an evaluation round, it is 0.075, before any count. The half circle did better
+only because it was no mean.
+
 **Tests.** `tests/aggregation/test_losses.py`, `tests/coordinator/test_divergence.py`, and `masked_loss_is_the_mean_and_half_of_the_cohort_can_raise_it`
 in `test_reported_losses.py`, which fails on 4d3e2e4. The first file needs the new decoder, so it cannot run there. [D3](D3-self-pause-misses.md) has the rates on both.
 It replaces the three tests of the half circle in `test_masked.py`.

@@ -139,7 +139,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`token revoke` of the caller's own subject failed beside a silent aggregator](new-revocation-of-the-caller.md)
 - [Status did not name an aggregator that damaged every spool file](new-status-omits-spool-damage.md)
 - [A job that needs its whole cohort ran out of budget with 60% absent clients](new-first-job-stalls-with-absent-clients.md)
-- [A masked job pauses when its inliers' limit moves (open)](new-outlier-crosses-knot.md)
+- [A masked job pauses when its inliers' limit moves](new-outlier-crosses-knot.md)
 - [New clients count as absent once the absent ones are revoked (open)](new-replaced-clients-count-as-absent.md)
 - [A damaged record of a JSON array cost all later ones](new-damaged-record-costs-later-ones.md)
 - [A spreadsheet's row of totals got a token](new-row-of-totals-gets-a-token.md)

@@ -4,19 +4,28 @@
 
 **Cause.** The self-pause compared the losses of different clients, and its estimate of the scatter ignores steps. A summary's `is_cohort_changing` also missed replacements, which affected the dashboard too.
 
-**Fix.** Across a change of the cohort, the margin is at least `1.3 / sqrt(clients)` of the loss. That assumes a deviation of 30% between clients, and exceeds the default margins
-only below 7 clients for the training loss, and 27 for the held-out loss. The latest cohort's own losses keep the plain margin. A summary also compares its cohort with the previous round's, unless the leader has changed in between.
+**Fix.** Across a change of the cohort, the loss must rise by a factor of at least `exp(1.3 / sqrt(clients - 1))`. That assumes log-normal losses with a sigma of 0.3, and exceeds the default margins
+only below 12 clients for the training loss, and 35 for the held-out loss. After five changes, the factor is at most the fourth power of the largest step so far, so similar clients get the plain margin back.
+The latest cohort's own losses always have it. A summary also compares its cohort with the previous round's.
 
-**Measured** by direct calls, in 100 jobs of 40 rounds each. Clients' losses were synthetic and log-normal with a sigma of 0.3, and the cohort changed every 6 rounds.
+A first fix used the margin `1.3 / sqrt(clients)`, which the best and the worst of many small cohorts exceed. It also forgot the previous cohort at a pause or a failover, so
+clients that were replaced during a pause paused the job again. A new job runner now starts from the recorded cohort.
 
-| Clients a round | 2 | 3 | 10 |
+**No rule can separate the two cases.** New clients whose losses are twice as high, and a model whose loss doubles just when they join, give the same reports: no client measures
+both versions. So a finished job's reason names a rise that only this margin excused.
+
+**Measured** by direct calls, in 100 jobs of 40 rounds each. Both losses were synthetic and log-normal with a sigma of 0.3, and the cohort changed every 6 rounds.
+
+| Jobs that pause, with the first fix and now | 2 a round | 3 | 10 |
 |---|---|---|---|
-| Healthy jobs that paused | 62 | 44 | 10 |
-| Now | 11 | 2 | 0 |
+| Healthy | 24, 0 | 17, 0 | 5, 1 |
+| Losses rise by 60% within a tenure | 100, 100 | 100, 100 | 100, 100 |
+| They double exactly at the third change | 100, 17 | 100, 79 | 100, 100 |
+| They quadruple there | 100, 100 | 100, 100 | 100, 100 |
 
-All jobs whose losses rose by 60% within a tenure paused, before and now. The assumed sigma is the simulated one, so fleets that differ more will pause more often.
+The assumed sigma is the simulated one, so fleets that differ more will pause more often.
 
-**Tests.** `a_change_of_a_small_cohort_explains_only_a_moderate_rise_at_that_change` in `tests/coordinator/test_divergence.py`, and `replacements_with_higher_losses_do_not_pause_the_job` in
-`test_reported_losses.py`, failed before the fix.
+**Tests.** The three on changes of clients in `tests/coordinator/test_divergence.py`, and the two on replacements in `test_reported_losses.py`. The one with a pause failed in two of three
+runs before its fix; it needs the first clients to leave no update. One case required a pause for the very history that the expected failure required to pass. It now has a rise to 7.5 instead of 4.
 
-**Cost.** A real rise that coincides with a change, or is spread over several, must be larger: 92% with two clients. Rotating cohorts of two still pause at times, and a larger `divergence_factor` avoids that.
+**Cost.** A real rise that coincides with one of the first changes, or is spread over them, must be larger: see the third row.

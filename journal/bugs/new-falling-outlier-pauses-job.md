@@ -12,4 +12,5 @@ Not chosen: to require a rise of the displayed mean too, which one constant loss
 
 **Tests.** `a_falling_outlier_that_becomes_an_inlier_is_no_rise` in `tests/coordinator/test_divergence.py` failed before the fix. Release 0.3.0 did not have the bug. The tester's script passes.
 
-**Cost.** One more number in the summary of a round with outliers. They raise the reference: beside a constant outlier, two losses of 2 must exceed 4 instead of 3, and 39 must exceed 3.08.
+**Cost.** Outliers raised the reference: beside a constant one, two losses of 2 had to exceed 4 instead of 3. The limit could also move, so
+[equal trimming](new-outlier-crosses-knot.md) has replaced `capped_mean`, and that cost is gone.

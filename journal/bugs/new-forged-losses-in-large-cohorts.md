@@ -28,6 +28,18 @@ At most 2 of 600 rounds had no loss, except with eight huge words among 250 clie
 - A weight `k` on the statistics in the range check, by calculation only: the client then weighs `275 / k`, and the key holders learn `1 + 0.023 k^2` times as much. A cohort of 200 needs `k` = 7, which doubles that.
   More blinding restores it, but lets [harmful clients](E3-harmful-clients.md) send 1.5 times as much, and the weight never falls below 42.
 
+**Why no decoder can fix smaller cohorts.** Let `W` be one client's weight, and `d` the distance between one client's bins before and after a rise. In a cohort of `N <= W / d`, the forger
+adds `N` times that difference. The sum is then exactly that of a real rise, and with the other sign a real rise has exactly the healthy sum. A rise from 2.5 by the default factor has `d` = 0.29 with noise,
+so below 930 clients every rule either pauses for the forger or breaks the promise to pause. Without noise, a rise from 2 to 3 gives 30. From there to 1,500, or 100, the first attempt above shows the price. This covers the count bin and any
+redundancy between words, since the forged sum is a valid one.
+
+- Evidence from rounds without a common client: the two histories are equal for as long as the forger stays. That is a whole job if the fleet is one cohort, as in the original script, and otherwise a tenure,
+  30 rounds in the benchmark's job. Every real divergence would spend that much more budget, whereas a false pause costs one `job resume`.
+- A tighter range check, also without noise: the key holders see an honest client's loss words at `10 / W` standard deviations of the blinding per round, whatever their weight. A cohort of 10 needs `W` = 2, at which
+  they can read each client's bins. Under the default noise, a cohort of 200 needs `W` = 40, which shows 3.5 times as much as the budget charges for the losses.
+
+What remains is a zero-knowledge proof of the words' range, a new protocol that was not attempted. A finished job whose last losses were blanked says so in its reason.
+
 **Tests.** The forged words in `tests/aggregation/test_losses.py`, and `invalid_words_neither_cause_nor_prevent_a_pause` and `one_client_that_fills_several_high_bins_does_not_pause_the_job` in
 `tests/coordinator/test_divergence.py`, failed before the fix. They need the new decoder, so they cannot run on 4d3e2e4.
 
