@@ -6,13 +6,14 @@ after a restart with a spent budget. A client without examples in one job joined
 **Causes and fixes.**
 
 - Aggregators knew only the current job. For an hour they now tell a client that was invited to the previous one of its end, and serve its files. That needs no change in other clients.
-  If the aggregators have restarted, `--stop-after-job` exits with an error instead of training the next job. A test that is expected to fail shows that.
+  The leader's view names that job, so an aggregator that has restarted, or has missed the end, loads its history in the background. Until then it answers those clients with 503.
+  A client that returns after that hour, or two jobs later, exits with an error under `--stop-after-job`.
 - Only memory held "the end was announced". The record now does, until the final version is installed.
 - A refusal prevented the very reply that names the job. The reply now has `refused_digest`. Withholding the refusal was rejected, because the leader need not invite a client without budget.
 - "No examples" was sent as plain unavailability, which applies to every job. It is now `has_examples`, which applies to one.
 - The learner converts every number that a trainer returns.
 
 **Tests.** `tests/client/test_job_changes.py`, `numpy_scalars_of_a_trainer_become_python_numbers` in `test_learner.py`, and `invited_client_gets_the_final_version_after_the_next_job_has_started`
-in `tests/aggregator/test_check_ins.py`. Each fails without the fix. The six original scripts pass.
+in `tests/aggregator/test_check_ins.py`. `tests/client/test_job_end.py` restarts a real aggregator between two jobs. Each fails without the fix. The six original scripts pass.
 
-**Cost.** Two optional fields. The previous job's clients join the next one after their final download and up to 2 s.
+**Cost.** Three optional fields. A restarted aggregator reads the previous job's manifests once. The previous job's clients join the next one after their final download and up to 2 s.

@@ -18,5 +18,12 @@ the last by a stall. The four original scripts pass. `--rotation` lost its trigg
 **Elsewhere.** A refusal that took over 0.5 s followed a `received`, and the client never learnt of it. Such an answer now has `retry_after_seconds`, and the aggregator keeps the refusal for the next request.
 That costs a `GET` for each half stall timeout without a verdict. Two tests show it, in `test_credentials.py` and `tests/aggregator/test_masked_uploads.py`.
 
-**Cost.** A renewal can cost one round's training. An expired credential is still charged for up to two rounds after each start. After a refusal by key holders with a wrong clock, a client
+**After a restart** the client had forgotten the refusal, and was charged again. `record.json` now holds the digest of a credential that was refused after its expiry. The JavaScript client
+was charged in every round, and now keeps that digest too. It also exited while its enrolment file was being copied, and ignored a `budget` refusal.
+The tests are `restarted_client_is_not_charged` in `test_credentials.py`, and `tests/javascript/test_renewals.py`. All fail on 47fad43.
+
+**Each successful renewal doubled the hook's backoff,** until that exceeded a short token's lifetime. A 401 from a server that had accepted the token now resets it.
+`each_expiry_of_an_accepted_token_calls_the_hook_without_a_backoff` fails on 47fad43.
+
+**Cost.** A renewal can cost one round's training. An expired credential is charged once, for up to two rounds. `record.json` has one more optional field. After a refusal by key holders with a wrong clock, a client
 whose round closed without it waits for up to its backoff, from 30 s to 1 h.

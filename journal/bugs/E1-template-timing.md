@@ -47,9 +47,33 @@ the same time on a busy machine. The tiny model has a token per byte, so nearly 
 | Private memory of the child process | | 253 MiB | | 219 MiB |
 
 Three `fedlap client` processes with these dialogues and the tiny model counted in all 20 rounds of a job, with 4 to 20 real steps.
-The SmolLM2 process ended with 0.4 GB more resident memory, probably from the step of full length. In an earlier run the machine was busier during the
-load than later, and rounds took 34.4 s against 14.4 s: the schedule is not measured again, because whether the thread is free depends on the chats.
+The SmolLM2 process ended with 0.4 GB more resident memory, probably from the step of full length. The schedule [follows later changes of speed](new-schedule-empties-updates.md).
 The effect on learning, and the 3B layout's peak memory, were not measured. No format changes.
 
-**What is left.** The child process and the model's steps share the processor and the memory with the event loop, so they can delay a request or provoke the
-system's out-of-memory killer. How much an operator can read that way, for example from many check-ins to a device with one core, was not measured. A trainer without `measure_steps` keeps the earlier padding.
+**Later fixes,** from model testers' reports.
+
+| Bug | Fix | Test, which failed on 47fad43 |
+|---|---|---|
+| A killed child process dropped its chat until the next load | After SIGKILL or SIGTERM the request is repeated, three times at most | `chat_is_encoded_again_if_the_process_is_killed_while_it_works`, `also_after_a_kill` |
+| The model's error during the measurement was hidden, which gave a schedule that was too short | It fails the load | `error_of_the_model_fails_the_measurement` |
+| `unload_model` ran after the fixed wait, and the next load freed the cached examples | Both happen within the fixed time | `model_is_unloaded_within_the_scheduled_time` |
+| NumPy numbers from `measure_steps` ended the client | They are converted and validated | `measurement_may_return_numpy_numbers` |
+| Chats without a reply counted as examples, so a file of them spent the budget on zeros | The count uses the parser's `reply_count`, which no asset affects | `chats_without_a_reply_are_not_counted` |
+| An error of a trainer without `measure_steps` ended the client | Zeros, as under the schedule | `does_not_end_a_client_whose_trainer_lacks_measure_steps` |
+| A template could allocate 1 GiB for one chat and nothing for another | 32 MiB, plus 2,048 bytes per byte of the request, which holds the chat about twice | `peak_memory_of_the_tokenizer_process_does_not_depend_on_the_chat` |
+
+With SmolLM2's tokenizer, 21 chats of 10 bytes to 2 MB, of words, digits and Chinese characters, gave as many windows under that limit as without it.
+The unloading takes 0.1 s and a garbage collection longer. A looping template no longer runs between rounds.
+
+**Promises that this fix must weaken.**
+
+- "Other exceptions end the client" cannot hold for a round under a guarantee. A chat can cause the exception, and the operator sees that the uploads stop: one bit of its choice, outside epsilon. The exception is logged with its traceback.
+- The child process adds 0.25 GB to the trainer's memory. One operation of a template can hold the interpreter lock for ever, and a thread can be neither stopped nor limited in memory, so the template needs an interpreter of its own.
+
+**What is left,** each with an `xfail` test.
+
+- **The timing of a trainer without `measure_steps`.** Every call that shows how long its steps take also reads private data. Take a device whose step lasts T with one data set and 2T with another, for an unknown T. A hidden upload time is the same
+  for both and for every T, so it is a constant C, and every trainer with a step above C sends zeros for ever. Such trainers followed the documents of 0.3.0. The deadline is no such constant:
+  the first round has none, and later ones come from the clients' pace. Rounding times up to powers of two was rejected, because a template can encode a digit in the exponent. A `measure_steps` that returns two constants suffices.
+- **The processor's load.** A template is a program, so its running time depends on its input. Equal load for all inputs means running every round's whole time at full load, with equal use of caches and memory bandwidth, which no process can enforce on another program.
+  The load is now confined to the calls' scheduled times. What an operator can read from it, for example from many check-ins to a device with one core, was not measured.

@@ -148,3 +148,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An external certificate authority stayed in every `ca.pem`](new-external-authority-stays.md)
 - [A linked `key-holders` directory hid that the operator holds the keys](new-linked-key-holders.md)
 - [`key-holder revoke` reported the revocation of an id that no credential has](new-revocation-of-unknown-id.md)
+- [A continuation reset the memorisation guard](new-continuation-resets-guard.md)

@@ -9,12 +9,24 @@ the measured reserve was left, so whatever made the last step or the round's end
 **Fix.** Under a guarantee the history is written on its own thread, so a crash can lose its latest rounds. The real steps also stop when 1.5 times the
 longest real step of this and the last round, plus the last round's end, no longer fits. That changes only the content of the update, and no scheduled time.
 
-**Not done.** Measuring again during a job: a template decides whether the thread and the processor are free at that time, so the new schedule would depend on the chats.
-A device on which one step takes longer than a whole round therefore still sends zeros. Its warning now recommends a restart, and an `xfail` test shows it.
+**Three more causes,** also from model testers: the schedule was measured once, so a busy load inflated it for good and a step longer than a round gave zeros until a restart;
+a deadline could shorten a round below one step; and a round that had closed before its first scheduled step was charged.
+
+- Every round now starts with a probe, `measure_steps` on one typical step. It runs in a fixed slot, and changes the schedule only beyond a factor of 2 up or 1.5 down.
+- The probe's start depends on the chats, because the last real call may still run. So its result is read at a round's end, after a timeout that covers every smaller slowdown, and
+  takes effect when the probe would have ended behind the longest step at the new speed. Neither time depends on its real start.
+- That bound needs calls that end. `set_cancel_event` ends a wait for the template, and suspends the child process, so a template can neither delay nor slow the probe.
+  For a trainer without that method the library does not wait for a probe that has not started. If such a trainer hangs while its device changes speed, the missing change shows.
+- A round that the probe shows to have been too short, or that had no scheduled step, is not charged, and is trained again.
+- A round lasts at least as long as the longest call, and the client skips a round whose deadline is shorter.
+
+**Rejected.** A blocking measurement every few rounds takes 16 typical steps, and shows the remainder of the last real step. A probe on a second thread competes with the trainer's, so it measures the chats.
 
 **Tests.** `test_round_ends_while_the_history_waits_for_an_fsync` and `test_device_that_has_become_slower_runs_fewer_steps` failed before the fix.
+On 47fad43 these fail too: `step_has_become_longer_than_a_round_trains_again`, `short_deadline_leaves_time_for_the_longest_step`, and in `test_speed_changes.py` the tests of a slowdown, a speed-up and a round without a scheduled step.
 
 **The original scripts** pass, in one run each on a busy machine. With the slow fsync, all 30 updates have 6 to 20 steps. A SmolLM2-135M client that shares its core with three
 busy loops from round 2 on loses that round, and then runs one step of ten in each.
 
-**Cost.** In a private job, a crash can lose the latest rounds of the training history, and a slowed device runs fewer steps. Not timed.
+**Cost.** In a private job, a crash can lose the latest rounds of the training history, and a slowed device runs fewer steps. The probe adds one typical step to a round of about 26, by calculation, and every eighth
+takes a longest step from the real ones. The round during which a device slows down can still be zeros. A device that needs longer for 1.5 steps of `max_length` than the deadline allows no longer contributes, even with short chats.

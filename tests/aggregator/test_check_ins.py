@@ -240,7 +240,6 @@ async def test_invited_client_gets_the_final_version_after_the_next_job_has_star
         await download_file(BLOB_PATH.format(digest=manifest.change.patch))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only memory holds the previous job")
 async def test_invited_client_learns_of_the_end_from_an_aggregator_that_restarted_between_jobs(tmp_path):
     provision_cluster(tmp_path)
     directory = get_node_directory(tmp_path, "aggregator-1")

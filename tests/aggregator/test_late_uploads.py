@@ -166,6 +166,7 @@ async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_up
     await leader.select_updates(seal)
     await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[:1])
     leader.ended_job_ids = ("job-1",)
+    del leader.job_views["job-1"]  # It has expired, so the aggregator cannot load its end.
     await leader.start_job(job_id="job-2")
     assert (await leader.send_upload("client", 1, payload, headers=headers)).status == "counted"
     with pytest.raises(ForbiddenError, match="job-1 has ended"):

@@ -78,7 +78,7 @@ class ScriptedLeader:
         self.paused_node_ids: set[str] = set()
         self.epoch = 1
         self.ended_job_ids: tuple[str, ...] = ()
-        self._job_views: dict[str, messages.JobView] = {}
+        self.job_views: dict[str, messages.JobView] = {}
         self._counter = itertools.count(1)
         self._stack = stack
         self.cohort_ids: list[str] = []
@@ -158,13 +158,13 @@ class ScriptedLeader:
             LogReference(tail=tuple(self.chain.digests)),
             open_rounds,
         )
-        self._job_views[job.job_id] = job
+        self.job_views[job.job_id] = job
         previous_ids = [job_id for job_id in self.ended_job_ids if job_id != job.job_id]
         view = messages.ClusterView(
             self.epoch,
             job,
             ended_job_ids=LogReference(tail=self.ended_job_ids),
-            previous_job=self._job_views.get(previous_ids[-1]) if previous_ids else None,
+            previous_job=self.job_views.get(previous_ids[-1]) if previous_ids else None,
         )
         await asyncio.gather(*(self.exchange_messages(url, view=view) for url in urls or self.urls))
         self._views |= dict.fromkeys(urls or self.urls, view)

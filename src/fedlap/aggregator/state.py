@@ -11,6 +11,7 @@ from concurrent.futures import Executor
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.load import LoadMeter
+from fedlap.aggregator.previous_job import PreviousJobLoader
 from fedlap.aggregator.revocations import AggregatorRevocations
 from fedlap.aggregator.seal.fence import SealFence
 from fedlap.aggregator.upload.queue import UploadQueue
@@ -29,8 +30,6 @@ VIEW_WAIT_SECONDS = 2.0
 
 # The limit releases clients whose downloads fail because the job has expired.
 _ENDED_JOB_SECONDS = 3600.0
-# Each concurrent request of a node that has just started costs the leader a TLS handshake.
-_MANIFEST_BATCH_SIZE = 4
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +48,7 @@ class AggregatorState:
         self.catalog: JobCatalog | None = None
         self.previous_catalog: JobCatalog | None = None
         """Answers late uploads of the job before the current one."""
+        self.previous_job_loader = PreviousJobLoader(coordinators.read_blob, self._adopt_previous_catalog)
         self._job_changed_at = 0.0
         self.rounds: dict[int, OpenRound] = {}
         self.fence = SealFence()
@@ -130,8 +130,13 @@ class AggregatorState:
         if catalog is not self.catalog:
             self.previous_catalog, self.catalog = self.catalog or self.previous_catalog, catalog
             self._job_changed_at = time.monotonic()
+        self.previous_job_loader.follow_view(view.previous_job, self.previous_catalog)
         self.view = view
         self.fence.observe_view(view.epoch, view.job.job_id if view.job else None, self.rounds)
+        self.changed.notify()
+
+    def _adopt_previous_catalog(self, catalog: JobCatalog) -> None:
+        self.previous_catalog = catalog
         self.changed.notify()
 
     async def watch_round_tasks(self) -> None:
@@ -141,6 +146,7 @@ class AggregatorState:
     def close(self) -> None:
         if self._view_task is not None:
             self._view_task.cancel()
+        self.previous_job_loader.close()
         self._update_rounds(None, ())
 
     def _renew_incarnation(self) -> None:
@@ -156,11 +162,7 @@ class AggregatorState:
             catalog = JobCatalog(await self._coordinators.read_blob(job.descriptor_digest))
             self._loading_catalog = catalog
         self._manifest_digests = await self._logs.load_log(job.manifest_digests, str)
-        digests = self._manifest_digests[len(catalog.chain.digests) :]
-        for start in range(0, len(digests), _MANIFEST_BATCH_SIZE):
-            batch = digests[start : start + _MANIFEST_BATCH_SIZE]
-            for manifest_bytes in await asyncio.gather(*map(self._coordinators.read_blob, batch)):
-                catalog.append_manifest(manifest_bytes)
+        await catalog.load_manifests(self._manifest_digests, self._coordinators.read_blob)
         return catalog
 
     def _update_rounds(self, catalog: JobCatalog | None, open_rounds: tuple[int, ...]) -> None:

@@ -89,6 +89,7 @@ class CheckInService:
     async def answer_check_in(self, client_id: str, request: CheckIn) -> CheckInReply:
         if self._replies is None:
             await self._announced.wait_for_change(_DECISION_TIMEOUT_SECONDS)
+        await self._wait_for_previous_job(request)
         replies = self._require_replies()
         if reply := self._create_previous_job_reply(replies, request):
             return reply
@@ -118,6 +119,7 @@ class CheckInService:
                 lambda: self._batch_count >= batch_count, _DECISION_TIMEOUT_SECONDS
             )
 
+        await self._wait_for_previous_job(request)
         replies, now = self._require_replies(), time.monotonic()
         if reply := self._create_previous_job_reply(replies, request):
             return reply
@@ -156,8 +158,17 @@ class CheckInService:
             sum(schedule.count_waiting_clients(rate, now) for schedule in self._schedules.values()),
         )
 
+    async def _wait_for_previous_job(self, request: CheckIn) -> None:
+        loader = self._state.previous_job_loader
+        if request.is_invited and loader.is_loading(request.job_id):
+            await self._state.changed.wait_until(
+                lambda: not loader.is_loading(request.job_id), VIEW_WAIT_SECONDS
+            )
+
     def _create_previous_job_reply(self, replies: ReplyBuilder, request: CheckIn) -> CheckInReply | None:
         """A client that was invited to the previous job installs its final version before it is invited."""
+        if request.is_invited and self._state.previous_job_loader.is_loading(request.job_id):
+            raise UnavailableError(f"this aggregator is loading job {request.job_id}", _RETRY_AFTER_SECONDS)
         catalog, announcement = self._state.get_ended_catalog(), replies.announcement
         if (
             catalog is None

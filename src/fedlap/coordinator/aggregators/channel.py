@@ -210,7 +210,17 @@ class AggregatorChannels:
             state.revocations.reference,
             state.ended_job_ids.reference,
             self._leases.get_signature(),
+            previous_job=self._create_previous_job_view(),
         )
+
+    def _create_previous_job_view(self) -> JobView | None:
+        """Describe the last retained job that ran before the current one. Jobs run in submission order."""
+        state = self._store.state
+        earlier_jobs = itertools.takewhile(lambda job: job.job_id != state.current_job_id, state.jobs)
+        for job in reversed(list(earlier_jobs)):
+            if job.has_ended and (job.started_unix_seconds or job.latest_version > 0):
+                return JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, ())
+        return None
 
     def _update_announcement_number(self) -> int:
         """The number increases when the job or the aggregators have changed."""

@@ -1,0 +1,32 @@
+"""A client's job ends while it is away, and every aggregator restarts during the next job."""
+
+import asyncio
+
+from fedlap.client import events, serve_client
+from fedlap.protocol.job import JobSpec
+from tests.client.job import TinyJob
+from tests.support.clients import run_devices
+from tests.support.cluster import run_cluster
+from tests.support.trainer import TinyTrainer, submit_tiny_job
+
+
+async def test_stop_after_job_installs_the_final_version_from_a_restarted_aggregator(tmp_path):
+    async with run_cluster(tmp_path / "cluster", 1, 1) as cluster:
+        first, second = (TinyJob(cluster, tmp_path, job_id) for job_id in ("first", "second"))
+        async with first.operator, second.operator, asyncio.TaskGroup() as group:
+            await first.submit_job(rounds=10_000)
+            device, peer = first.create_devices()
+            options = {"observer": device.events.append, "stop_after_job": True}
+            task = group.create_task(serve_client(device.profile, device.directory, TinyTrainer(), **options))
+            async with run_devices(peer):
+                await device.wait_for_event(events.VersionInstalled, lambda event: event.version >= 2)
+            await asyncio.to_thread(cluster.stop_nodes, ["aggregator-1"])
+            await first.operator.control_job("first", "cancel")
+            await submit_tiny_job(
+                second.operator, second.blobs.directory, JobSpec(rounds=2, clients_per_round=2)
+            )
+            cluster.start_node("aggregator-1")
+            await asyncio.wait_for(task, 120)
+            final_version = (await first.operator.get_job("first")).latest_version
+
+    assert device.list_events(events.JobCompleted) == [events.JobCompleted("first", final_version)]
