@@ -4,9 +4,15 @@
 1.2 times the mean rounds per client. On the uneven fleet half of each cohort was missing from round 210 on, and the ratio was 1.72.
 
 The budget is now the cost of `margin` x `rounds` x `clients_per_round` / `fleet_size` consecutive rounds, and at least that of one pass or of `tenure_rounds`.
-The margin is 2.2 plus four rounds, at most 3, and at least 2.75 without a stated `fleet_size` ([why](bugs/C10-absent-clients.md)).
+The margin is 2.2 plus four rounds, at most 3, and without a stated `fleet_size` up to 3.44 for a job that needs whole cohorts ([why](bugs/C10-absent-clients.md)).
 Without the floor, a job of 20 rounds would replace its whole cohort every three rounds. Clients report what they have left and which rounds they have paid for, and the
 leader invites and keeps only those that can pay.
+
+## The supply
+
+The leader converts each reported budget to affordable rounds, and sums them. A budget that ends before the job counts 80%, since its rest can be left with too few clients for a round.
+A client that has checked in but never loaded the model counts as the mean of those that tried, less two standard errors. While that estimate blocks round 1, the leader invites more of them, so a poor sample cannot block it for good.
+Afterwards the supply per remaining round limits the cohort. It includes the clients that will arrive at the recent rate, because phones are online for part of the day, and a new leader has seen only few.
 
 ## The margin
 

@@ -4,18 +4,26 @@
 
 **Cause.** The margin for absent clients assumes that they are a random part of the fleet. After one job they are exactly those with the most budget left.
 
-**Fix.** A job invites new clients first, at least one cohort per tenure. If the key holders have charged fewer, the rest of that job's default fleet was absent. Without a stated `fleet_size`, the planner omits them,
-up to 60% of the fleet, and a refusal says so. Clients that were enrolled later still count. Only the choice of the noise changes: no charge, limit or statement of an existing job does.
+**The first fix** inferred the absent clients from the number that a job should have invited. It had no evidence after a job that stated `fleet_size` or was short, it counted clients that were still catching up,
+and it [counted new clients](new-replaced-clients-count-as-absent.md). After the key holders lost their costs, it counted all.
+
+**Fix.** The leader counts the distinct clients that check in, with or without a job, and each commit stores that count. Clients that report a load error, a policy violation or no examples do not count.
+The key holders record how many clients had ever been enrolled at the latest release. The absent clients are the valid ones that are neither counted nor newer than that release.
+Without a stated `fleet_size`, the others must be able to pay for `min_updates` in every round, and the [scheduler](C10-absent-clients.md) makes that last. At most 60% are omitted, so that a small pilot does not multiply the noise;
+beyond that, round 1 waits.
 
 **Rejected.** Always planning for the 40% that have spent most, or for the charged clients. That refuses a healthy fleet after a short job, and defeats the remedy of enrolling more clients.
-A first attempt took one pass over the blocks for the tenure. The scheduler's is at least seven rounds, so clients that were never needed counted as absent. Both now use `compute_tenure`.
 
-**Tests.** `a_second_job_is_not_planned_from_the_budgets_of_absent_clients` fails without the fix, by accepted jobs. `only_clients_that_a_job_needed_count_as_absent` checks the count. The original script passes in both
-modes, at noise multipliers of 14.6 and 10.3, where the job that stalled had 4.68. With 8 clients running the second job is refused, and with all 20 it finishes at 4.58.
+**Two more mistakes in the plan,** from a model tester's leads:
 
-**Cost.** An optional field in the coordinators' policy reply. Busy aggregators slow the invitations, so running clients may count as absent, which costs noise or a refusal until `fleet_size` is stated.
+- Equal settings gave noise multipliers from 4.7 to 13.9. A small fleet was planned for 90% of the clients that had 5% of their budget left, so a remnant at the spent clients raised the noise.
+  The plan now only maximises clients x budget. The tester's script gave 4.73 in three runs of three.
+- A job with the id of one that a restore dropped shares that job's account at the key holders, and was planned from zero. Every submission now reads its account.
 
-**Limit.** An earlier job gives no evidence if it stated `fleet_size`, or needed no more clients than were running. `absent_clients_are_omitted_after_a_job_that_stated_its_fleet_size` is expected to fail.
+A third lead is no bug: a masked job's period covers all `local_steps` even if clients have few examples, because a shorter pace would reveal their number. A plain job's period already follows them.
 
-**The first fix refused a healthy continuation,** as a model tester of it showed. After 8 rounds of 2 clients it expected 2.29 charged ones, and counted all others as absent, although two were catching up.
-The shortfall must now exceed half a cohort. `clients_that_were_still_catching_up_when_a_short_job_ended_are_not_absent` fails without that.
+**Tests.** `absent_clients_are_omitted_after_a_job_that_stated_its_fleet_size`, `the_id_of_a_lost_job` and `a_remnant_of_budget` fail without the fix, by accepted jobs and more noise.
+`absent_clients_were_enrolled_during_a_job_and_have_not_checked_in` checks the count. The original script passes in both modes.
+
+**Cost.** One optional field each in the job's record, the key holders' record, and their two replies. One more request per submission. Data from before has no counts, so only round 1 protects the first job after an upgrade.
+A new leader counts anew, and until then uses the stored count. Phones that were offline throughout a short job count as absent until they check in, which can cost noise or a refusal.

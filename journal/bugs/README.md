@@ -141,6 +141,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A job that needs its whole cohort ran out of budget with 60% absent clients](new-first-job-stalls-with-absent-clients.md)
 - [A masked job pauses when its inliers' limit moves](new-outlier-crosses-knot.md)
 - [New clients count as absent once the absent ones are revoked (open)](new-replaced-clients-count-as-absent.md)
+- [A masked job pauses when its inliers' limit moves (open)](new-outlier-crosses-knot.md)
+- [New clients counted as absent once the absent ones were revoked](new-replaced-clients-count-as-absent.md)
 - [A damaged record of a JSON array cost all later ones](new-damaged-record-costs-later-ones.md)
 - [A spreadsheet's row of totals got a token](new-row-of-totals-gets-a-token.md)
 - [After a rotation, clients trusted the stolen authority, and a stolen directory kept its grant](new-rotation-leaves-old-trust.md)
@@ -149,3 +151,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A linked `key-holders` directory hid that the operator holds the keys](new-linked-key-holders.md)
 - [`key-holder revoke` reported the revocation of an id that no credential has](new-revocation-of-unknown-id.md)
 - [A continuation reset the memorisation guard](new-continuation-resets-guard.md)
+- [A plan missed the costs of rounds that no key holder recorded](new-outage-costs-missing-from-plan.md)

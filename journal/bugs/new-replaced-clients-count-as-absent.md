@@ -1,10 +1,13 @@
-# New clients count as absent once the absent ones are revoked (open)
+# New clients counted as absent once the absent ones were revoked
 
-**Found by** a model tester of the [plan without absent clients](C10-absent-clients-in-later-jobs.md), which introduced it. A continuation was accepted after four new clients were enrolled, and refused once
-the four absent ones were revoked. The refusal names a remedy that works: a stated `fleet_size`.
+**Found by** a model tester of the first [plan without absent clients](C10-absent-clients-in-later-jobs.md), which introduced it. A continuation was accepted after four new clients were enrolled, and refused once
+the four absent ones were revoked.
 
-**Cause.** The plan has only counts. The earlier job's absent clients are capped by the present uncharged ones, and those are now others.
+**Cause.** The earlier job's absent clients were capped by the present uncharged ones, and those were now others.
 
-**Not attempted yet.** The key holders would have to report how many valid credentials are older than the earlier job. Undoing the plan would bring back a stall that spends the budgets, which is worse.
+**Fix.** The key holders report how many clients were enrolled after their latest release. That count never decreases with a revocation or an expiry, and those clients are never absent.
 
-**Test.** `tests/aggregation/test_planning.py`: `new_clients_that_replace_revoked_absent_ones_are_not_absent`, which is expected to fail.
+**Tests.** `clients_that_check_in_or_are_enrolled_after_a_job_are_not_absent`, and the case "new ones replaced the absent ones" in `tests/aggregation/test_planning.py`, for which the old count was 10.
+The original script passed three times of three, with the same noise before and after the revocations.
+
+**Cost.** One integer in the key holders' record.

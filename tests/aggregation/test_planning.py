@@ -204,6 +204,13 @@ def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_c
     assert sum(costs) <= compute_max_cost(8.0)
 
 
+def test_the_cohort_of_a_cancelled_job_has_paid_for_open_rounds_that_no_key_holder_recorded():
+    settings = {"policy": PrivacyPolicy(), "rounds": 2, "clients_per_round": 100, "fleet_size": 200}
+    first = MaskedJob(**settings, job_id="first").descriptor
+    with pytest.raises(InvalidInputError, match="only 70 clients"):
+        MaskedJob(**settings, job_id="second", origin=Origin(first, 0))
+
+
 def test_continued_job_shares_the_budget_of_its_origin():
     first = MaskedJob(**MAIN_JOB, job_id="first").descriptor
     second = MaskedJob(**MAIN_JOB, job_id="second", origin=Origin(first, 150)).descriptor

@@ -78,6 +78,22 @@ def test_a_job_that_its_clients_cannot_pay_for_spends_nothing_and_its_remedy_fin
     assert run_default_fleet(share, **settings, fleet_size=fleet_size).job.phase == "finished"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cohort that cannot shrink does not rotate")
+def test_a_job_with_one_client_more_than_its_smallest_cohort_finishes_or_spends_nothing():
+    random.seed(1)
+    scenario = Scenario(
+        rounds=24,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=16, clients_per_round=4, train_seconds=12.0),
+        job={"fleet_size": None, "min_updates": 4},
+    )
+    service = Service(scenario, Assumptions())
+    for client in list(service.clients.values())[6:]:
+        client.stop_process(1e9)
+    service.run_job()
+    assert service.job.latest_version in (0, 24)
+
+
 @pytest.mark.parametrize(
     ("min_updates", "present_count", "max_start_seconds"),
     [(None, 0, 60), (30, 300, 60), (30, 0, 240)],

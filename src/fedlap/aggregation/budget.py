@@ -127,7 +127,10 @@ def _choose_budget(
 
 def _describe_shared_budget(job: JobDescriptor, epsilon: float) -> str:
     if job.origin is None:
-        return f"privacy_epsilon = {epsilon:g} also covers an earlier job with the id {job.job_id!r}"
+        return (
+            f"privacy_epsilon = {epsilon:g} also covers an earlier job with the id {job.job_id!r}, unless "
+            "you choose another job_id"
+        )
     return (
         f"privacy_epsilon = {epsilon:g} also covers the job that this one continues and its other "
         "continuations"

@@ -59,12 +59,17 @@ def _compute_max_client_cost(job: JobDescriptor, guarantee: FormalGuarantee, rou
     return stay_cost / job.get_masking().noise_multiplier ** 2
 
 
+def _count_abandoned_rounds(run: JobRun) -> int:
+    """Return the rounds that were open at the cancellation. Their cohort has paid for them."""
+    if run.phase != "cancelled" or run.is_cancelled_unassigned:
+        return 0
+    return min(run.job.open_round_count, run.job.spec.rounds - run.latest_version)
+
+
 def _estimate_mean_cost(run: JobRun, guarantee: FormalGuarantee) -> float:
     job, round_count = run.job, run.job.spec.rounds
     if run.phase == "cancelled":
-        # Clients have also paid for the rounds that were open.
-        open_count = 0 if run.is_cancelled_unassigned else job.open_round_count
-        round_count = min(run.latest_version + open_count, round_count)
+        round_count = run.latest_version + _count_abandoned_rounds(run)
     return min(round_count * guarantee.mean_round_cost, _compute_max_client_cost(job, guarantee, round_count))
 
 
@@ -94,7 +99,13 @@ def predict_costs(recorded: RecordedCosts, runs: Iterable[JobRun], account: str 
             # More clients than planned may have shared the rounds, and revoked ones no longer count.
             fleet_size = max(guarantee.fleet_size, recorded_count, 1)
             client_count, share = fleet_size - recorded.revoked_count, guarantee.fleet_size / fleet_size
-            planned.append((CostQuantile(client_count, share * _estimate_mean_cost(run, guarantee)),))
+            fleet = CostQuantile(client_count, share * _estimate_mean_cost(run, guarantee))
+            # During an outage, the last cohort pays in its own ledgers only.
+            cohort = CostQuantile(
+                max(run.job.max_cohort_size - recorded.revoked_count, 0),
+                _compute_max_client_cost(run.job, guarantee, _count_abandoned_rounds(run)),
+            )
+            planned.append(_combine_costs(np.maximum, [(fleet,), (cohort,)]))
             inherited.append(CostQuantile(client_count, share * guarantee.inherited_cost))
             reserved.append(_reserve_costs(run))
     if account is not None and inherited:
