@@ -12,6 +12,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.operations.diagnosis import format_report
 from fedlap.operations.drain import drain_aggregator
 from fedlap.operations.operator_client import OperatorClient
@@ -256,6 +257,27 @@ def test_key_holder_with_a_fast_clock_refuses_no_credential():
                 await asyncio.sleep(20)
             await wait_for_commits(cluster)
         assert not any("invalid (envelope)" in line for line in cluster.log_lines)
+
+    check_schedule(run_schedule, MASKED)
+
+
+def test_invalid_envelope_stalls_no_round_while_the_key_holders_clocks_disagree():
+    check_envelope, invalid_digests = EnvelopeChecker.check_envelope, {}
+
+    def refuse_first_envelope(checker, query):
+        is_invalid = invalid_digests.setdefault(checker, query.update_digest) == query.update_digest
+        return None if is_invalid else check_envelope(checker, query)
+
+    async def run_schedule(cluster):
+        with shift_clocks() as offsets:
+            await cluster.start()
+            await cluster.wait_for_version(1)
+            async with faults.kill(cluster, find_follower(cluster, "key-holder")):
+                await asyncio.sleep(5)
+                offsets[cluster.find_leader("key-holder").name] = 600
+                with mock.patch.object(EnvelopeChecker, "check_envelope", refuse_first_envelope):
+                    await wait_for_commits(cluster)
+        assert any("invalid (envelope)" in line for line in cluster.log_lines)
 
     check_schedule(run_schedule, MASKED)
 

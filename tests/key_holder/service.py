@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -76,7 +77,7 @@ class KeyHolders:
             IDENTITY_KEY,
             policy,
             lambda: api.EnrolledCount(0),
-            lambda: True,
+            time.time,
         )
         await self.leader.store.start_term()
         self.task = asyncio.create_task(self.leader.run())

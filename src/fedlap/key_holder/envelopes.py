@@ -1,6 +1,7 @@
 """Opens and judges envelopes. A hint does the costly part while the upload is still arriving."""
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedlap.aggregation.envelope import EnvelopeContent, open_envelope
@@ -30,12 +31,18 @@ class EnvelopeChecker:
     """Serves one round. A call takes under a millisecond, and no result depends on the hints."""
 
     def __init__(
-        self, reference: RoundReference, job: JobKeyRecord, descriptor: JobDescriptor, verifier: TokenVerifier
+        self,
+        reference: RoundReference,
+        job: JobKeyRecord,
+        descriptor: JobDescriptor,
+        verifier: TokenVerifier,
+        get_confirmed_time: Callable[[], float],
     ) -> None:
         self._reference = reference
         self._private_key = job.private_key
         self._descriptor = descriptor
         self._verifier = verifier
+        self._get_confirmed_time = get_confirmed_time
         self._opened: dict[UploadHint, _OpenedEnvelope] = {}
         self._opened_counts: Counter[str] = Counter()
 
@@ -84,8 +91,9 @@ class EnvelopeChecker:
         return _OpenedEnvelope(compute_digest(hint.prefix), header, content, sample)
 
     def _find_subject(self, content: EnvelopeContent) -> str | None:
+        """One fast clock must not expire a credential: a client that was told "received" never resends."""
         try:
-            identity = self._verifier.verify_token(content.credential)
+            identity = self._verifier.verify_token(content.credential, self._get_confirmed_time())
         except (InvalidInputError, UnauthenticatedError):
             return None
         return identity.subject if identity.role == "device" else None

@@ -78,11 +78,11 @@ class KeyHolderLeader:
         identity_key: Ed25519PrivateKey,
         policy: api.PolicyReply,
         load_enrolments: Callable[[], api.EnrolledCount],
-        is_clock_confirmed: Callable[[], bool],
+        get_confirmed_time: Callable[[], float],
     ) -> None:
         """Await `store.start_term` before any request."""
         self.store = KeyHolderStore(leadership, blobs, cache, revocations, policy.policy.total_epsilon)
-        self._is_clock_confirmed = is_clock_confirmed
+        self._get_confirmed_time = get_confirmed_time
         self._leadership = leadership
         self._cache = cache
         self._verifier = verifier
@@ -221,9 +221,6 @@ class KeyHolderLeader:
         if not request.queries:
             return api.CheckReply(())
         envelopes = await self._map_in_turn(checker.check_envelope, request.queries)
-        if None in envelopes and not self._is_clock_confirmed():
-            # The client may already have been told "received", so a wrong refusal would lose its update.
-            raise UnavailableError("a credential may only seem expired: no majority confirms this clock")
         check = _PendingCheck(request.round, envelopes)
         self._pending_checks.append(check)
         self._changed.notify()
@@ -298,7 +295,9 @@ class KeyHolderLeader:
         self, reference: api.RoundReference, job: JobKeyRecord, descriptor: JobDescriptor
     ) -> EnvelopeChecker:
         if reference not in self._checkers:
-            self._checkers[reference] = EnvelopeChecker(reference, job, descriptor, self._verifier)
+            self._checkers[reference] = EnvelopeChecker(
+                reference, job, descriptor, self._verifier, self._get_confirmed_time
+            )
         return self._checkers[reference]
 
     async def _queue_masks(self, reference: api.RoundReference, masks: list[Mask]) -> None:

@@ -136,7 +136,7 @@ class KeyHolder:
             identity_key,
             self._policy,
             self._load_enrolments,
-            lambda: leadership.followers.is_clock_confirmed(len(self._node.config.coordinators) // 2),
+            lambda: leadership.followers.get_confirmed_time(len(self._node.config.coordinators) // 2),
         )
         await leader.store.start_term()
         self._terms.set_leader(leader)

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Collection
 
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import MAX_CLOCK_SKEW_SECONDS
 from fedlap.replication.messages import ReplicaState
 
@@ -41,10 +42,13 @@ class FollowerWatch:
             for offset in offsets
         )
 
-    def is_clock_confirmed(self, required_peer_count: int) -> bool:
-        """Return whether a token that has expired by the local clock has done so for a majority."""
-        count = sum(offset >= -MAX_CLOCK_SKEW_SECONDS for offset in self._compute_offsets().values())
-        return count >= required_peer_count
+    def get_confirmed_time(self, required_peer_count: int) -> float:
+        """Return the local Unix time, or an earlier one unless a majority's clocks have about reached it."""
+        offsets = sorted(self._compute_offsets().values(), reverse=True)
+        if len(offsets) < required_peer_count:
+            raise UnavailableError("too few followers have reported their clocks")
+        offset = min(offsets[:required_peer_count], default=0.0)
+        return time.time() + (offset if offset < -MAX_CLOCK_SKEW_SECONDS else 0.0)
 
     def _compute_offsets(self) -> dict[str, float]:
         own_origin = time.time() - asyncio.get_running_loop().time()

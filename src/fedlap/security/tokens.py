@@ -169,15 +169,15 @@ class TokenVerifier:
                 raise
             self._refuse_revoked(identity)
 
-    def verify_token(self, token: str) -> Identity:
-        """Return the token's identity, or raise UnauthenticatedError."""
+    def verify_token(self, token: str, unix_seconds: float | None = None) -> Identity:
+        """Return the token's identity at `unix_seconds`, by default now, or raise UnauthenticatedError."""
         entry = self._verified.get(token)
         if entry is None:
             entry = self._verified[token] = self._verify_signature(token)
             if len(self._verified) > _MAX_CACHED_TOKENS:
                 self._verified.popitem(last=False)
         identity, expiry_unix_seconds = entry
-        if not self._get_time() < expiry_unix_seconds:
+        if not (self._get_time() if unix_seconds is None else unix_seconds) < expiry_unix_seconds:
             raise UnauthenticatedError(f"the token of {identity.subject} has expired")
         self._refuse_revoked(identity)
         return identity
