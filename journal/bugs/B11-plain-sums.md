@@ -15,13 +15,14 @@ aggregator computed the eighth from the version. A lead said that a leader could
 
 **A round of exactly `min_updates`** could not omit the update, and showed it when a client's upload went elsewhere than planned. Such a seal now fails. The round waits a stall timeout
 for its other members, and then has its clients send their updates to one aggregator. Each aggregator is tried in turn, with growing pauses, because a client may reach only one.
+A first attempt dropped the other aggregators' updates at once. A tester's script showed that this lost the update of a client that had left, so copies now stay until one aggregator has all.
 
 **What no fix can do.** The version is the exact mean, so an aggregator that has read all updates but one learns the last. With no further client, the round can only stay open or
 let one aggregator receive them all, as the weights could have done at first. Gathering thus keeps the rule that only a receiver reads an update, but a second aggregator
 receives it. An aggregator that secretly keeps what it dropped, or lost in a restart, can still compute one. In a round of two, only sending both updates to both would prevent that, which hides nothing.
 
 **Tests.** `tests/coordinator/test_routing.py`, and one test each in `test_submission.py`, `test_selection.py` and `tests/aggregator/test_sum_privacy.py`. On 4d3e2e4
-every round had a part of one update, and the reducer returned the doubled update. In all five cases of `tests/deterministic/test_plain_sums.py`, 47fad43 fails.
+every round had a part of one update, and the reducer returned the doubled update. In the five cases of cut links in `tests/deterministic/test_plain_sums.py`, 47fad43 fails.
 The data of `a_retry_on_two_aggregators_is_counted_once` was such an exposure, and got a third client.
 
 **Original scripts.** Both pass. The correlation fell from 0.993 to 0.676, which is that of a sum of two.

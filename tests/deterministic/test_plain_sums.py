@@ -40,6 +40,25 @@ def test_updates_are_gathered_at_the_only_aggregator_of_one_client(
     assert lacked_counts and 1 not in lacked_counts
 
 
+@pytest.mark.parametrize("client_index", [0, 1])
+def test_update_of_a_client_that_has_left_still_counts(lacked_counts, client_index):
+    async def run_schedule(cluster):
+        await cluster.start()
+        clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
+        async with (
+            faults.cut(cluster, clients[:1], aggregators[:1]),
+            faults.cut(cluster, clients[1:], aggregators[1:]),
+        ):
+            _, resumed = await cluster.wait_for_step("seal.frozen", 1)
+            await cluster.kill_host(clients[client_index])
+        resumed.set()
+        await cluster.wait_for_version(1)
+
+    settings = Settings(rounds=1, client_count=2, clients_per_round=2, aggregator_count=2)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+    assert lacked_counts and 1 not in lacked_counts
+
+
 def test_round_waits_and_says_why_while_its_clients_share_no_aggregator(lacked_counts):
     async def run_schedule(cluster):
         await cluster.start()

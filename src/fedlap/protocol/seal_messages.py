@@ -42,11 +42,16 @@ class FreezeReply(Message, frozen=True):
     """The clients whose ticket named no client."""
 
 
-class RedirectRequest(Message, frozen=True):
-    """Ends the seal. The aggregator drops the updates of `client_ids`, and sends those clients elsewhere."""
-
-    label: SealLabel
+class Redirection(Message, frozen=True):
     client_ids: tuple[str, ...]
+    """The clients to send to another aggregator, instead of those of earlier redirections."""
+    drops_updates: bool = False
+
+
+class RedirectRequest(Message, frozen=True):
+    label: SealLabel
+    """Its seal ends."""
+    redirection: Redirection
 
 
 class SelectRequest(Message, frozen=True):

@@ -108,9 +108,7 @@ class SealService:
     async def _handle_redirect(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RedirectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
         self._state.fence.unfreeze_round(self._require_lineage(message.label))
-        self._get_round(message.label).redirect_clients(
-            message.client_ids, "the updates of this round must be at one other aggregator"
-        )
+        self._get_round(message.label).redirect_clients(message.redirection)
         self._state.changed.notify()
         return create_response()
 

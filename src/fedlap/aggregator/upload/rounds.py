@@ -24,6 +24,7 @@ from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.key_holder_messages import CheckResult, RoundReference
 from fedlap.protocol.manifest import Contribution, ManifestChain
 from fedlap.protocol.node_messages import RoundProgress
+from fedlap.protocol.seal_messages import Redirection
 from fedlap.runtime.signals import ChangeSignal
 
 # Large updates arrive over a longer time, so fewer passes leave no larger share of the work to the seal.
@@ -256,12 +257,23 @@ class OpenRound:
 
     def drop_duplicates(self, client_ids: Iterable[str]) -> None:
         """Free the space of the complete updates of `client_ids`, which another aggregator also holds."""
-        self.redirect_clients(self.contributions.keys() & client_ids, "another aggregator holds this update")
+        duplicate_ids = self.contributions.keys() & client_ids
+        self.redirections |= dict.fromkeys(duplicate_ids, "another aggregator holds this update")
+        self.drop_uploads([self.uploads[client_id] for client_id in duplicate_ids])
 
-    def redirect_clients(self, client_ids: Collection[str], reason: str) -> None:
-        """Drop the complete updates of `client_ids`, and refuse the next request of each with `reason`."""
-        self.redirections |= dict.fromkeys(client_ids, reason)
-        self.drop_uploads([self.uploads[client_id] for client_id in self.contributions.keys() & client_ids])
+    def redirect_clients(self, redirection: Redirection) -> None:
+        """Refuse the next request of each client, which then sends its update to another aggregator."""
+        self.redirections = dict.fromkeys(
+            redirection.client_ids, "this round's updates must be at one other aggregator"
+        )
+        uploads = [
+            self.uploads[client_id] for client_id in self.contributions.keys() & redirection.client_ids
+        ]
+        if redirection.drops_updates:
+            self.drop_uploads(uploads)
+        elif uploads:
+            # Only a new incarnation makes a client ask about an update that was received.
+            self._spool.report_lost_updates()
 
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""

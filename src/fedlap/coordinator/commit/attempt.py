@@ -126,9 +126,9 @@ class SealAttempt:
             api.UNFREEZE_PATH, dict.fromkeys(live_ids if self._is_frozen else (), self._label)
         )
 
-    async def redirect_clients(self, client_ids: Mapping[str, tuple[str, ...]]) -> None:
-        """Have each aggregator send its `client_ids` elsewhere. A later attempt repeats a lost request."""
-        requests = {node_id: api.RedirectRequest(self._label, ids) for node_id, ids in client_ids.items()}
+    async def redirect_clients(self, redirections: Mapping[str, api.Redirection]) -> None:
+        """A later attempt makes up for a lost request."""
+        requests = {node_id: api.RedirectRequest(self._label, item) for node_id, item in redirections.items()}
         await self._send_notices(api.REDIRECT_PATH, requests)
 
     async def _send_notices(self, path: str, messages: Mapping[str, object]) -> None:

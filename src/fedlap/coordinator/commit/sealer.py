@@ -40,7 +40,7 @@ from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.protocol.manifest import Contribution, ContributorList, ManifestChain
-from fedlap.protocol.seal_messages import FreezeReply, SealLabel
+from fedlap.protocol.seal_messages import FreezeReply, Redirection, SealLabel
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
 
@@ -140,7 +140,7 @@ class Sealer:
 
     def _plan_redirections(
         self, chain: ManifestChain, replies: Mapping[str, FreezeReply]
-    ) -> dict[str, tuple[str, ...]]:
+    ) -> dict[str, Redirection]:
         job, now, timeout_seconds = self._get_job(chain), time.monotonic(), self._pool.timeout_seconds
         round_key = job.job_id, chain.latest_version + 1
         if self._gathering is None or self._gathering.round_key != round_key:
@@ -148,7 +148,10 @@ class Sealer:
             delivered_ids = {item.client_id for reply in replies.values() for item in reply.contributions}
             is_complete = all(delivered_ids.issuperset(cohort.client_ids) for cohort in job.cohorts[:1])
             self._gathering = Gathering(*round_key, now if is_complete else now + timeout_seconds)
-        return self._gathering.plan_redirections(replies, self._pool.draining_ids, now, timeout_seconds)
+        is_uploading = self._pool.get_progress(*round_key).active_upload_count > 0
+        return self._gathering.plan_redirections(
+            replies, self._pool.draining_ids, is_uploading, now, timeout_seconds
+        )
 
     async def _read_contributions(self, digest: str) -> Sequence[Contribution]:
         return decode_message(await self._blobs.read_blob(digest), ContributorList).contributions
