@@ -132,7 +132,7 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """From a restore until these aggregators, and at least one, have returned their revocations."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
-    """Every pause, resume, cancel and drain."""
+    """The commands that came with an id."""
     unlogged_entry_count: int = 0
     """The last entries of `audit_log` that a restore has added, until a leader has logged them."""
 
