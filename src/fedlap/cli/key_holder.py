@@ -204,6 +204,26 @@ def end_job(
     typer.echo(f"Deleted the key of {job_id}.")
 
 
+@app.command("merge")
+def merge_history(
+    data_directory: Annotated[
+        Path, typer.Argument(help="A key holder's data directory that is no longer in use.")
+    ],
+    directory: DirectoryOption = _DEFAULT_DIRECTORY,
+) -> None:
+    """Add the costs and revocations of another history, such as that of a start without the volumes."""
+    from fedlap.operations import key_holder_merge
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+
+    job_count, revocation_count = run_operator_call(
+        directory / OPERATOR_PROFILE_NAME,
+        lambda client: key_holder_merge.merge_history(client, data_directory),
+        _DIRECTORY_HINT,
+    )
+    typer.echo(f"Merged the costs of {job_count} jobs, and {revocation_count} revocations.")
+    typer.echo(f"Now delete {data_directory} and the other copies of that history, which may hold keys.")
+
+
 @app.command("rotate")
 def rotate_key(
     kind: Annotated[Literal["identity", "certificate", "token"], typer.Argument(help="Which signing key.")],

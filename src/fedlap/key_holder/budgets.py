@@ -7,7 +7,7 @@ See journal/key-holder-records.md.
 import itertools
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
@@ -19,6 +19,10 @@ from fedlap.protocol.key_holder_messages import RecordedCosts
 from fedlap.protocol.log import IndexBlob, LogSet
 from fedlap.protocol.privacy import RoundRanges
 from fedlap.replication.blobs import ReplicaBlobs
+
+
+class BlobReader(Protocol):
+    async def read_blob(self, digest: str) -> bytes: ...
 
 
 class Spending(NamedTuple):
@@ -33,7 +37,7 @@ class SpendingChains(msgspec.Struct, frozen=True):
     current: str | None = None
 
 
-async def _read_chain(blobs: ReplicaBlobs, head: str | None, content_type: Any) -> list[IndexBlob[Any]]:
+async def _read_chain(blobs: BlobReader, head: str | None, content_type: Any) -> list[IndexBlob[Any]]:
     """Return the links from the oldest."""
     links: list[IndexBlob[Any]] = []
     while head is not None:
@@ -58,7 +62,7 @@ class JobBudgets:
         self._previous_subjects: set[str] = set()
         """Those without an entry in the current chain."""
 
-    async def load_chains(self, blobs: ReplicaBlobs, chains: SpendingChains) -> None:
+    async def load_chains(self, blobs: BlobReader, chains: SpendingChains) -> None:
         for head in (chains.previous, chains.current):
             self._previous_subjects = set(self.costs)
             for link in await _read_chain(blobs, head, dict[str, Spending]):
@@ -130,6 +134,13 @@ async def remove_archived_costs(
     for link in links[index + 1 :]:
         head = await _extend_chain(blobs, head, link.content, *link.blobs)
     return head
+
+
+async def read_archive(blobs: BlobReader, head: str | None) -> dict[str, IndexBlob[str]]:
+    """Return the links of the chain `head` by digest."""
+    links = await _read_chain(blobs, head, str)
+    digests = [*(link.indexes[0] for link in links[1:]), head or ""]
+    return dict(zip(digests, links, strict=False))
 
 
 async def load_archived_costs(blobs: ReplicaBlobs, head: str | None, account: str | None) -> JobCosts:

@@ -199,6 +199,10 @@ class KeyHolderLeader:
         async with self._lock:
             await self.store.delete_jobs(request.envelope_keys, is_suspension=True)
 
+    async def merge_costs(self, request: api.ForeignCosts) -> None:
+        async with self._lock:
+            await self.store.merge_costs(request)
+
     async def add_revocation(self, request: Revocation) -> None:
         validate_revocation(request.entry)
         async with self._lock:

@@ -59,6 +59,7 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.MASK_SUM_PATH: (api.MaskSumRequest, KeyHolderLeader.read_mask_sum, ["coordinator"]),
     api.CHECK_PATH: (api.CheckRequest, KeyHolderLeader.check_updates, ["aggregator"]),
     api.ENROLLED_COUNT_PATH: (api.EnrolledCount, KeyHolderLeader.record_enrolled_count, ["operator"]),
+    api.MERGE_PATH: (api.ForeignCosts, KeyHolderLeader.merge_costs, ["operator"]),
     REVOCATIONS_PATH: (Revocation, KeyHolderLeader.add_revocation, ["operator"]),
 }
 

@@ -114,6 +114,8 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     """By descriptor digest, oldest first."""
     archived_costs: str | None = None
     """The chain of what each client spent in the jobs that have ended."""
+    merged_ids: tuple[str, ...] = ()
+    """Identify the ForeignCosts that `archived_costs` includes."""
     revocation_log: LogReference[str] = LogReference()
     enrolled_count: int = 0
     credentials_summary: CredentialSummary = CredentialSummary()

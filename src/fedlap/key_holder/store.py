@@ -17,6 +17,7 @@ from fedlap.key_holder.budgets import (
     JobCosts,
     archive_costs,
     load_archived_costs,
+    read_archive,
     remove_archived_costs,
 )
 from fedlap.key_holder.ledger import CheckedEnvelope, RoundLedger, list_masks
@@ -26,7 +27,7 @@ from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, RoundRecord, decode_state
 from fedlap.key_holder.suspension import decrypt_job, encrypt_job
 from fedlap.protocol import key_holder_messages as api
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.replication.blobs import ReplicaBlobs
@@ -130,6 +131,23 @@ class KeyHolderStore:
         await self.write_state(
             replace(self.state.put_job(job), suspended_jobs=suspended_jobs, archived_costs=head)
         )
+
+    async def merge_costs(self, request: api.ForeignCosts) -> None:
+        """Archive the costs, unless an earlier request did or both histories share that link."""
+        state, digest = self.state, request.source_digest
+        merged_id = compute_digest(f"{request.lineage_id} {digest}".encode())[:16]
+        is_shared = request.lineage_id == self._leadership.lineage.id and digest in await read_archive(
+            self._blobs, state.archived_costs
+        )
+        if not is_shared and merged_id not in state.merged_ids:
+            head, _ = await archive_costs(
+                self._blobs,
+                state.archived_costs,
+                request.account,
+                JobCosts(request.charged_costs, request.open_costs),
+            )
+            state = replace(state, archived_costs=head, merged_ids=(*state.merged_ids, merged_id))
+        await self.write_state(state)
 
     async def list_client_costs(self, account: str | None) -> list[JobCosts]:
         """Return the costs in the jobs of `account`, or with None in all. No later call changes them."""

@@ -111,6 +111,10 @@ class OperatorClient:
         request = EnrolledCount(count, summary or key_api.CredentialSummary())
         await self._call_leader("POST", ENROLLED_COUNT_PATH, request)
 
+    async def merge_costs(self, costs: key_api.ForeignCosts) -> None:
+        """The profile must be that of the key holders."""
+        await self._call_leader("POST", key_api.MERGE_PATH, costs)
+
     async def list_job_keys(self) -> tuple[key_api.HeldKey, ...]:
         """The profile must be that of the key holders."""
         return (await self.get_key_list()).keys

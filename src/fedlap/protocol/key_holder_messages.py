@@ -23,6 +23,7 @@ MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian
 CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
 # For whoever runs the key holders, who may also call KEY_LIST_PATH and END_PATH.
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
+MERGE_PATH = "/key-holder/v1/costs/merge"  # ForeignCosts -> empty
 
 CLAIM_SECONDS = 60.0
 """For this long after a leader has claimed a job, no restored copy of its cluster suspends the job's key."""
@@ -107,6 +108,18 @@ class EnrolledCount(Message, frozen=True):
         expired_count = sum(count for expiry, count in self.summary.expiry_counts if expiry <= unix_seconds)
         revoked_count = max(subject_revocation_count - self.summary.subject_revocation_count, 0)
         return max(self.count - expired_count - revoked_count, 0)
+
+
+class ForeignCosts(Message, frozen=True):
+    """What clients spent in one job of another history of these key holders."""
+
+    lineage_id: Annotated[str, msgspec.Meta(max_length=64)]
+    source_digest: Digest
+    """Of the job's link in that history's archive, or of its descriptor if it had not ended."""
+    account: Annotated[str, msgspec.Meta(max_length=64)]
+    charged_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]]
+    open_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]] = msgspec.field(default_factory=dict)
+    """Both are by subject, as in JobCosts."""
 
 
 class KeyRequest(Message, frozen=True):

@@ -150,7 +150,7 @@ def _explain_branch(node_id: str, replicas: Sequence[ReplicaStatus], wording: Wo
         "on old copies of their disks.",
         f"To continue the history of {node_id}, first return its other disks, which may be later. Then "
         f"{wording.branch_fix.format(latest_id)}. To continue that of the others, move the data directory of "
-        f"{node_id} away and restart it.",
+        f"{node_id} away and restart it.{wording.merge_advice}",
     )
 
 
@@ -162,7 +162,8 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
             "They may have started without their disks, or from a backup.",
             f"To continue the history of {node_id}, restart the other {wording.noun}s on the data "
             f"directories that belong to it; if those are lost, {wording.lost_majority_fix}. To continue "
-            f"that of the others, move the data directory of {node_id} away and restart it.",
+            f"that of the others, move the data directory of {node_id} away and restart it."
+            f"{wording.merge_advice}",
         )
     if reason == "lost_record":
         return (

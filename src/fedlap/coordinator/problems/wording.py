@@ -15,13 +15,15 @@ class Wording:
     ports: str
     lost_majority_fix: str
     lost_record_fix: str
+    merge_advice: str
+    """What to do with the data of the history that does not continue."""
     branch_fix: str
     """With a field for the id of the replica whose history continues."""
 
 
 _KEY_HOLDER_RESET = (
-    "stop all key holders, move their data directories away, start them, repeat their revocations, cancel "
-    "the job, and submit another --from it"
+    "stop all key holders, move their data directories away, start them, `fedlap key-holder merge` an intact "
+    "one or repeat their revocations, cancel the job, and submit another --from it"
 )
 WORDINGS = {
     "coordinator": Wording(
@@ -34,6 +36,7 @@ WORDINGS = {
         "stop all coordinators, back this one up unless a backup is later, move every data directory away, "
         "and restore that backup",
         "stop all coordinators, move every data directory away, and restore the latest backup",
+        "",
         # Aggregators and clients have seen the other history's epochs, so only a new lineage reaches them.
         "stop all coordinators, back up {} into a new directory, move every data directory away, and restore "
         "that backup",
@@ -47,6 +50,8 @@ WORDINGS = {
         "ports",
         _KEY_HOLDER_RESET,
         _KEY_HOLDER_RESET,
+        " Either way, then run `fedlap key-holder merge` on a data directory of the dropped history, or "
+        "clients regain the budget that they spent in it.",
         "stop all key holders, and start them on the data directories that belong to that of {}. Move one "
         "away if it has run beside the other history without halting",
     ),

@@ -1,0 +1,79 @@
+"""Adds what a former data directory of a key holder has charged and revoked to the running key holders.
+
+Keys and releases are never merged: a round could then be released twice.
+"""
+
+import json
+from collections.abc import AsyncIterator
+from math import inf
+from pathlib import Path
+
+from fedlap.key_holder.budgets import JobBudgets, read_archive
+from fedlap.key_holder.ledger import CheckedEnvelope
+from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import ForeignCosts
+from fedlap.protocol.log import LogLoader
+from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record
+from fedlap.storage.blobs import BlobStore
+
+
+class _StoredBlobs:
+    def __init__(self, data_directory: Path) -> None:
+        self._store = BlobStore(data_directory / BLOB_DIRECTORY_NAME, is_read_only=True)
+
+    async def read_blob(self, digest: str) -> bytes:
+        return self._store.read_blob(digest)
+
+
+async def merge_history(client: OperatorClient, data_directory: Path) -> tuple[int, int]:
+    """Return how many charged jobs and revocations `data_directory` has. A repetition adds nothing."""
+    record, blobs = read_record(data_directory), _StoredBlobs(data_directory)
+    if not record.payload:
+        raise NotFoundError(f"{data_directory} holds no key holder's record")
+    if not isinstance(json.loads(record.payload).get("jobs"), dict):
+        raise InvalidInputError(f"{data_directory} is not the data directory of a key holder")
+    state = decode_state(record.payload)
+    for key in await client.list_job_keys():
+        if key.descriptor_digest and state.find_job(key.descriptor_digest):
+            raise ConflictError(
+                f"both histories have job {key.job_id}, so its costs would count twice. If {data_directory} "
+                "is not the current data of a key holder, merge it once that job has ended"
+            )
+    job_costs = [item async for item in _read_costs(record.lineage.id, state, blobs)]
+    revocations = await LogLoader(blobs.read_blob).load_log(state.revocation_log, str)
+    for costs in job_costs:
+        await client.merge_costs(costs)
+    for entry in revocations:
+        await client.add_revocation(entry)
+    return len(job_costs), len(revocations)
+
+
+async def _read_costs(
+    lineage_id: str, state: KeyHolderState, blobs: _StoredBlobs
+) -> AsyncIterator[ForeignCosts]:
+    for digest, link in (await read_archive(blobs, state.archived_costs)).items():
+        costs = [decode_message(await blobs.read_blob(item), dict[str, float]) for item in link.blobs]
+        yield ForeignCosts(lineage_id, digest, link.content, *costs)
+    for job in state.jobs.values():
+        if job.rounds and job.descriptor_digest:
+            descriptor = decode_message(await blobs.read_blob(job.descriptor_digest), JobDescriptor)
+            if guarantee := descriptor.guarantee:
+                job_costs = await _read_unended_costs(job, descriptor, blobs)
+                yield ForeignCosts(lineage_id, job.descriptor_digest, guarantee.account, *job_costs)
+
+
+async def _read_unended_costs(
+    job: JobKeyRecord, descriptor: JobDescriptor, blobs: _StoredBlobs
+) -> tuple[dict[str, float], dict[str, float]]:
+    budgets, subjects = JobBudgets(descriptor), set[str]()
+    await budgets.load_chains(blobs, job.spending)
+    for number, record in job.rounds.items():
+        for digest in record.batches:
+            for envelope in decode_message(await blobs.read_blob(digest), tuple[CheckedEnvelope, ...]):
+                budgets.charge_round(envelope.subject, number, inf)
+                subjects.add(envelope.subject)
+    return budgets.costs, budgets.estimate_open_costs(subjects, job.released_round)

@@ -1,0 +1,89 @@
+"""What key holders charged in another history counts again after `key-holder merge`."""
+
+import pytest
+
+from fedlap.aggregation.budget import Origin
+from fedlap.operations.key_holder_merge import merge_history
+from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlap.protocol.operator_messages import Revocation
+from fedlap.replication.messages import Lineage, Record
+from fedlap.replication.state_files import write_record
+from fedlap.storage.blobs import BlobStore
+from tests.key_holder.service import run_key_holders
+from tests.key_holder.test_budgets import POLICY, SETTINGS, check_clients, spend_budgets
+
+
+class LeaderClient:
+    """Stands for the network between an OperatorClient and the leader."""
+
+    def __init__(self, holders, lineage_id):
+        holders.record.lineage = Lineage(lineage_id)
+        self._holders = holders
+
+    async def list_job_keys(self):
+        return (await self._holders.leader.list_keys(api.KeyListRequest())).keys
+
+    async def merge_costs(self, costs):
+        await self._holders.leader.merge_costs(costs)
+
+    async def add_revocation(self, entry):
+        await self._holders.leader.add_revocation(Revocation(entry))
+
+
+def save_history(holders, directory):
+    store = BlobStore(directory / "blobs", is_durable=False)
+    for data in holders.record.blobs.values():
+        store.write_blob(data)
+    write_record(directory, Record(1, 1, (), holders.record.payload, lineage=Lineage("saved")))
+
+
+async def end_job(holders):
+    await holders.leader.end_jobs(api.EndRequest((holders.job.masking.envelope_key,)))
+
+
+@pytest.mark.parametrize("is_ended", [False, True])
+async def test_merge_adds_the_costs_and_revocations_of_another_lineage_once(tmp_path, is_ended):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        await spend_budgets(former)
+        await former.leader.add_revocation(Revocation("subject:client-3"))
+        expected_costs = await former.leader.get_costs(api.CostRequest("job"))
+        if is_ended:
+            await end_job(former)
+        save_history(former, tmp_path)
+    origin = Origin(former.job.descriptor, 0)
+    async with run_key_holders(POLICY, job_id="second", origin=origin, **SETTINGS) as holders:
+        await merge_history(client := LeaderClient(holders, "current"), tmp_path)
+        await holders.restart()
+        state = holders.leader.store.state
+        assert await merge_history(client, tmp_path) == (1, 1) and holders.leader.store.state == state
+        assert (await holders.leader.get_costs(api.CostRequest("job"))).quantiles == expected_costs.quantiles
+        assert await check_clients(holders, 1, (0, 2, 3)) == ["budget", "accepted", "envelope"]
+
+
+async def test_merge_of_a_copy_of_the_same_history_adds_nothing(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        client = LeaderClient(holders, "saved")
+        await spend_budgets(holders)
+        save_history(holders, tmp_path)
+        with pytest.raises(ConflictError, match="would count twice"):
+            await merge_history(client, tmp_path)
+        await end_job(holders)
+        save_history(holders, tmp_path)
+        state = holders.leader.store.state
+        await merge_history(client, tmp_path)
+        assert holders.leader.store.state == state
+
+
+async def test_command_reaches_the_leader_and_refuses_other_directories(deployment, tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        await spend_budgets(former)
+        save_history(former, tmp_path / "former")
+    assert "costs of 1 jobs" in await deployment.run_command("merge", str(tmp_path / "former"))
+    async with deployment.run_coordinator():
+        await deployment.submit_job("other")
+        assert (await deployment.operator.get_policy("job")).costs.account_costs.quantiles[-1].last_rank == 2
+    with pytest.raises(InvalidInputError, match="not the data directory of a key holder"):
+        await deployment.run_command("merge", str(deployment.coordinator / "data"))
+    with pytest.raises(NotFoundError):
+        await deployment.run_command("merge", str(tmp_path / "absent"))
