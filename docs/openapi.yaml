@@ -301,6 +301,7 @@ components:
           default: null
         stall_timeout_seconds: {type: number, default: 10.0}
         has_leader: {type: boolean, default: true}
+        is_refusal_deferred: {type: boolean, default: false}
         refused_digest:
           anyOf:
           - {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}

@@ -151,7 +151,7 @@ export class Client extends EventEmitter {
       writeRecord(`${this.#ledgerPath}.position`, { position: reply.position });
       this.#position = reply.position;
     }
-    if (request.refusal) throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
+    if (request.refusal && !reply.is_invited && !reply.is_refusal_deferred) throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
     await this.#applyReply(reply);
     const isChainBehind = this.#job && reply.job?.latest_version > this.#job.chain.latestVersion;
     if (!reply.is_invited && !isChainBehind) await this.#sleepSeconds(reply.retry_after_seconds ?? 0);
@@ -161,13 +161,13 @@ export class Client extends EventEmitter {
     const [job, reply] = [this.#job, this.#reply];
     const budget = job?.budget?.createReport();
     // The last update is delivered first. Without another round, the client may see the job's end.
-    const isDue = !reply.job || reply.assignments?.some((item) => !job?.trainedRounds.has(item.round));
+    const openRounds = (reply.assignments ?? []).filter((item) => !job?.trainedRounds.has(item.round));
+    const isDue = !reply.job || (openRounds.length && !openRounds.some((item) => job?.budget?.canAfford(item.round)));
     const isSpent = job?.budget?.isExhausted && !job.uploads.size && (isDue || job.budget.isRefused);
-    if (job?.violation || isSpent) {
-      const refusal = { reason: "policy", message: job.violation ?? "the privacy budget is spent" };
-      return { job_id: job.id, is_available: false, refusal, budget, wait_seconds: 0 };
-    }
+    const message = job?.violation ?? (isSpent ? "the privacy budget is spent" : null);
     return {
+      // The aggregator defers the refusal while a round that the client has paid for is open.
+      ...(message && { is_available: false, refusal: { reason: "policy", message } }),
       job_id: job?.id,
       manifest_version: job?.chain.latestVersion,
       pending_bytes: job?.model.computePendingBytes(),

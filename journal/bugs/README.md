@@ -152,3 +152,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`key-holder revoke` reported the revocation of an id that no credential has](new-revocation-of-unknown-id.md)
 - [A continuation reset the memorisation guard](new-continuation-resets-guard.md)
 - [A plan missed the costs of rounds that no key holder recorded](new-outage-costs-missing-from-plan.md)
+- [The client deleted a user's files in its directory](new-client-deletes-user-files.md)
+- [A client refused a round that it had paid for](new-paid-round-refused.md)

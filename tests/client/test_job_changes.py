@@ -1,6 +1,7 @@
 """The end of one job and the start of the next."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.client.state import operations as ops
@@ -65,6 +66,21 @@ def test_restarted_client_with_a_spent_budget_exits_only_while_its_job_runs(job_
     request = replies.normalise_check_in(get_request(driver.start()))
     driver.end(ops.SendCheckIn, replies.create_uninvited_reply(request, 1.0))
     assert driver.list_actions(ops.Exit) == [ops.Exit()] * (job_state == "running")
+
+
+def test_spent_budget_is_no_refusal_until_the_last_paid_round_is_committed() -> None:
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT, stop_after_job=True)
+    last_round = offer_every_round(driver)[-1]
+    driver.history, request = [], get_request(driver.start())
+    replies = create_replies(driver.chain)
+    for version, is_available in ((last_round, False), (last_round - 1, True)):
+        replies.announcement = replace(replies.announcement, latest_version=version)
+        check_in = replies.normalise_check_in(request)
+        assert (check_in.is_available, check_in.refusal is None) == (is_available, is_available)
+    driver.machine.job.is_announced = True
+    reply = replies.create_uninvited_reply(check_in, 1.0)
+    driver.end(ops.SendCheckIn, replace(reply, is_refusal_deferred=replies.has_open_paid_round(request)))
+    assert not driver.list_actions(ops.Exit)
 
 
 def test_client_without_examples_for_one_job_is_available_for_the_next() -> None:

@@ -125,7 +125,8 @@ def test_round_without_a_scheduled_step_is_not_charged_and_is_trained_again(shou
     driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
     driver.announce(0, {1: None})
     ledger, result = driver.record.ledger, SimpleNamespace(**RESULT | {"step_count": 0, "weight": 0})
-    driver.end(ops.TrainRound, (result, StepProgress(should_continue=should_continue, is_scheduled=True)))
+    for _ in range(4):
+        driver.end(ops.TrainRound, (result, StepProgress(should_continue=should_continue, is_scheduled=True)))
 
     assert driver.record.ledger == ledger and not driver.list_actions(events.UpdateEncoded)
     assert driver.train_round() == 1

@@ -183,6 +183,8 @@ class CheckInReply(Message, frozen=True):
     """False if the aggregator has lost contact with the leader. Its lineage may then be a former one."""
     refused_digest: Digest | None = None
     """The descriptor of the job that the request refuses, unless that job has ended."""
+    is_refusal_deferred: bool = False
+    """The request reports a spent budget, but a round that the client has paid for is not committed."""
 
 
 class Ticket(Message, frozen=True):

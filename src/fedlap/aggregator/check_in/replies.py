@@ -1,5 +1,7 @@
 """The reply to any client, from one announcement. No I/O."""
 
+from msgspec.structs import replace
+
 from fedlap.protocol.announcements import Announcement
 from fedlap.protocol.device_messages import (
     MAX_MANIFESTS_PER_REPLY,
@@ -32,10 +34,27 @@ class ReplyBuilder:
 
     def normalise_check_in(self, check_in: CheckIn) -> CheckIn:
         """Return a first contact in place of a check-in about another job, whose obstacles are that job's."""
+        if self.has_open_paid_round(check_in):
+            return replace(check_in, refusal=None, is_available=check_in.has_examples)
         if check_in.job_id == self.announcement.job_id:
             return check_in
         has_obstacle = check_in.refusal is not None or not check_in.has_examples
         return CheckIn(is_available=check_in.is_available or has_obstacle)
+
+    def has_open_paid_round(self, check_in: CheckIn) -> bool:
+        """Return whether a client that reports a spent budget can still deliver a round without a cost.
+
+        An uninvited client does not learn which rounds are committed, so it cannot decide this itself.
+        """
+        announcement, budget, refusal = self.announcement, check_in.budget, check_in.refusal
+        return (
+            check_in.job_id == announcement.job_id
+            and announcement.job_state != "ended"
+            and refusal is not None
+            and refusal.reason == "policy"
+            and budget is not None
+            and any(last > announcement.latest_version for _, last in budget.charged_rounds)
+        )
 
     def has_round(self, job_id: str, round_number: int) -> bool:
         return job_id == self.announcement.job_id and round_number in self._cohort_indices

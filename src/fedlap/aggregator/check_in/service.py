@@ -131,6 +131,7 @@ class CheckInService:
         schedule = self._schedules[check_in.contributed_rounds > 0 or check_in.refusal is not None]
         retry_seconds = schedule.assign_retry_seconds(self._idle_rate, now, client_id)
         reply = replies.create_uninvited_reply(check_in, retry_seconds)
+        reply = replace(reply, is_refusal_deferred=replies.has_open_paid_round(request))
         return replace(reply, has_leader=self._has_leader(replies.announcement))
 
     def exchange_reports(

@@ -310,7 +310,7 @@ class JobState:
         assignment, encoding = training.assignment, ops.EncodeUpdate(result, self.scheme, None)
         reason = self._find_discard_reason(assignment.round, result)
         if reason is None and progress.is_skipped and self.chain.descriptor.guarantee:
-            self.assignments.release_round(assignment.round)
+            self.assignments.reset_round(assignment.round)
             self._report_event(events.UpdateDiscarded(assignment.round, "no_steps"))
             return
         if reason is None:

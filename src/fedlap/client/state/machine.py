@@ -312,6 +312,7 @@ class ClientMachine:
             job is not None
             and job.is_announced
             and refusal is not None
+            and not self._check_ins.reply.is_refusal_deferred
             and job_id == job.chain.descriptor.job_id
             and job.chain.descriptor_digest != self._completed_digest
         ):

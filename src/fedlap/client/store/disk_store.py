@@ -14,7 +14,6 @@ One thread makes all changes to blobs and to job.json, in order, so cancellation
 import asyncio
 import contextlib
 import logging
-import shutil
 from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -34,6 +33,7 @@ from fedlap.client.interfaces import (
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.client.store.disk_download import FileSink
 from fedlap.client.store.disk_updates import UpdateDirectory
+from fedlap.client.store.foreign_files import list_asset_links, require_no_foreign_records
 from fedlap.client.trainer import BlockBits
 from fedlap.protocol.encoding import Count, Digest, decode_message
 from fedlap.protocol.errors import (
@@ -84,7 +84,13 @@ class DiskStore:
 
     def __enter__(self) -> Self:
         directory = self._directory
+        require_no_foreign_records(directory)
         self._lock_file = lock_directory(directory, f"another client is using the directory {directory}")
+        try:
+            self._delete_asset_links()  # A copied file is recognised only while its blob exists.
+        except BaseException:
+            self._lock_file.close()
+            raise
         return self
 
     def __exit__(self, *exception_info: object) -> None:
@@ -171,12 +177,16 @@ class DiskStore:
     def link_assets(self, assets: Collection[Asset]) -> Path:
         """Verify `assets` and return a directory that holds them under their file names. Blocks."""
         self.verify_assets(assets)
+        self._delete_asset_links()
         directory = self._directory / "assets"
-        shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir()
+        directory.mkdir(exist_ok=True)
         for asset in assets:
             (directory / asset.file_name).symlink_to(Path("..", "blobs", asset.digest))
         return directory
+
+    def _delete_asset_links(self) -> None:
+        for path in list_asset_links(self._directory / "assets", self.blobs):
+            path.unlink()
 
     def add_blob(self, chunks: Iterable[Any], expected_digest: str | None = None) -> str:
         """Store the concatenated buffers durably and return their digest. Blocks."""
@@ -202,8 +212,9 @@ class DiskStore:
     def _open_sink(self, download: Download) -> FileSink:
         if self._sink is None or self._sink.download != download:
             self._sink, directory = None, self._directory / "download"
-            shutil.rmtree(directory, ignore_errors=True)
-            directory.mkdir()
+            directory.mkdir(exist_ok=True)
+            for name in ("download.json", "body"):
+                (directory / name).unlink(missing_ok=True)
             (directory / "download.json").write_bytes(encode_with_checksum(download))
             self._sink = FileSink(self, download, directory / "body")
         return self._sink

@@ -1,0 +1,43 @@
+"""A client directory that also holds a user's own files."""
+
+import shutil
+
+import pytest
+
+from fedlap.client.store.disk_store import DiskStore
+from fedlap.protocol.errors import ConflictError
+from tests.client.test_disk_store import DOWNLOAD
+from tests.support.trainer import ASSET_CONTENT, ASSET_FILE_NAME, create_tiny_model
+
+
+def write_user_file(path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text('{"user": 1}')
+    return path
+
+
+@pytest.mark.parametrize("name", ["assets/chats.jsonl", "assets/photos/1.jpg", "job.json", "record.json"])
+def test_directory_with_a_file_that_the_client_would_replace_is_refused(tmp_path, name):
+    path = write_user_file(tmp_path / name)
+    for _ in range(2):
+        with pytest.raises(ConflictError, match="does not belong to the client"), DiskStore(tmp_path):
+            pass
+    assert path.read_text() == '{"user": 1}'
+
+
+async def test_files_that_are_added_later_are_not_deleted(tmp_path):
+    with DiskStore(tmp_path) as store:
+        paths = [write_user_file(tmp_path / name) for name in ("download/photos/1.jpg", "assets/chats.jsonl")]
+        await store.open_download(DOWNLOAD)
+        assert paths[0].exists()
+        with pytest.raises(ConflictError):
+            store.link_assets(create_tiny_model(store.blobs).layout.assets)
+    assert paths[1].exists()
+
+
+def test_copy_of_a_directory_without_its_links_is_accepted(tmp_path):
+    with DiskStore(tmp_path / "original") as store:
+        assets = create_tiny_model(store.blobs).layout.assets
+        write_user_file(store.link_assets(assets) / ".DS_Store")
+    with DiskStore(shutil.copytree(tmp_path / "original", tmp_path / "copy")) as store:
+        assert (store.link_assets(assets) / ASSET_FILE_NAME).read_bytes() == ASSET_CONTENT
