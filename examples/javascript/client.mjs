@@ -151,7 +151,8 @@ export class Client extends EventEmitter {
       writeRecord(`${this.#ledgerPath}.position`, { position: reply.position });
       this.#position = reply.position;
     }
-    if (request.refusal && !reply.is_invited && !reply.is_refusal_deferred) throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
+    const isDeferred = request.budget && (reply.is_invited || reply.is_refusal_deferred);
+    if (request.refusal && !isDeferred) throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
     await this.#applyReply(reply);
     const isChainBehind = this.#job && reply.job?.latest_version > this.#job.chain.latestVersion;
     if (!reply.is_invited && !isChainBehind) await this.#sleepSeconds(reply.retry_after_seconds ?? 0);
