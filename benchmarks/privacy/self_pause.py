@@ -56,6 +56,7 @@ HEALTHY_SCENARIOS = {
     "Falls from 4 to 2, and rises to 2.4": Scenario(
         lambda number: 2 + 2 * math.exp(-number / 40) + 0.4 * (number > 200)
     ),
+    "Only training, from 2.5 to 3.2": Scenario(create_step(2.5, 3.2), create_step(2.5, 2.5)),
     "15% have a held-out chat": Scenario(create_step(2.5, 2.5), held_out_share=0.15),
     "10% are not finite": Scenario(create_step(2.5, 2.5), diverged_share=0.1),
 }

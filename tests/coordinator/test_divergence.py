@@ -168,7 +168,9 @@ def test_a_private_job_that_release_0_3_0_found_diverged_stays_so():
 
 
 @pytest.mark.parametrize("cohort_size", [100, 2000])
-@pytest.mark.parametrize("name", ["Constant 6", "15% have a held-out chat", "10% are not finite"])
+@pytest.mark.parametrize(
+    "name", ["Constant 6", "15% have a held-out chat", "10% are not finite", "Only training, from 2.5 to 3.2"]
+)
 def test_the_default_noise_pauses_no_healthy_job(name, cohort_size):
     assert not any(self_pause.find_pause_round(name, cohort_size, True, seed, 120) for seed in range(6))
 
