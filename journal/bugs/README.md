@@ -154,3 +154,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A plan missed the costs of rounds that no key holder recorded](new-outage-costs-missing-from-plan.md)
 - [The client deleted a user's files in its directory](new-client-deletes-user-files.md)
 - [A client refused a round that it had paid for](new-paid-round-refused.md)
+- [Status called a job halted while it committed on a draining aggregator](new-draining-aggregator-halts-job.md)
+- [A node with an empty disk admitted a replaced machine's token](new-empty-node-admits-replaced-machine.md)
+- [The printed steps of a rotation or a replacement were wrong for three deployments](new-incomplete-rotation-steps.md)
+- [Every `cluster` command wrote a stolen authority back into `authorities.pem`](new-stolen-authority-returns.md)

@@ -94,7 +94,11 @@ def test_majority_without_a_leader_and_backfill_are_reported():
 def test_aggregator_problems_are_reported():
     aggregators = [create_health(1, is_live=False), create_health(2, is_draining=True)]
     report = diagnose_statuses(create_status(1, "leader", aggregators))
-    assert list_codes(report) == [("no_aggregator", None), ("aggregator_unreachable", "aggregator-1")]
+    unreachable = ("aggregator_unreachable", "aggregator-1")
+    # A problem with a node does not count as a halt, and clients upload to a draining aggregator.
+    assert list_codes(report) == [("only_draining_aggregators", "aggregator-2"), unreachable]
+    report = diagnose_statuses(create_status(1, "leader", aggregators[:1]))
+    assert list_codes(report) == [("no_aggregator", None), unreachable]
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 import jwt
 import pytest
 from aiohttp import web
+from typer.testing import CliRunner
 
+from fedlap.cli.main import app
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
 from fedlap.operations import changes
@@ -28,8 +30,9 @@ from fedlap.runtime.config import load_node_config, update_node_settings
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.security.certificates import create_certificate_authority, issue_certificate, load_certificates
+from fedlap.security.files import load_node_credentials
 from fedlap.security.signing_keys import create_signing_key
-from fedlap.security.tokens import read_unverified_claims
+from fedlap.security.tokens import bind_token, read_unverified_claims
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.server import create_response
 from tests.coordinator.fleet import run_tasks
@@ -429,3 +432,55 @@ def test_retiring_an_authority_names_those_who_still_trust_it(tmp_path):
     assert load_access_profile(tmp_path / "operator.toml").ca_certificate.count("BEGIN CERTIFICATE") == 1
     assert "ca.pem" in messages[-1]
     assert "trust the old key until then" in messages[-1]
+
+
+@pytest.mark.parametrize("replaced_id", ["coordinator-1", "key-holder-1"])
+async def test_node_without_revocations_refuses_the_token_of_a_replaced_machine(tmp_path, replaced_id):
+    provision_cluster(tmp_path)
+    config = load_config(tmp_path, replaced_id)
+    tokens = []
+    for _ in range(3):
+        if tokens:
+            changes.replace_node(config.directory.parent.parent, replaced_id)
+        credentials = load_node_credentials(config.credentials_path)
+        tokens.append(bind_token(credentials.token, credentials.proof_private_key, config.url))
+    async with open_node(config.directory) as node:
+        assert node.verifier.verify_token(tokens.pop()).subject == replaced_id
+        for token in tokens:
+            with pytest.raises(UnauthenticatedError, match="revoked"):
+                node.verifier.verify_token(token)
+
+
+def test_replacement_names_the_steps_for_a_stolen_key_of_the_operator_s_own(tmp_path):
+    provision_cluster(tmp_path)
+    certificate = issue_certificate(create_certificate_authority(), "host", ["127.0.0.1"], is_client=False)
+    load_config(tmp_path, "aggregator-1").certificate_path.write_text(certificate.public)
+    assert "key.pem" in changes.replace_node(tmp_path, "aggregator-1")[-1]
+    assert "key.pem" not in "".join(changes.replace_node(tmp_path, "coordinator-1"))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_retired_authority_stays_in_authorities_pem_until_it_is_deleted(tmp_path, is_deleted):
+    provision_cluster(tmp_path)
+    path = tmp_path / "authorities.pem"
+    first_authority = path.read_text()
+    for step in ("add", "activate", "retire"):
+        changes.rotate_key(tmp_path, "certificate", step)
+    if is_deleted:
+        path.write_text(path.read_text().replace(first_authority, ""))
+    changes.renew_credentials(tmp_path)
+    assert (first_authority in path.read_text()) != is_deleted
+    assert load_config(tmp_path, "coordinator-1").ca_path.read_text() in path.read_text()
+
+
+def test_rotation_with_a_public_url_names_the_load_balancer_and_spares_the_clients(tmp_path):
+    provision_cluster(tmp_path, key_holder_count=0)
+    changes.set_public_url(tmp_path, "https://fedlap.example")
+    messages = [changes.rotate_key(tmp_path, "certificate", step) for step in ("add", "activate", "retire")]
+    assert all("load balancer" in text and "not the clients'" in text for text in messages[::2])
+
+
+def test_rotation_of_key_holders_inside_a_cluster_names_cluster_renew(tmp_path):
+    provision_cluster(tmp_path)
+    arguments = ["key-holder", "rotate", "certificate", "add", "--directory", str(tmp_path / "key-holders")]
+    assert "`fedlap cluster renew`" in CliRunner().invoke(app, arguments).stdout

@@ -29,11 +29,9 @@ _NEXT_ROTATION_STEPS = {
     ("identity", "activate"): "Before the next step, let the jobs that exist now end, because it stops "
     "them. If the old key was stolen, cancel them instead, queued ones too.",
     ("identity", "retire"): "Then enrol every client again: clients trust the old key until then.",
-    ("certificate", "add"): "Before the next step, give the cluster's operator a new grant.",
-    ("certificate", "retire"): "Then give the cluster's operator a new grant: the cluster's nodes trust "
-    "the old key until then.",
-    ("token", "activate"): "Before the next step, enrol every client again, and give the cluster's "
-    "operator a new grant.",
+    ("certificate", "add"): "Before the next step, {grant_step}.",
+    ("certificate", "retire"): "Then {grant_step}: the cluster's nodes trust the old key until then.",
+    ("token", "activate"): "Before the next step, enrol every client again, and {grant_step}.",
 }
 DirectoryOption = Annotated[
     Path, typer.Option("--directory", envvar="FEDLAP_KEY_HOLDERS", help="The key holders' directory.")
@@ -238,7 +236,7 @@ def rotate_key(
     changes.rotate_key(directory, kind, step)
     typer.echo(_REDEPLOY_INSTRUCTION)
     if next_step := _NEXT_ROTATION_STEPS.get((kind, step)):
-        typer.echo(next_step)
+        typer.echo(next_step.format(grant_step=changes.describe_grant_step(directory)))
 
 
 @app.command("replace")

@@ -14,6 +14,7 @@ from fedlap.operations.addresses import (
     parse_public_url,
 )
 from fedlap.operations.key_holders import PolicyOptions, plan_key_holders
+from fedlap.operations.node_certificates import has_external_certificate
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
@@ -21,6 +22,7 @@ from fedlap.operations.provisioning import (
     create_cluster_directory,
     get_node_directory,
     has_topology,
+    is_inside_cluster,
     load_authority,
     load_topology,
     serialise_changes,
@@ -29,15 +31,10 @@ from fedlap.operations.provisioning import (
 )
 from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
-from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
+from fedlap.runtime.config import NODE_FILE_NAME, load_node_config, update_node_settings
 from fedlap.security.authority import KeyKind, RotationStep
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key
-
-_ROTATION_PREREQUISITES: dict[tuple[KeyKind, RotationStep], str] = {
-    ("certificate", "activate"): "give every client and operator the new ca.pem, and ",
-    ("token", "retire"): "give every client and operator a new token, and ",
-}
 
 
 def create_cluster(
@@ -118,7 +115,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     elif role == "key_holder" and new_peer != old_peer:
         steps += [
             "Copy the other key holders' directories and restart them one at a time. "
-            "Give the cluster's operator a new `fedlap key-holder grant`."
+            f"Then {describe_grant_step(directory)}."
         ]
     revoke_command = "key-holder revoke" if role == "key_holder" else "token revoke"
     steps.append(f"Revoke the old token: `fedlap {revoke_command} token:{token_id}`.")
@@ -134,7 +131,21 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
             "If the old machine was stolen, it has the key holders' grant: "
             "have them run `fedlap key-holder grant --replace`, which prints the further steps."
         )
+    if has_external_certificate(load_node_config(node_directory), authority):
+        steps.append(
+            "If the old machine was stolen, it has this node's key.pem, which you supplied and no rotation "
+            "replaces. Nodes check no certificate revocation, so give each node with a certificate of that "
+            "authority a new key from a new one, delete the old authority wherever you appended it to a "
+            "ca.pem, and renew. Then distribute ca.pem as after a rotation."
+        )
     return [f"Make sure that the old {node_id} is stopped and cannot start again.", *steps]
+
+
+def describe_grant_step(directory: Path) -> str:
+    """Return how a cluster learns of a change to the key holders' `directory`."""
+    if is_inside_cluster(directory):
+        return "give the cluster's nodes a new grant with `fedlap cluster renew`, and deploy them"
+    return "give the cluster's operator a new grant from `fedlap key-holder grant`"
 
 
 @serialise_changes
@@ -160,12 +171,22 @@ def renew_credentials(directory: Path) -> None:
     write_cluster(directory, load_topology(directory), load_authority(directory))
 
 
+def _describe_authority_update(topology: Topology) -> str:
+    holders = "every profile"
+    if topology.public_url:
+        holders = (
+            "the load balancer, the users' profiles but not the clients' (which trust the public certificate)"
+        )
+    return (
+        f"put the new ca.pem in {holders}, and in any cache, scraper and etcd of your own, and restart them"
+    )
+
+
 def _describe_remaining_trust(directory: Path, kind: KeyKind) -> str:
     """Return the steps for those whom the retirement of a key in `directory` does not reach."""
     if kind == "certificate":
         return (
-            "Then put the new ca.pem in every profile, cache, load balancer and scraper, and restart them: "
-            "they trust the old key until then."
+            f"Then {_describe_authority_update(load_topology(directory))}: they trust the old key until then."
         )
     message = f"That completes the rotation of the {kind} key."
     if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
@@ -190,7 +211,10 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     if step == "retire":
         return _describe_remaining_trust(directory, kind)
     next_step = authority.rings[kind].next_step
-    prerequisite = _ROTATION_PREREQUISITES.get((kind, next_step), "")
+    prerequisite = {
+        ("certificate", "activate"): f"{_describe_authority_update(topology)}. After that, ",
+        ("token", "retire"): "give every client and operator a new token, and ",
+    }.get((kind, next_step), "")
     return f"Then {prerequisite}run `fedlap cluster rotate {kind} {next_step}`."
 
 

@@ -53,6 +53,15 @@ def write_node_certificates(
         write_file_durably(config.key_path, certificate.private.encode(), mode=SECRET_FILE_MODE)
 
 
+def write_authorities(path: Path, authority: Authority) -> None:
+    """Write the current and the retired authorities, but none of the latter that the operator has deleted."""
+    retired = load_certificates(authority.retired_certificates)
+    if path.exists():
+        listed = _read_certificates(path)
+        retired = [each for each in retired if each in listed]
+    write_file_durably(path, (authority.ca_certificate + encode_certificates(retired)).encode())
+
+
 def _list_own_authorities(authority: Authority) -> list[x509.Certificate]:
     return load_certificates(authority.ca_certificate + authority.retired_certificates)
 

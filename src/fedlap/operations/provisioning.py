@@ -19,6 +19,7 @@ from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create
 from fedlap.operations.node_certificates import (
     build_trust_bundle,
     validate_certificate_files,
+    write_authorities,
     write_node_certificates,
 )
 from fedlap.operations.topology import Topology
@@ -37,7 +38,6 @@ from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file
 from fedlap.security.roles import Role
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
-from fedlap.storage.durable import write_file_durably
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 from fedlap.transport.config import AccessProfile, write_access_profile
@@ -123,8 +123,7 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     if not has_topology(directory):
         # The certificates of a new directory would count as external ones without their authority.
         _write_definition(directory, topology, authority)
-    all_authorities = authority.ca_certificate + authority.retired_certificates
-    write_file_durably(directory / _AUTHORITIES_FILE_NAME, all_authorities.encode())
+    write_authorities(directory / _AUTHORITIES_FILE_NAME, authority)
     configs = [_write_settings(directory, peer, topology) for peer in topology.peers]
     trust_bundle = build_trust_bundle(configs, authority)
     for peer, config in zip(topology.peers, configs, strict=True):

@@ -54,7 +54,7 @@ def _require_trusted_signer(
     if signer.authority_fingerprint not in fingerprints:
         raise IntegrityError(
             f"the signer's authority {signer.authority_fingerprint} is not a trusted one; "
-            "after a rotation, the cluster's authorities.pem also has its former authorities"
+            "after a rotation, the cluster's authorities.pem also has the former ones that were not stolen"
         )
     if (received_at.timestamp() if received_at else time.time()) > signer.expiry_unix_seconds:
         expired_at = datetime.fromtimestamp(signer.expiry_unix_seconds, UTC)

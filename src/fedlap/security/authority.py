@@ -41,6 +41,7 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     sample_key: Key | None = None
     """Only aggregators have it, and not with credentials from before release 0.4.0."""
     revoked_token_ids: tuple[str, ...] = ()
+    """Of replaced machines. A node with an empty disk must admit other nodes before it has a list."""
 
 
 class KeyRing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -84,6 +85,15 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     def create_token_issuer(self) -> TokenIssuer:
         return TokenIssuer(self.rings["token"].active_key.private)
 
+    def list_replaced_token_ids(self) -> list[str]:
+        """Return the token ids of the nodes' former machines."""
+        return [
+            f"{node_id}.{generation}{self.token_id_suffix}"
+            for node_id, count in self.generations.items()
+            if node_id != GRANT_NAME
+            for generation in range(count)
+        ]
+
     def get_token_id(self, node_id: str) -> str:
         """Return the id that all tokens of a node's current machine share, so that one entry revokes them."""
         return f"{node_id}.{self.generations.get(node_id, 0)}{self.token_id_suffix}"
@@ -112,7 +122,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             if role == "coordinator"
             else None,
             sample_key=self.sample_key if role == "aggregator" else None,
-            revoked_token_ids=self.revoked_token_ids,
+            revoked_token_ids=(*self.revoked_token_ids, *self.list_replaced_token_ids()),
         )
 
     def rotate_key(self, kind: KeyKind, step: RotationStep) -> Self:

@@ -20,12 +20,20 @@ def explain_restore_wait(unregistered_ids: Sequence[str]) -> Problem:
 
 def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterator[Problem]:
     has_accepting = any(health.is_live and not health.is_draining for health in aggregators)
-    if not has_accepting:
+    live_ids = [health.node_id for health in aggregators if health.is_live]
+    if live_ids and not has_accepting:
+        yield Problem(
+            "only_draining_aggregators",
+            live_ids[0],
+            f"Clients fall back to the draining {' and '.join(live_ids)}, as no other aggregator is live.",
+            f"Start another before you stop it, or run `fedlap cluster undrain {live_ids[0]}`.",
+        )
+    elif not live_ids:
         yield Problem(
             "no_aggregator",
             None,
             "No aggregator takes uploads, so no round can close.",
-            "Start one, or run `fedlap cluster undrain NODE_ID`. If the leader's address has changed, "
+            "Start one. If the leader's address has changed, "
             "restart the aggregators with their new directories.",
         )
     for health in aggregators:
