@@ -4,9 +4,9 @@
 
 **Cause.** The store took every file under those names for its own.
 
-**Fix.** It deletes only its two download files, and its links to blobs or copies of them. Another entry of `assets/` is refused, because a job's assets could read it.
-So is a foreign `job.json`, `record.json` or `training.json` in a directory that no client has used.
+**Fix.** It deletes only its two download files, and its links to blobs or copies of them. If `assets/` has another entry, which a job's assets could read, the links go to `.fedlap/assets/`.
+A foreign `job.json`, `record.json` or `training.json` in a directory that no client has used is refused.
 
-**Test.** `tests/client/test_foreign_files.py`. Five of its six cases fail on 47fad43; the last checks that a copied directory still opens.
+**Test.** `tests/client/test_foreign_files.py`. It fails on 47fad43, except for the case which checks that a copied directory still opens.
 
-**Cost.** A client does not start in such a directory. No format changes.
+**Cost.** A client does not start in a directory with such a record. No format changes.

@@ -16,7 +16,7 @@ def write_user_file(path):
     return path
 
 
-@pytest.mark.parametrize("name", ["assets/chats.jsonl", "assets/photos/1.jpg", "job.json", "record.json"])
+@pytest.mark.parametrize("name", ["job.json", "record.json", "training.json"])
 def test_directory_with_a_file_that_the_client_would_replace_is_refused(tmp_path, name):
     path = write_user_file(tmp_path / name)
     for _ in range(2):
@@ -25,19 +25,21 @@ def test_directory_with_a_file_that_the_client_would_replace_is_refused(tmp_path
     assert path.read_text() == '{"user": 1}'
 
 
-async def test_files_that_are_added_later_are_not_deleted(tmp_path):
+async def test_user_files_are_neither_deleted_nor_offered_as_assets(tmp_path):
     with DiskStore(tmp_path) as store:
         paths = [write_user_file(tmp_path / name) for name in ("download/photos/1.jpg", "assets/chats.jsonl")]
         await store.open_download(DOWNLOAD)
         assert paths[0].exists()
-        with pytest.raises(ConflictError):
-            store.link_assets(create_tiny_model(store.blobs).layout.assets)
+        for _ in range(2):
+            directory = store.link_assets(create_tiny_model(store.blobs).layout.assets)
+        assert [path.read_bytes() for path in directory.iterdir()] == [ASSET_CONTENT]
     assert paths[1].exists()
 
 
 def test_copy_of_a_directory_without_its_links_is_accepted(tmp_path):
     with DiskStore(tmp_path / "original") as store:
         assets = create_tiny_model(store.blobs).layout.assets
-        write_user_file(store.link_assets(assets) / ".DS_Store")
+        store.link_assets(assets)
     with DiskStore(shutil.copytree(tmp_path / "original", tmp_path / "copy")) as store:
-        assert (store.link_assets(assets) / ASSET_FILE_NAME).read_bytes() == ASSET_CONTENT
+        assert store.link_assets(assets) == tmp_path / "copy" / "assets"
+    assert (tmp_path / "copy" / "assets" / ASSET_FILE_NAME).is_symlink()

@@ -6,7 +6,7 @@
     manifests/ the verified manifests, by digest
     download/  the unfinished download
     updates/   updates whose round is open
-    assets/    links to the assets, under their file names
+    assets/    links to the assets, under their file names; .fedlap/assets/ if a user's files are there
 
 One thread makes all changes to blobs and to job.json, in order, so cancellation never interleaves them.
 """
@@ -14,6 +14,7 @@ One thread makes all changes to blobs and to job.json, in order, so cancellation
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -33,7 +34,7 @@ from fedlap.client.interfaces import (
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.client.store.disk_download import FileSink
 from fedlap.client.store.disk_updates import UpdateDirectory
-from fedlap.client.store.foreign_files import list_asset_links, require_no_foreign_records
+from fedlap.client.store.foreign_files import clear_asset_directory, require_no_foreign_records
 from fedlap.client.trainer import BlockBits
 from fedlap.protocol.encoding import Count, Digest, decode_message
 from fedlap.protocol.errors import (
@@ -86,11 +87,6 @@ class DiskStore:
         directory = self._directory
         require_no_foreign_records(directory)
         self._lock_file = lock_directory(directory, f"another client is using the directory {directory}")
-        try:
-            self._delete_asset_links()  # A copied file is recognised only while its blob exists.
-        except BaseException:
-            self._lock_file.close()
-            raise
         return self
 
     def __exit__(self, *exception_info: object) -> None:
@@ -177,16 +173,12 @@ class DiskStore:
     def link_assets(self, assets: Collection[Asset]) -> Path:
         """Verify `assets` and return a directory that holds them under their file names. Blocks."""
         self.verify_assets(assets)
-        self._delete_asset_links()
-        directory = self._directory / "assets"
-        directory.mkdir(exist_ok=True)
+        directory = clear_asset_directory(self._directory, self.blobs)
+        directory.mkdir(parents=True, exist_ok=True)
+        blob_directory = Path(os.path.relpath(self.blobs.directory.resolve(), directory.resolve()))
         for asset in assets:
-            (directory / asset.file_name).symlink_to(Path("..", "blobs", asset.digest))
+            (directory / asset.file_name).symlink_to(blob_directory / asset.digest)
         return directory
-
-    def _delete_asset_links(self) -> None:
-        for path in list_asset_links(self._directory / "assets", self.blobs):
-            path.unlink()
 
     def add_blob(self, chunks: Iterable[Any], expected_digest: str | None = None) -> str:
         """Store the concatenated buffers durably and return their digest. Blocks."""

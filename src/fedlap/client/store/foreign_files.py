@@ -29,13 +29,15 @@ def require_no_foreign_records(directory: Path) -> None:
                 raise _create_conflict_error(path)
 
 
-def list_asset_links(asset_directory: Path, blobs: BlobStore) -> list[Path]:
-    """Raise ConflictError for any other entry that is not hidden, because a job's assets could read it."""
-    paths = [path for path in asset_directory.glob("*") if path.is_symlink() or path.name[0] != "."]
-    for path in paths:
-        if not _is_asset_link(path, blobs):
-            raise _create_conflict_error(path)
-    return paths
+def clear_asset_directory(directory: Path, blobs: BlobStore) -> Path:
+    """Return a directory for the links to assets. It has no user's file, which the assets could read."""
+    for asset_directory in (directory / "assets", directory / ".fedlap" / "assets"):
+        paths = list(asset_directory.glob("*"))
+        if not asset_directory.is_file() and all(_is_asset_link(path, blobs) for path in paths):
+            for path in paths:
+                path.unlink()
+            return asset_directory
+    raise _create_conflict_error(asset_directory)
 
 
 def _is_asset_link(path: Path, blobs: BlobStore) -> bool:
