@@ -48,7 +48,7 @@ MUTATIONS = {
     "release_is_not_durable": Mutation(
         KeyHolderStore,
         "record_release",
-        "await self.write_state(self.state.put_job(job))",
+        "await self.write_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))",
         "self.state = self.state.put_job(job)",
     ),
     "stripe_below_the_minimum": Mutation(masked, "count_released_stripes", "[min_sum_size - 1]", "[0]"),
