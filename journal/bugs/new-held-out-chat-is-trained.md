@@ -8,7 +8,7 @@ The guard's reset was found by reading, and a test confirmed it: after a reload,
 **Fix.** No example is drawn that equals the held-out one after tokenisation. `TrainingHistory` keeps the choice, the chats that were ever drawn, and the job's guard. `fedlap client` stores it in `training.json` after
 each round. Only a chat that was never drawn is held out, and none is if nothing else is usable. Choosing by the lowest key was rejected, because a new chat would displace the choice.
 
-**Left.** A continuation starts a new guard. The history of an upgraded client starts empty.
+**Left.** The history of an upgraded client starts empty.
 
 **Tests.** The last three of `tests/training/test_dataset.py`, and `held_out_chat_and_memorisation_guard_survive_a_reload_and_a_restart` in `test_trainer.py`. They fail without the fix. The original script passes with `--rotate`.
 Without it, its only usable chat is the duplicated one, so there is now no held-out loss, on which the script raises. A copy that accepts a missing loss passes.
@@ -17,4 +17,5 @@ Without it, its only usable chat is the duplicated one, so there is now no held-
 
 **The first fix missed continued chats,** as a model tester of it showed: in a log with one record per request, a later record holds the held-out reply and one more, and is another example.
 `Example.exclude_replies` now removes each whole reply that the held-out example has after the same tokens. Removing single shared tokens would have cut the first words off other replies
-to the same prompt. `the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat` fails without it. A continuation whose window starts elsewhere is still trained.
+to the same prompt. `the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat` fails without it.
+A continuation beyond `max_length` has windows that start elsewhere, so the shared replies are also found by their messages. `continues_a_long_chat` fails without that.

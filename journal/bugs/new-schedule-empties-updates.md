@@ -26,7 +26,9 @@ a deadline could shorten a round below one step; and a round that had closed bef
 On 47fad43 these fail too: `step_has_become_longer_than_a_round_trains_again`, `short_deadline_leaves_time_for_the_longest_step`, and in `test_speed_changes.py` the tests of a slowdown, a speed-up and a round without a scheduled step.
 
 **The original scripts** pass, in one run each on a busy machine. With the slow fsync, all 30 updates have 6 to 20 steps. A SmolLM2-135M client that shares its core with three
-busy loops from round 2 on loses that round, and then runs one step of ten in each.
+busy loops from round 2 on loses that round, and then runs one step of ten in each. With the probe it sent no zeros in one run; another, at a load average of 49, timed out without logs.
+With seven loops it sent one update of zeros while the schedule changed, and then 2 to 8 steps, in rounds of up to 85 s that exceeded the script's timeout.
+A constantly slow client sent 1 to 4 steps in all 12 updates with two loops. With five it sent nothing, and spent no budget.
 
 **Cost.** In a private job, a crash can lose the latest rounds of the training history, and a slowed device runs fewer steps. The probe adds one typical step to a round of about 26, by calculation, and every eighth
 takes a longest step from the real ones. The round during which a device slows down can still be zeros. A device that needs longer for 1.5 steps of `max_length` than the deadline allows no longer contributes, even with short chats.

@@ -145,3 +145,13 @@ def test_the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat(t
 
     assert sorted(draw_replies(dataset, 9)) == ["a", "b", "held", "next"]
     assert decode_reply(dataset.held_out_example) == "held out"
+
+
+def test_the_held_out_reply_is_not_drawn_from_a_record_that_continues_a_long_chat(tmp_path):
+    path = write_replies(tmp_path / "chats", ["a", "b", "c"])
+    with path.open("a") as file:
+        for exchange in ((), ("?", "next")):
+            file.write(json.dumps({"messages": create_messages("long " * 50, "held out", *exchange)}) + "\n")
+    dataset = create_dataset(path)
+
+    assert sorted(draw_replies(dataset, 9)) == ["a", "b", "c", "next"]

@@ -2,9 +2,11 @@
 
 import itertools
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
+from fedlap.training.chat_formats import Chat
 from fedlap.training.chats import ChatFile
 from fedlap.training.examples import SEGMENT_REPLY_COUNT, Example, ExampleEncoder
 from fedlap.training.history import TrainingHistory
@@ -36,6 +38,7 @@ class ClientDataset:
         self.guard = MemorisationGuard(first_relative_losses=self._history.first_relative_losses)
         self.held_out_example: Example | None = None
         """One fixed example costs half a step, and makes a client's reports comparable between rounds."""
+        self._held_out_chat: Chat | None = None
         self._chat_file, self._encoder = chat_file, encoder
         self._index = chat_file.index[:0]
         self._segments = np.empty(0, _SEGMENT_DTYPE)
@@ -131,7 +134,7 @@ class ClientDataset:
             return example if self._chat_file.read_line(chat_row) else None
         if (chat := self._chat_file.read_chat(chat_row)) is None:
             return None
-        examples = self._encoder.encode_segment(chat, int(segment["segment"]))
+        examples = self._encode_segment(chat, int(segment["segment"]))
         if self.held_out_example is not None:
             # Copies of a chat may differ in their metadata, or continue it.
             examples = list(filter(None, (item.exclude_replies(self.held_out_example) for item in examples)))
@@ -149,6 +152,22 @@ class ClientDataset:
             del self._cache[cache_key]
         return examples[position % count]
 
+    def _encode_segment(self, chat: Chat, segment: int) -> list[Example]:
+        """Omit the held-out replies by their messages: a longer chat's windows start at other tokens."""
+        reply_indexes = chat.reply_indexes[segment * SEGMENT_REPLY_COUNT :][:SEGMENT_REPLY_COUNT]
+        if self.held_out_example is not None and (held_out := self._held_out_chat) is not None:
+            reply_indexes = [
+                index
+                for index in reply_indexes
+                if index not in held_out.reply_indexes[:SEGMENT_REPLY_COUNT]
+                or chat.messages[: index + 1] != held_out.messages[: index + 1]
+            ]
+        return (
+            self._encoder.encode_segment(replace(chat, reply_indexes=reply_indexes), 0)
+            if reply_indexes
+            else []
+        )
+
     def _find_held_out_example(self) -> tuple[int | None, Example | None]:
         """Return the key of the chat to hold out, and its example. The earlier choice comes first."""
         history, index = self._history, self._index
@@ -158,6 +177,7 @@ class ClientDataset:
             if chat and (examples := self._encoder.encode_segment(chat, 0)):
                 example = max(examples, key=lambda item: len(item.target_positions))
                 if example.key not in history.first_relative_losses:
+                    self._held_out_chat = chat
                     return int(row["key"]), example
         return None, None
 
