@@ -158,3 +158,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A node with an empty disk admitted a replaced machine's token](new-empty-node-admits-replaced-machine.md)
 - [The printed steps of a rotation or a replacement were wrong for three deployments](new-incomplete-rotation-steps.md)
 - [Every `cluster` command wrote a stolen authority back into `authorities.pem`](new-stolen-authority-returns.md)
+- [A volume that was mounted under a running replica was erased](new-directory-replaced-under-a-replica.md)
+- [With a lost blob, one stopped follower halted the service](new-lost-blob-and-one-replica-down.md)

@@ -12,11 +12,14 @@ import pytest
 
 from fedlap import failpoints
 from fedlap.operations.provisioning import get_node_directory
-from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
 from fedlap.replication import state_files
 from fedlap.replication.messages import Record
+from fedlap.replication.network import HttpNetwork
 from fedlap.replication.service import LeadershipLostError, ReplicationService
 from fedlap.replication.storage import garbage, scrub
+from fedlap.replication.storage.blob_graph import Links
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
@@ -297,3 +300,29 @@ def test_record_file_with_a_changed_field_is_refused(tmp_path, change):
 
     with pytest.raises(IntegrityError):
         state_files.read_record(tmp_path)
+
+
+@pytest.mark.parametrize("is_index", [False, True])
+async def test_lost_blob_and_an_unreachable_peer_do_not_stop_the_commits(tmp_path, monkeypatch, is_index):
+    download_blob = HttpNetwork.download_blob
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digest = leader.blobs.write_blob(encode_message(Links((), ())))
+        links = {"blobs": [], "indexes": [digest]} if is_index else {"blobs": [digest]}
+        await leadership.write(b"state", **links)
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+        follower_id = next(item for item in services if item is not leader).get_status().node_id
+
+        async def download_or_fail(network, peer_id, digest):
+            if peer_id == follower_id:
+                raise UnavailableError(f"{peer_id} is unreachable")
+            await download_blob(network, peer_id, digest)
+
+        monkeypatch.setattr(HttpNetwork, "download_blob", download_or_fail)
+        for service in services:
+            service.blobs.delete_blob(digest)
+        await wait_until(lambda: all(service.get_status().missing_blob_count for service in services))
+
+        await leadership.write(b"next", **links)
+
+        assert leader.get_payload() == b"next"

@@ -276,11 +276,14 @@ class Replica:
             await self.restart_recovery(f"record {record.position} lacks a commit of this replica")
             raise UnavailableError(f"{self.membership.own_id} holds another history")
         incarnation = self._incarnation
-        change = await self._plan_change(record, source_id)
+        # The backfill fetches the blobs that this disk has lost, which can need an unreachable peer.
+        deferred_blobs = set() if is_recovery else set(self.missing_blobs)
+        change = await self._plan_change(record, source_id, deferred_blobs)
         self._incoming_blobs = change.added
         if change.added:
             await self._disk.verify_inherited_blobs(change.added)
-        lost_blobs = await self.fetcher.fetch_blobs(await self._find_missing_blobs(change), source_id)
+        needed_blobs = await self._find_missing_blobs(change) - deferred_blobs
+        lost_blobs = deferred_blobs | await self.fetcher.fetch_blobs(needed_blobs, source_id)
 
         async def write_record() -> None:
             if not is_newer() or incarnation != self._incarnation:
@@ -306,7 +309,9 @@ class Replica:
         added_blobs = [digest for digest in record.blobs if digest not in self.live_blobs]
         return await self._disk.measure_blobs(added_blobs) if added_blobs else 0
 
-    async def _plan_change(self, record: Record, source_id: str | None = None) -> GraphChange:
+    async def _plan_change(
+        self, record: Record, source_id: str | None = None, deferred_blobs: Collection[str] = ()
+    ) -> GraphChange:
         """Read the index blobs that `record` adds. With a `source_id`, absent ones are downloaded first."""
         read_links = dict(self._incoming_links)
         change = self.live_blobs.plan_change(record.links, read_links)
@@ -314,7 +319,7 @@ class Replica:
         while pending_indexes:
             digest = pending_indexes.pop()
             links = await self._disk.read_links(digest)
-            if links is None and source_id is not None:
+            if links is None and source_id is not None and digest not in deferred_blobs:
                 await self.fetcher.fetch_blobs([digest], source_id)
                 links = await self._disk.read_links(digest)
             if links is not None:

@@ -60,12 +60,12 @@ class ReplicationService:
             web.get(NODE_BLOB_PATH, self._send_blob, roles=readers),
         ]
         membership = Membership(tuple(peer.node_id for peer in config.coordinators), config.node_id)
-        disk = FileDisk(
+        self._disk = disk = FileDisk(
             config.data_directory, self.blobs, has_peers=bool(membership.peer_ids), role=config.role
         )
         self._network = HttpNetwork(node, self.blobs)
         self._replica = Replica(membership, disk, self._network)
-        self._garbage = GarbageCollector(self._replica, self.blobs)
+        self._garbage = GarbageCollector(self._replica, disk, self.blobs)
         self._scrubber = Scrubber(self._replica, disk, self.blobs)
         self._commit_file = CommitFile(self._replica, disk, config.data_directory)
         self._election, self._etcd_member = _create_election(node)
@@ -89,6 +89,7 @@ class ReplicationService:
                     self._garbage.run(),
                     self._scrubber.run(),
                     self._commit_file.run(),
+                    self._disk.watch_directory(),
                 )
         finally:
             self._network.partial_blobs.close()

@@ -11,10 +11,10 @@ from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, TypeVarTuple
 
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
 from fedlap.replication import state_files
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
@@ -22,10 +22,12 @@ from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import sync_directory
 
 ResultT = TypeVar("ResultT")
+_Arguments = TypeVarTuple("_Arguments")
 
 _MAX_SEPARATE_LOOKUPS = 4096
 _PROBE_FILE_NAME = "probe"
 _MIN_FREE_BYTES = 64 * 2**10
+_DIRECTORY_CHECK_INTERVAL_SECONDS = 0.5
 _LOST_RECORD_FIXES = {
     "coordinator": "move its data directory away, and restore a backup",
     "key_holder": "never start a key holder from a copy of its data. Move its data directory away, start it "
@@ -33,6 +35,10 @@ _LOST_RECORD_FIXES = {
 }
 
 logger = logging.getLogger(__name__)
+
+
+class _ReplacedDirectoryError(OSError):
+    pass
 
 
 class FileDisk:
@@ -44,11 +50,31 @@ class FileDisk:
         """Blobs of an earlier process that this one has not hashed. It hashed the others while writing."""
         self._verification_lock = threading.Lock()
         self._directory = data_directory
+        # The node's open lock file keeps the inode from being reused.
+        self._directory_status = data_directory.stat()
         self._blobs = blobs
         self._has_peers = has_peers
         self._role = role
         # A commit must not queue behind block-sized work in the default executor.
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
+
+    def require_own_directory(self) -> None:
+        """Raise OSError if a mount or a rename has put other data at the path. Call it before each change."""
+        with suppress(FileNotFoundError):
+            if os.path.samestat(self._directory.stat(), self._directory_status):
+                return
+        raise _ReplacedDirectoryError(errno.ESTALE, f"{self._directory} was replaced while the node ran")
+
+    async def watch_directory(self) -> None:
+        """Raise ConflictError once the directory is replaced, since only a start compares lineages."""
+        while True:
+            await asyncio.sleep(_DIRECTORY_CHECK_INTERVAL_SECONDS)
+            try:
+                await asyncio.to_thread(self.require_own_directory)
+            except _ReplacedDirectoryError as error:
+                raise ConflictError(f"{error.strerror}, and is unchanged: start the node again") from None
+            except OSError as error:
+                logger.debug("examining the data directory failed and is retried: %s", error)
 
     async def read_state(self) -> tuple[int, Record]:
         # A process that died between a rename and the directory's fsync left a file that is not durable yet.
@@ -69,17 +95,18 @@ class FileDisk:
         return await self._read_file(read_file) or EMPTY_RECORD
 
     async def write_promise(self, epoch: int) -> None:
-        await self._run_blocking(lambda: state_files.write_promise(self._directory, epoch))
+        await self._run_blocking(self._guard_write(state_files.write_promise, epoch))
 
     async def write_record(self, record: Record) -> None:
-        await self._run_blocking(lambda: state_files.write_record(self._directory, record))
+        await self._run_blocking(self._guard_write(state_files.write_record, record))
 
     async def write_committed_record(self, record: Record) -> None:
         file_name = state_files.COMMITTED_FILE_NAME
-        await asyncio.to_thread(state_files.write_record, self._directory, record, file_name)
+        await asyncio.to_thread(self._guard_write(state_files.write_record, record, file_name))
 
     async def write_probe(self) -> None:
         def write_and_sync() -> None:
+            self.require_own_directory()
             # In place, so that the probe needs no free space.
             descriptor = os.open(self._directory / _PROBE_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
@@ -157,6 +184,15 @@ class FileDisk:
     def report_corruption(self, cause: object) -> None:
         logger.error("%s", cause)
         self.corrupt_file_count += 1
+
+    def _guard_write(
+        self, write: Callable[[Path, *_Arguments], None], *arguments: *_Arguments
+    ) -> Callable[[], None]:
+        def check_and_write() -> None:
+            self.require_own_directory()
+            write(self._directory, *arguments)
+
+        return check_and_write
 
     async def _read_file(self, read: Callable[[Path], ResultT]) -> ResultT | None:
         """Return None if the file is corrupt."""

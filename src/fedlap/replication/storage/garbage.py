@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import GraphChange
+from fedlap.replication.storage.disk import FileDisk
 from fedlap.storage.blobs import BlobStore
 
 INTERVAL_SECONDS = 2.0
@@ -19,9 +20,10 @@ logger = logging.getLogger(__name__)
 
 
 class GarbageCollector:
-    def __init__(self, replica: Replica, blobs: BlobStore) -> None:
+    def __init__(self, replica: Replica, disk: FileDisk, blobs: BlobStore) -> None:
         self.deleted_count = 0
         self._replica = replica
+        self._disk = disk
         self._blobs = blobs
         self._pin_expiry_times: dict[str, float] = {}
         self._released_times: dict[str, float] = {}
@@ -83,6 +85,7 @@ class GarbageCollector:
     async def _delete_blob(self, digest: str) -> None:
         def delete_if_expired() -> None:
             if digest not in self._pin_expiry_times and self._is_expired(digest):
+                self._disk.require_own_directory()
                 self._blobs.delete_blob(digest)
                 self._released_times.pop(digest, None)
                 self.deleted_count += 1
