@@ -12,3 +12,6 @@ Validation does not check the queue or the disks, and it says when it assumes a 
 **Test.** `validation_refuses_what_a_submission_refuses` in `tests/coordinator/test_submission.py`; 4d3e2e4 accepted all three.
 
 **Original scripts.** Both pass. **Cost.** None.
+
+**A cluster without key holders** was still treated as one whose key holders did not answer, as a model tester of clients found, so validation accepted a masked job.
+It now plans without a policy, as the submission does. `validation_needs_key_holders_for_a_masked_job_only` fails without that.

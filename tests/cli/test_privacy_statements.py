@@ -68,3 +68,13 @@ async def test_validate_submit_status_and_export_state_the_same_job(job_path, tm
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("fedlap.operations.key_holders.ADVISORY_TIMEOUT_SECONDS", 0.1)
         assert statement in (await run_in_thread("job", "validate", job_path)).stdout
+
+
+async def test_validation_needs_key_holders_for_a_masked_job_only(job_path, tmp_path):
+    async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
+        await cluster.operator.list_jobs()
+        with pytest.raises(InvalidInputError, match="needs key holders"):
+            await asyncio.to_thread(run_command, "job", "validate", job_path)
+        job_path.write_text(f"{job_path.read_text()}secure_aggregation = false\n")
+        result = await asyncio.to_thread(run_command, "job", "validate", job_path)
+        assert result.exit_code == 0 and "no key holders." in result.output

@@ -48,8 +48,10 @@ def validate_job(
     found = asyncio.run(find_policy(profile))
     reply = found[0] if found else choose_default_policy(spec)
     source = f"Read from {found[1]}" if found else "Assumed, because no key holders answered"
-    typer.echo(f"{describe_policy(reply.policy)} {source}.", err=as_json)
-    print_result(validate_job_file(job_file, inspect_model, reply), format_descriptor, as_json)
+    text = f"{describe_policy(reply.policy)} {source}." if reply else "The cluster has no key holders."
+    typer.echo(text, err=as_json)
+    job = validate_job_file(job_file, inspect_model, reply, has_key_holders=reply is not None)
+    print_result(job, format_descriptor, as_json)
 
 
 @app.command("submit")

@@ -58,13 +58,17 @@ def choose_default_policy(spec: JobSpec) -> PolicyReply:
 
 
 def validate_job_file(
-    path: Path, inspect_model: InspectModel | None = None, policy: PolicyReply | None = None
+    path: Path,
+    inspect_model: InspectModel | None = None,
+    policy: PolicyReply | None = None,
+    *,
+    has_key_holders: bool = True,
 ) -> JobDescriptor:
     """Check the file and read its whole model. Return the job as it would run under `policy`."""
     spec, _ = load_job_file(path)
     imported_model = import_job_model(path, compute_chunks_digest, inspect_model)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, imported_model.layout)
-    return plan_job(job, policy or choose_default_policy(spec))
+    return plan_job(job, (policy or choose_default_policy(spec)) if has_key_holders else None)
 
 
 def parse_version_reference(reference: str) -> tuple[str, int | None]:

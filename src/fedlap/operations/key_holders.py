@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host, parse_peers
 from fedlap.operations.demo_policy import DemoTerm, find_demo_terms, refuse_demo_terms
 from fedlap.operations.enrolment_registry import count_enrolments
+from fedlap.operations.jobs import get_cluster_policy
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
 from fedlap.operations.provisioning import (
@@ -179,14 +180,14 @@ def write_enrolments(
     enroller.record_clients(directory, client_ids)
 
 
-async def find_policy(profile_path: Path) -> tuple[PolicyReply, str] | None:
-    """Return the policy of the cluster of `profile_path`, and where it was found."""
+async def find_policy(profile_path: Path) -> tuple[PolicyReply | None, str] | None:
+    """Return the policy of the cluster of `profile_path` (None without key holders), and its source."""
     if not profile_path.exists():
         return None
     profile = load_access_profile(profile_path)
     with contextlib.suppress(FedlapError, TimeoutError):
         async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
-            return await client.get_policy(), "the cluster's key holders"
+            return await get_cluster_policy(client, None), "the cluster's key holders"
     if not has_topology(directory := profile_path.parent / KEY_HOLDER_DIRECTORY_NAME):
         return None
     return PolicyReply(load_policy(directory), (), count_enrolments(directory), True), str(directory)
