@@ -34,5 +34,5 @@ the cluster is now skipped instead of failing the test, because replicas notice 
 `--twice`, pass. `returning_disks_erased_by_empty_cluster` and `key_holder_disks_erased_by_empty_start` require "No problems" after the first volume has returned, which is now
 `restore_conflict`, so they end in a harness error. Copies that continue the rolling restart after 12 s pass: the jobs, budgets and revocations return.
 
-**Cost.** `record.json` has format 3, and replicas a new path, so 0.3.0 cannot read the data again. A first start or restore takes one more round of queries. If current disks return one at a time
-beside replicas that run on snapshots, the last commits, which no disk knew to be committed, can still be lost: 3 of 150 seeds. The runbook says to stop all first, and a test that is expected to fail shows it. What key holders charged while their volumes were absent is not merged; only the clients remember it.
+**Cost.** `record.json` has format 3, and replicas a new path, so 0.3.0 cannot read the data again. A first start or restore takes one more round of queries. Later fixes cover [the last commit](new-last-commit-overwritten.md) beside replicas on snapshots,
+and [what key holders charged](new-costs-of-another-history.md) without their volumes.

@@ -14,5 +14,5 @@ a cluster that is gone, and keys from before 0.4.0, which have no ids.
 
 **Tests.** `tests/key_holder/test_key_deletion.py`. On 4d3e2e4 the newer job's key stays. Both scripts pass.
 
-**Cost.** After a restore, or for a job of 0.3.0, deletion takes a minute. An original that is down for that long beside its running copy loses its unended
-jobs' keys. One more request to the key holders every 3 s.
+**Cost.** After a restore, or for a job of 0.3.0, deletion takes a minute. An original that returns later
+[regains its keys](new-copy-deletes-live-keys.md#an-original-that-was-silent-for-a-minute). One more request to the key holders every 3 s.

@@ -1,0 +1,15 @@
+# Key holders forgot what they had charged without their volumes
+
+**Found** as a limit of the fix of [lineages](A1-younger-history-overwrites.md). Key holders start empty, a job charges its clients, and the volumes return.
+The costs stayed in the other directories, so a wiped client got that budget again.
+
+**No automatic fix.** If the volumes return together, every key holder's disk is the same as in a run in which they were only stopped. Coordinators could
+report the difference, but the budget must hold against them. A refusal to start empty would need a mark outside the data directory, and would forbid the remedy for a total loss.
+
+**Fix.** `fedlap key-holder merge DATA_DIRECTORY` adds that history's costs and revocations to the running one. The runbook and the fix of `restore_conflict` name it.
+It also saves a lone survivor's costs after a reset. Keys and releases are not merged, because a round could then be released twice. Each job's costs have an id, so a
+repetition adds nothing, and links that both archives of one lineage share are skipped. A job that ran in both histories counts in both.
+
+**Tests.** `tests/key_holder/test_merge.py`. The command is new, so they cannot run on the earlier code.
+
+**Cost.** A command that somebody must run: until then only the clients know those costs. The key holders' state has an optional field.

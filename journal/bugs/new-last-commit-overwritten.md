@@ -1,0 +1,35 @@
+# Replicas on old snapshots overwrote the last commits of returning disks
+
+**Found by** the replication simulation, in 3 of 150 seeds, after the fix of [lineages](A1-younger-history-overwrites.md). The other two ways came from reading.
+
+| The current disks return one at a time, and | Cause | Fix |
+|---|---|---|
+| hold one commit more than the snapshots | No disk knew that its last record was committed. Only a leader saved that, and only for versions | A write returns once a majority has saved it in `committed.json` |
+| the others have had over 16 elections | The term at the branch had left the record | A record keeps every term for which a freshly started replica voted |
+| the others were restored from a backup of the snapshots' history | A restore contained every lower position of its lineage | Backups keep their terms, which are compared across lineages |
+
+**Why a second phase.** Take a leader that has stored record r, and crashes. In one run no follower got r, and the others elect a successor. In the other,
+r was announced, and the others were rolled back to before it. Every disk is the same in both, unless one writes something between the commit and the announcement.
+The first run is an ordinary failover and must not halt. A majority writes it, so that the loss of the leader's disk as well changes nothing.
+A disk of the minority may still be overwritten, as a lagging follower is.
+
+**Why those terms suffice.** A history branches only at a takeover whose voters all lack a commit. One of them had it, so it has started on an old or empty disk, and has
+followed no leader since. A snapshot that includes the memory of every replica has no such start, and is recognised for 16 elections, and only if the terms differ.
+
+**The remedy was wrong too.** Status advised a restart on the current disks. Aggregators and clients have seen the snapshots' higher epochs, and then ignore the leader.
+The reason `other_branch` now advises a backup of the latest halted disk and its restore. With real processes, the printed steps gave a cluster that had all jobs and ran another.
+
+**Failed attempts.**
+
+- With three replicas, a follower's record seems to prove a majority. It does not if the leader's disk was wiped while the Accept was in flight.
+- Setting every overwritten record aside would keep key holders' deleted keys.
+- Saving the commit in turn with records and disk probes failed `equally_slow_disks_depose_no_leader`. It now overlaps with them.
+
+**Tests.** In `tests/replication/test_disasters.py`, `last_commit_survives...`, all 12 cases of `majority_keeps_the_last_commit...` and both of `restored_backup_of_the_snapshots_history...`
+lost the entry before the fix. Another checks that a follower which missed 40 elections does not halt. 1,500 further seeds of the simulation pass.
+The second phase hid three mutations from their directed schedules in `test_simulation.py`. Those now wait for both phases, exclude a second candidate and a staggered commit,
+and a new invariant requires a majority for whatever any disk has saved as committed.
+
+**Cost.** Each write takes one more round trip and one more durable file write. With key holders' fsyncs of 1.1 s, the deterministic simulation reached version 5 after 157 s instead of 129 s.
+BENCH
+A record grows by about 60 bytes with each start of the whole cluster. `Term` has an optional field.
