@@ -1,11 +1,12 @@
 # Replicas on old snapshots overwrote the last commits of returning disks
 
-**Found by** the replication simulation, in 3 of 150 seeds, after the fix of [lineages](A1-younger-history-overwrites.md). The other two ways came from reading.
+**Found by** the replication simulation, in 3 of 150 seeds, after the fix of [lineages](A1-younger-history-overwrites.md). The other ways came from reading.
 
 | The current disks return one at a time, and | Cause | Fix |
 |---|---|---|
 | hold one commit more than the snapshots | No disk knew that its last record was committed. Only a leader saved that, and only for versions | A write returns once a majority has saved it in `committed.json` |
 | the others have had over 16 elections | The term at the branch had left the record | A record keeps every term for which a freshly started replica voted |
+| one holds another record at the position that the leader sends | Its reply counted as an acknowledgement | It compares the terms, and refuses |
 | the others were restored from a backup of the snapshots' history | A restore contained every lower position of its lineage | Backups keep their terms, which are compared across lineages |
 
 **Why a second phase.** Take a leader that has stored record r, and crashes. In one run no follower got r, and the others elect a successor. In the other,
@@ -31,5 +32,5 @@ The second phase hid three mutations from their directed schedules in `test_simu
 and a new invariant requires a majority for whatever any disk has saved as committed.
 
 **Cost.** Each write takes one more round trip and one more durable file write. With key holders' fsyncs of 1.1 s, the deterministic simulation reached version 5 after 157 s instead of 129 s.
-BENCH
+On a very busy machine, with a load average of 50 to 70, the median write without a blob took 55 ms instead of 11 ms with three replicas, and 53 ms instead of 40 ms with five. Each figure is one run.
 A record grows by about 60 bytes with each start of the whole cluster. `Term` has an optional field.

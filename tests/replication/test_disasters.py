@@ -5,8 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
-from fedlap.replication.messages import Lineage
+from fedlap.replication.messages import Accept, Lineage, Term
 from fedlap.replication.replica import Replica
 from tests.replication.simulation import disasters
 from tests.replication.simulation.environment import DiskImage
@@ -140,6 +141,19 @@ def test_follower_that_missed_many_elections_catches_up_and_records_stay_small(s
         return cluster.violations
 
     assert not run_in_virtual_time(run_schedule())
+
+
+def test_record_of_another_history_at_the_same_position_is_not_acknowledged():
+    async def run_schedule():
+        cluster = disasters.DisasterCluster(0)
+        await cluster.require_progress()
+        replica = cluster.machines["coordinator-1"].participant.replica
+        other_record = replace(replica.record, payload=b"other", terms=(Term(1, "other"),))
+        with pytest.raises(UnavailableError, match="another record"):
+            await replica.handle_request(Accept(other_record))
+        cluster.stop_machines()
+
+    run_in_virtual_time(run_schedule())
 
 
 @pytest.mark.parametrize("seed", range(0, 8, 2))

@@ -24,7 +24,7 @@ class DownloadGate:
         download_blob = HttpNetwork.download_blob
 
         async def download_after_gate(network, peer_id, digest):
-            self.stores.append(network._blobs)
+            self.stores.append(network.partial_blobs.store)
             if len(self.stores) <= blocked_count:
                 await self.opened.wait()
             await download_blob(network, peer_id, digest)

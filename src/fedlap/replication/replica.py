@@ -121,6 +121,7 @@ class Replica:
                     await self.store_promise(epoch)
                 case Accept(record, is_committed):
                     self._require_lineage(record.lineage.id)
+                    self._require_same_term(record)
                     if record.epoch >= self.promised_epoch:
                         await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
                     if is_committed:
@@ -167,6 +168,11 @@ class Replica:
     def _require_lineage(self, lineage_id: str) -> None:
         if lineage_id != (own_id := self.record.lineage.id):
             raise UnavailableError(f"{self.membership.own_id} is in lineage {own_id}, not in {lineage_id}")
+
+    def _require_same_term(self, record: Record) -> None:
+        """Replicas on old snapshots use positions again, and the reply would acknowledge `record`."""
+        if record.position == self.record.position and record.terms != self.record.terms:
+            raise UnavailableError(f"{self.membership.own_id} holds another record at {record.position}")
 
     def _is_leader_unreachable(self) -> bool:
         return self.leader_epoch is not None and (

@@ -13,7 +13,7 @@ RETENTION_SECONDS = 300.0
 
 class PartialBlobs:
     def __init__(self, store: BlobStore) -> None:
-        self._store = store
+        self.store = store
         self._idle_writers: dict[str, tuple[BlobWriter, asyncio.TimerHandle]] = {}
 
     @contextlib.asynccontextmanager
@@ -25,7 +25,7 @@ class PartialBlobs:
             timer.cancel()
             expiry_time = timer.when()
         else:
-            writer, expiry_time = await asyncio.to_thread(self._store.open_writer), loop.time()
+            writer, expiry_time = await asyncio.to_thread(self.store.open_writer), loop.time()
         start_offset, is_resumable = writer.size_bytes, False
         try:
             yield writer
