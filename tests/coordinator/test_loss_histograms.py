@@ -149,3 +149,12 @@ def test_the_final_reason_names_a_rise_that_a_change_of_clients_may_explain():
     code, reason = describe_end([replace(item, is_cohort_changing=item.round == 12) for item in summaries])
     assert code == "finished"
     assert "from 2.000 to 4.000" in reason and "a change of clients may explain" in reason
+
+
+def test_sparse_held_out_losses_keep_the_allowance_for_one_clients_forged_words():
+    job = plan_job(2000, True)
+    history = decode_history(job, [[2.0] * 2000] * 20 + [[2.6] * 2000] * 20, "held_out")
+    assert all(item.held_out_detail.max_shift > 0.6 for item in history)
+    sparse_history = [item for summary in history for item in (summary, *list_summaries([None] * 4))]
+    history = [replace(item, round=number) for number, item in enumerate(sparse_history, start=1)]
+    assert find_first_pause(history, loss_error=estimate_loss_error(job)) is None

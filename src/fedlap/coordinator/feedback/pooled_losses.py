@@ -73,9 +73,8 @@ class _Windows(NamedTuple):
 
 def _list_noisy_details(details: Sequence[LossDetail]) -> list[LossDetail]:
     """A cohort that outweighs one client's forged words needs no pooling, which would amplify them."""
-    if any(item.max_shift for item in details[-LATEST_COUNT:]):
-        return []
-    return [item for item in details if item.bin_error]
+    noisy_details = [item for item in details if item.bin_error]
+    return [] if any(item.max_shift for item in noisy_details[-LATEST_COUNT:]) else noisy_details
 
 
 def has_pooled_diverged_majority(details: Sequence[LossDetail], update_count: float) -> bool:
