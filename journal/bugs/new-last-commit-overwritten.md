@@ -24,13 +24,15 @@ The reason `other_branch` now advises a backup of the latest halted disk and its
 
 - With three replicas, a follower's record seems to prove a majority. It does not if the leader's disk was wiped while the Accept was in flight.
 - Setting every overwritten record aside would keep key holders' deleted keys.
-- Saving the commit in turn with records and disk probes failed `equally_slow_disks_depose_no_leader`. It now overlaps with them.
+- Saving the commit in turn with records and disk probes failed `equally_slow_disks_depose_no_leader`. It now overlaps with them. The test still failed
+  once, because probes kept a slow disk busy for two thirds of the time. The pause after a slow probe now grows with it, up to 5 s.
 
 **Tests.** In `tests/replication/test_disasters.py`, `last_commit_survives...`, all 12 cases of `majority_keeps_the_last_commit...` and both of `restored_backup_of_the_snapshots_history...`
 lost the entry before the fix. Another checks that a follower which missed 40 elections does not halt. 1,500 further seeds of the simulation pass.
 The second phase hid three mutations from their directed schedules in `test_simulation.py`. Those now wait for both phases, exclude a second candidate and a staggered commit,
 and a new invariant requires a majority for whatever any disk has saved as committed.
 
-**Cost.** Each write takes one more round trip and one more durable file write. With key holders' fsyncs of 1.1 s, the deterministic simulation reached version 5 after 157 s instead of 129 s.
+**Cost.** Each write takes one more round trip and one more durable file write. With key holders' fsyncs of 1.1 s, the deterministic simulation reaches version 5 after 139 to 151 s in six runs,
+against 129 to 169 s in four before. On such a disk, a hang is noticed up to 4.5 s later.
 On a very busy machine, with a load average of 50 to 70, the median write without a blob took 55 ms instead of 11 ms with three replicas, and 53 ms instead of 40 ms with five. Each figure is one run.
 A record grows by about 60 bytes with each start of the whole cluster. `Term` has an optional field.

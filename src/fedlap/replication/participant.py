@@ -29,6 +29,9 @@ CAMPAIGN_DELAY_SECONDS = 1.0
 RESIGNATION_MEMORY_SECONDS = 300.0
 """For this long after resigning with a cause, a node reports it and campaigns only after that delay."""
 DISK_PROBE_SECONDS = 0.5
+MAX_DISK_PROBE_SECONDS = 5.0
+PROBE_PAUSE_RATIO = 4
+"""A commit waits for a probe, so the pause after a slow one is this multiple of it, within those limits."""
 LINK_PROBE_SECONDS = 1.0
 """The interval of a follower's requests to the leader, and their least timeout."""
 
@@ -129,10 +132,13 @@ class Participant:
                 await asyncio.sleep(TICK_SECONDS)
                 self.replica.disk_stall_seconds += TICK_SECONDS
 
+        loop, probe_seconds = asyncio.get_running_loop(), 0.0
         while True:
-            await asyncio.sleep(DISK_PROBE_SECONDS)
+            pause_seconds = min(PROBE_PAUSE_RATIO * probe_seconds, MAX_DISK_PROBE_SECONDS)
+            await asyncio.sleep(max(DISK_PROBE_SECONDS, pause_seconds))
+            start_time = loop.time()
             await run_until_first_exit(self.replica.probe_disk(), count_ticks())
-            self.replica.disk_stall_seconds = 0.0
+            self.replica.disk_stall_seconds, probe_seconds = 0.0, loop.time() - start_time
 
     async def _watch_link(self) -> None:
         """Heartbeats use the leader's connections. A commit also needs those that a follower opens."""
