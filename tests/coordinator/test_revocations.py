@@ -12,11 +12,16 @@ import pytest
 from fedlap.operations.backup import create_backup, restore_backup
 from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, create_access_profile
+from fedlap.operations.provisioning import (
+    KEY_HOLDER_DIRECTORY_NAME,
+    create_access_profile,
+    get_node_directory,
+)
 from fedlap.protocol.device_messages import CHECK_IN_PATH
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import REGISTER_PATH
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, REVOCATIONS_PATH
+from fedlap.replication.state_files import read_record
 from fedlap.runtime.config import load_node_config
 from fedlap.security.files import load_node_credentials
 from fedlap.security.tokens import read_unverified_claims
@@ -253,3 +258,34 @@ async def test_a_coordinator_without_peers_serves_no_metrics_to_a_token_whose_re
         assert "fedlap_http_requests" not in metrics
         report = diagnose_cluster(await cluster.operator.get_node_statuses())
         assert {"no_majority", "recovery_waiting"} <= {problem.code for problem in report.problems}
+
+
+async def test_a_revoked_replica_that_still_runs_gets_no_later_record(tmp_path):
+    async with run_cluster(tmp_path, key_holder_count=3):
+        directory = tmp_path / KEY_HOLDER_DIRECTORY_NAME
+        async with OperatorClient(create_access_profile(directory, "operator", "owner"), 120) as owner:
+
+            async def list_replicas():
+                statuses = (await owner.get_node_statuses()).values()
+                return [status.replica for status in statuses if hasattr(status, "replica")]
+
+            async def find_follower():
+                return next((item.node_id for item in await list_replicas() if item.role == "follower"), None)
+
+            node_id = await wait_until(find_follower)
+            config = load_node_config(get_node_directory(tmp_path, node_id))
+            token = load_node_credentials(config.credentials_path).token
+            await owner.add_revocation(f"token:{read_unverified_claims(token).jti}")
+            await owner.add_revocation("subject:later")
+
+            def has_later_entry():
+                return b"subject:later" in (read_record(config.data_directory).payload or b"")
+
+            async def is_excluded():
+                return any(node_id in item.silent_peer_ids for item in await list_replicas())
+
+            async def is_decided():
+                return has_later_entry() or await is_excluded()
+
+            await wait_until(is_decided)
+            assert not has_later_entry()

@@ -20,10 +20,15 @@ from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
 from fedlap.operations import changes
 from fedlap.operations.client_lists import read_client_ids
-from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
+from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments, record_revocation
 from fedlap.operations.key_holders import PolicyOptions, change_policy
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
+from fedlap.operations.provisioning import (
+    ProfileIssuer,
+    create_access_profile,
+    get_node_directory,
+    load_topology,
+)
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime import config as runtime_config
 from fedlap.runtime.config import load_node_config, update_node_settings
@@ -484,3 +489,17 @@ def test_rotation_of_key_holders_inside_a_cluster_names_cluster_renew(tmp_path):
     provision_cluster(tmp_path)
     arguments = ["key-holder", "rotate", "certificate", "add", "--directory", str(tmp_path / "key-holders")]
     assert "`fedlap cluster renew`" in CliRunner().invoke(app, arguments).stdout
+
+
+async def test_replacement_of_a_single_key_holder_keeps_the_recorded_revocations(tmp_path):
+    provision_cluster(tmp_path)
+    directory = tmp_path / "key-holders"
+    credential = create_access_profile(tmp_path, "device", "stolen").privacy.credential
+    grant = ProfileIssuer(directory).create_grant()
+    for entry in ("subject:stolen", "token:grant.1"):
+        record_revocation(directory, entry)
+    changes.replace_node(directory, "key-holder-1")
+    async with open_node(get_node_directory(tmp_path, "key-holder-1")) as node:
+        for token in (credential, grant.coordinator_token):
+            with pytest.raises(UnauthenticatedError, match="revoked"):
+                node.verifier.verify_token(token)

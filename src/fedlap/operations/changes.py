@@ -104,6 +104,10 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
         update_node_settings(node_directory, listen_host=listen_host, port=new_peer.port, url=new_peer.url)
     write_cluster(directory, topology, authority.increment_generation(node_id))
     steps = [f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`."]
+    if role == "coordinator" and len(topology.coordinators) == 1:
+        steps[0] += (
+            " No other coordinator has the jobs and revocations, so first run `fedlap cluster restore`."
+        )
     if role == "coordinator" and new_peer != old_peer:
         # The replacement can lead at once, and aggregators would need seconds to learn its address.
         steps = [

@@ -107,3 +107,10 @@ def is_credential_recorded(directory: Path, token_id: str) -> bool:
         return bool(
             connection.execute("SELECT 1 FROM credentials_v1 WHERE token_id = ?", (token_id,)).fetchone()
         )
+
+
+def list_revocations(directory: Path) -> list[str]:
+    if not (directory / _REGISTRY_FILE_NAME).exists():
+        return []
+    with _open_registry(directory) as connection:
+        return [entry for (entry,) in connection.execute("SELECT entry FROM revocations_v1")]

@@ -12,7 +12,7 @@ import msgspec
 
 from fedlap.operations.addresses import choose_listen_host
 from fedlap.operations.demo_policy import find_demo_terms, refuse_demo_terms
-from fedlap.operations.enrolment_registry import load_enrolments
+from fedlap.operations.enrolment_registry import list_revocations, load_enrolments
 from fedlap.operations.enrolment_report import UNSENT_COUNT_WARNING, send_enrolments
 from fedlap.operations.inherited_credentials import find_sample_key, read_operator_subject
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
@@ -34,7 +34,7 @@ from fedlap.runtime.config import (
     load_node_config,
     update_node_settings,
 )
-from fedlap.security.authority import Authority, create_authority
+from fedlap.security.authority import Authority, create_authority, list_covered_entries
 from fedlap.security.files import load_authority_file
 from fedlap.security.roles import Role
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
@@ -126,10 +126,13 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     write_authorities(directory / _AUTHORITIES_FILE_NAME, authority)
     configs = [_write_settings(directory, peer, topology) for peer in topology.peers]
     trust_bundle = build_trust_bundle(configs, authority)
+    revocations = tuple(item for entry in list_revocations(directory) for item in list_covered_entries(entry))
     for peer, config in zip(topology.peers, configs, strict=True):
         hosts = [peer.host, urlsplit(config.url).hostname or peer.host, "localhost", "127.0.0.1"]
         write_node_certificates(config, hosts, authority, trust_bundle)
-        write_toml_file(config.credentials_path, authority.create_node_credentials(config.role, peer.node_id))
+        write_toml_file(
+            config.credentials_path, authority.create_node_credentials(config.role, peer.node_id, revocations)
+        )
         if grant_issuer is not None:
             grant = grant_issuer.create_grant(authority.get_token_id(peer.node_id))
         if grant is not None:

@@ -12,6 +12,7 @@ from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
 from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
+from fedlap.protocol.seal_messages import SENDER_TOKEN_HEADER
 from fedlap.replication.environment import Membership
 from fedlap.replication.etcd.election import EtcdElection
 from fedlap.replication.etcd.member import EtcdMember
@@ -150,7 +151,10 @@ class ReplicationService:
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         envelope = await read_message(request, Envelope, max_size_bytes=MAX_REQUEST_SIZE_BYTES)
-        return create_response(await self._replica.handle_request(envelope.request))
+        response = create_response(await self._replica.handle_request(envelope.request))
+        # Without a proof it grants nothing, and needs no address of the caller, which may have changed.
+        response.headers[SENDER_TOKEN_HEADER] = self._node.credentials.token
+        return response
 
     async def _hand_over(self, request: web.Request) -> web.Response:
         message = await read_message(request, HandoverRequest)

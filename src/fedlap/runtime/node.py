@@ -117,6 +117,7 @@ def _create_verifier(config: NodeConfig, credentials: NodeCredentials) -> TokenV
         coordinator_ids=[peer.node_id for peer in config.coordinators],
         origins=sorted(set(map(get_origin, own_urls))),
         revoked_token_ids=credentials.revoked_token_ids,
+        revocations=credentials.revocations,
     )
 
 

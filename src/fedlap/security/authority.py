@@ -42,6 +42,8 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     """Only aggregators have it, and not with credentials from before release 0.4.0."""
     revoked_token_ids: tuple[str, ...] = ()
     """Of replaced machines. A node with an empty disk must admit other nodes before it has a list."""
+    revocations: tuple[str, ...] = ()
+    """For a key holder: the entries that its directory has recorded, which thus outlive every disk."""
 
 
 class KeyRing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -105,7 +107,9 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         generations = self.generations | {node_id: self.generations.get(node_id, 0) + 1}
         return msgspec.structs.replace(self, generations=generations)
 
-    def create_node_credentials(self, role: NodeRole, node_id: str) -> NodeCredentials:
+    def create_node_credentials(
+        self, role: NodeRole, node_id: str, revocations: tuple[str, ...] = ()
+    ) -> NodeCredentials:
         identity, proof_key = self.rings.get("identity"), create_signing_key()
         own_token_keys = tuple(
             TokenKey(name="cluster", public_key=key.public, roles=ROLES) for key in self.rings["token"].keys
@@ -123,6 +127,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             else None,
             sample_key=self.sample_key if role == "aggregator" else None,
             revoked_token_ids=(*self.revoked_token_ids, *self.list_replaced_token_ids()),
+            revocations=revocations,
         )
 
     def rotate_key(self, kind: KeyKind, step: RotationStep) -> Self:

@@ -140,13 +140,14 @@ class TokenVerifier:
         coordinator_ids: Collection[str] = (),
         origins: Sequence[str] = (),
         revoked_token_ids: Collection[str] = (),
+        revocations: Iterable[str] = (),
     ) -> None:
-        self._revoked_token_ids = revoked_token_ids
+        self._fixed_revocations = {*revocations, *(f"token:{token_id}" for token_id in revoked_token_ids)}
         self._origins = list(origins)
         self._coordinator_ids = coordinator_ids
         self._keys = [(key, load_public_key(key.public_key)) for key in keys]
         self._get_time = get_time
-        self._verified: OrderedDict[str, tuple[Identity, float]] = OrderedDict()
+        self._verified: OrderedDict[tuple[str, bool], tuple[Identity, float]] = OrderedDict()
         self._revocations: Container[str] = ()
         self._require_current: Callable[[Identity], Awaitable[None]] | None = None
 
@@ -171,34 +172,39 @@ class TokenVerifier:
 
     def verify_token(self, token: str, unix_seconds: float | None = None) -> Identity:
         """Return the token's identity at `unix_seconds`, by default now, or raise UnauthenticatedError."""
-        entry = self._verified.get(token)
-        if entry is None:
-            entry = self._verified[token] = self._verify_signature(token)
-            if len(self._verified) > _MAX_CACHED_TOKENS:
-                self._verified.popitem(last=False)
-        identity, expiry_unix_seconds = entry
+        identity, expiry_unix_seconds = self._get_verified(token)
         if not (self._get_time() if unix_seconds is None else unix_seconds) < expiry_unix_seconds:
             raise UnauthenticatedError(f"the token of {identity.subject} has expired")
         self._refuse_revoked(identity)
         return identity
+
+    def identify_holder(self, token: str) -> Identity:
+        """Return the identity in a signed token, even if it is expired, revoked or without its proof."""
+        return self._get_verified(token, needs_proof=False)[0]
+
+    def _get_verified(self, token: str, *, needs_proof: bool = True) -> tuple[Identity, float]:
+        entry = self._verified.get((token, needs_proof))
+        if entry is None:
+            entry = self._verified[token, needs_proof] = self._verify_signature(token, needs_proof)
+            if len(self._verified) > _MAX_CACHED_TOKENS:
+                self._verified.popitem(last=False)
+        return entry
 
     def _refuse_revoked(self, identity: Identity) -> None:
         if self.is_revoked(identity):
             raise UnauthenticatedError(f"the token of {identity.subject} is revoked")
 
     def is_revoked(self, identity: Identity) -> bool:
-        if identity.token_id in self._revoked_token_ids:
-            return True
+        entries = [f"token:{identity.token_id}"]
         # Grants from before release 0.4.0 have random ids that nobody recorded. They count as generation 0.
-        is_old_grant = GRANT_SUBJECTS.get(identity.role) == identity.subject and "." not in identity.token_id
-        if is_old_grant and f"token:{GRANT_NAME}.0" in self._revocations:
-            return True
+        if GRANT_SUBJECTS.get(identity.role) == identity.subject and "." not in identity.token_id:
+            entries.append(f"token:{GRANT_NAME}.0")
         # A subject entry skips nodes: revoking a device that shares a node's name must not stop that node.
-        return f"token:{identity.token_id}" in self._revocations or (
-            identity.role not in NODE_ROLES and f"subject:{identity.subject}" in self._revocations
-        )
+        if identity.role not in NODE_ROLES:
+            entries.append(f"subject:{identity.subject}")
+        return any(entry in self._fixed_revocations or entry in self._revocations for entry in entries)
 
-    def _verify_signature(self, bound_token: str) -> tuple[Identity, float]:
+    def _verify_signature(self, bound_token: str, needs_proof: bool) -> tuple[Identity, float]:
         token, separator, proof = bound_token.partition(_PROOF_SEPARATOR)
         reason = "the token is not signed by a trusted key"
         # Several entries can have one public key, with different audiences, issuers or roles.
@@ -222,7 +228,7 @@ class TokenVerifier:
             if role == "node":
                 role = "coordinator" if claims.sub in self._coordinator_ids else "aggregator"
             if role in trusted_key.roles:
-                if separator or claims.proof_key is not None:
+                if needs_proof and (separator or claims.proof_key is not None):
                     self._verify_proof(proof, claims.proof_key or "")
                 return Identity(role, claims.sub, claims.jti), claims.exp
             reason = f"token key {trusted_key.name} may not grant role {role}"

@@ -100,7 +100,7 @@ def _find_progress_problems(
             "replica_cut_off",
             node_id,
             f"{node_id} runs, but does not answer the leader {leader.node_id}, so it stores no commit.",
-            _RESIGNATION_FIXES["unreachable_from_followers"],
+            f"{_RESIGNATION_FIXES['unreachable_from_followers']} If its token is revoked, replace it.",
         )
     elif (seconds := leader.peer_lag_seconds.get(node_id, 0.0)) > _MIN_REPORTED_LAG_SECONDS and not (
         replica.disk_error or replica.role == "recovering"
