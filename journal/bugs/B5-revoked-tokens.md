@@ -25,6 +25,7 @@ See also [restores](new-restore-before-aggregators.md).
 **Tests.** `tests/coordinator/test_revocations.py`; all eleven fail on 4d3e2e4. Those of the HTTP status and of a coordinator without peers fail on 47fad43, like that of an unreachable
 follower in `tests/deterministic/test_revocations.py`. The lease hid the planted bug of
 `clients_ignore_the_job_of_a_deposed_leader...`, because the deposed leader's aggregator no longer answers. That test now runs with long leases.
+The leader's confirmation before it admits a token likewise hid that bug and `unconfirmed_reads`, so both tests bypass it.
 
 **Original scripts.** All three pass, and the testers' two. One of those needed the node's real token id in place of `aggregator-1.0`.
 In 180 s of plain jobs under 38 random faults, all 729 answered probes with revoked tokens got 401, and the checker found no violation in 377 versions.

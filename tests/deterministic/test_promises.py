@@ -129,10 +129,22 @@ def test_clients_ignore_the_job_of_a_deposed_leader_with_the_default_lease(seed)
     assert not checker.violations and checker.get_announced_version("next") >= 2
 
 
+def keep_revocations_confirmed(monkeypatch):
+    """A deposed leader otherwise refuses every token first, which hides the checks behind that one."""
+
+    async def confirm_leadership(revocations):
+        return True
+
+    monkeypatch.setattr(
+        "fedlap.replication.revocations.ReplicaRevocations._confirm_leadership", confirm_leadership
+    )
+
+
 def test_clients_ignore_the_job_of_a_deposed_leader_and_would_follow_it_without_the_check(monkeypatch):
     """A client meets the deposed leader before it withdraws in about five of six executions."""
     # Once its lease has ended, the deposed leader's aggregator answers no client, which would hide the check.
     monkeypatch.setattr("fedlap.coordinator.aggregators.leases.MIN_LEASE_SECONDS", 3600.0)
+    keep_revocations_confirmed(monkeypatch)
     violations = []
     for seed in range(3):
         checker = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker
@@ -203,7 +215,10 @@ def test_round_has_one_release_when_all_who_know_of_it_fail(fault):
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
-def test_check_catches_its_planted_bug(name, promise, run_schedule, settings):
+def test_check_catches_its_planted_bug(name, promise, run_schedule, settings, monkeypatch):
+    if name == "unconfirmed_reads":
+        keep_revocations_confirmed(monkeypatch)
+        assert not run_simulation(run_schedule, 0, settings).checker.violations
     with apply_mutation(MUTATIONS[name]):
         violations = run_simulation(run_schedule, 0, settings).checker.violations
     assert violations and violations[0][0] == promise, violations
