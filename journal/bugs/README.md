@@ -162,3 +162,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [With a lost blob, one stopped follower halted the service](new-lost-blob-and-one-replica-down.md)
 - [A revoked replica that still ran got every record, with the keys of new jobs](new-revoked-replica-gets-records.md)
 - [The replacement of a single key holder readmitted revoked grants and credentials](new-single-key-holder-forgets-revocations.md)
+- [Key holders forgot what they had charged without their volumes](new-costs-of-another-history.md)
+- [An idle leader with a failed disk refused every submission](new-idle-leader-with-failed-disk.md)
+- [Replicas on old snapshots overwrote the last commits of returning disks](new-last-commit-overwritten.md)
+- [A restore's audit entry never reached the log](new-restore-not-logged.md)
+- [Revoking a whole token revoked nothing, and published it](new-revocation-of-whole-token.md)

@@ -14,7 +14,7 @@ from fedlap.operations.key_holders import PolicyOptions, change_policy
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.operations.topology import Topology
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import InvalidInputError, UnavailableError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.security.tokens import read_unverified_claims
 from tests.coordinator.fleet import run_servers
@@ -107,3 +107,12 @@ def test_raising_max_epsilon_never_lowers_the_total_limit(tmp_path, policy, opti
     provision_cluster(tmp_path, policy=policy)
     changed = change_policy(tmp_path / "key-holders", options)
     assert (changed.job_epsilon, changed.total_epsilon) == expected_limits
+
+
+@pytest.mark.parametrize("prefix", ["token:", ""])
+async def test_revocation_of_a_whole_token_is_refused_and_names_its_id(tmp_path, prefix):
+    async with run_servers(tmp_path, key_holder_count=0) as operator:
+        token = create_access_profile(tmp_path, "operator", "alice").token
+        with pytest.raises(InvalidInputError, match=f"token:{read_unverified_claims(token).jti}") as error:
+            await operator.add_revocation(prefix + token)
+        assert token not in str(error.value) and not await operator.read_audit_log()

@@ -23,6 +23,7 @@ from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCou
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.authority import list_covered_entries
+from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import AccessProfile, load_access_profile
 from fedlap.transport.http_client import HttpClient, create_client_context
@@ -98,6 +99,7 @@ class OperatorClient:
 
         A node's token id covers its earlier generations.
         """
+        validate_revocation(entry)
         for covered_entry in list_covered_entries(entry):
             await self._call_leader("POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry))
 

@@ -1,5 +1,6 @@
 """Bearer tokens: signed JWTs that name a role and a subject."""
 
+import re
 import secrets
 import time
 from collections import OrderedDict
@@ -23,6 +24,7 @@ GRANT_NAME = "grant"
 GRANT_SUBJECTS: dict[Role, str] = {"coordinator": "coordinators", "aggregator": "aggregators"}
 _MAX_CACHED_TOKENS = 65_536
 _MIN_RSA_KEY_BITS = 2048
+_TOKEN_PATTERN = re.compile(r"eyJ[\w-]+\.eyJ[\w-]+\.[\w-]+")
 _PROOF_SEPARATOR = "~"
 _DECODING_ERRORS = (jwt.PyJWTError, msgspec.ValidationError, UnicodeError, RecursionError)
 # An issuer sets `nbf` from its own clock, and the token is used at once.
@@ -69,6 +71,12 @@ def read_unverified_claims(token: str) -> TokenClaims:
 
 def validate_revocation(entry: str) -> None:
     """Raise InvalidInputError if `entry` can match no token."""
+    # Every viewer reads the audit log, so the message must not repeat the token either.
+    if match := _TOKEN_PATTERN.search(entry):
+        claims = read_unverified_claims(match[0])
+        raise InvalidInputError(
+            f"the revocation holds a whole token: revoke token:{claims.jti} or subject:{claims.sub} instead"
+        )
     kind, _, value = entry.partition(":")
     if kind == "subject":
         try:
