@@ -19,7 +19,6 @@ from fedlap.protocol.losses import LossDetail
 _WINDOW_LENGTHS = np.array([1, 2, 3, 4, 6, 8, 11, 16, 23, 32, 45, 64, 90, 128, 181, 256])
 # Thresholds of significance, in standard errors.
 _RISE_ERRORS = 2.7
-_THRESHOLD_ERRORS = 2.0
 _BIN_ERRORS = 4.0
 _COUNT_ERRORS = 3.0
 _SPIKE_ERRORS = 3.0
@@ -128,10 +127,11 @@ def _find_capped_rise(
     errors = deviations * relative_errors
     scores = np.subtract.outer(latest_losses, first_losses) / errors
     # A job has more windows of a shorter length, so noise reaches higher scores in them.
-    min_scores = _RISE_ERRORS + np.sqrt(2 + 2 * np.log(round_count / lengths))[:, None]
+    noise_scores = np.sqrt(2 + 2 * np.log(round_count / lengths))[:, None]
+    min_scores = noise_scores + _RISE_ERRORS
     is_rise = (
         (scores > min_scores)
-        & (np.subtract.outer(latest_losses, thresholds) > _THRESHOLD_ERRORS * errors)
+        & (np.subtract.outer(latest_losses, thresholds) > noise_scores * errors)
         & np.outer(has_counts[1] & (lengths >= LATEST_COUNT), has_counts[0])
         & (np.add.outer(lengths, lengths) <= round_count)
     )
