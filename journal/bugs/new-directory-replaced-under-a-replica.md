@@ -15,3 +15,6 @@ Files that are copied into a running replica's directory are still taken for dam
 **Test.** `tests/replication/test_replaced_directory.py`: without the fix, the records were overwritten and the blob deleted in all four cases. Both of the tester's scripts pass.
 
 **Cost.** One `stat` per write of a state file.
+
+**An emptied directory,** which the same tester tried, is still the replica's own. It got its record back, but never its blobs, because only a start created `blobs/`. The scrubber now does.
+`running_replica_refills_its_emptied_data_directory` in `tests/replication/test_service.py` times out without that, and the script passes.

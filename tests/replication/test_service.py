@@ -192,6 +192,20 @@ async def test_running_replicas_repair_damaged_files(tmp_path, monkeypatch):
         assert read_stored_record(leader).payload == b"state"
 
 
+async def test_running_replica_refills_its_emptied_data_directory(tmp_path):
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digest = leader.blobs.write_blob(b"blob")
+        await leadership.write(b"state", [digest])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+        follower = next(service for service in services if service is not leader)
+
+        follower.blobs.directory.rename(tmp_path / "removed")
+        follower.blobs.directory.with_name("record.json").unlink()
+
+        await wait_until(lambda: follower.blobs.verify_blob(digest), 20.0)
+
+
 @pytest.mark.parametrize("content", [None, b"{"])
 async def test_idle_replica_repairs_its_committed_record(tmp_path, content):
     async with run_services(tmp_path, 3) as services:

@@ -19,7 +19,7 @@ from fedlap.replication import state_files
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
 from fedlap.storage.blobs import BlobStore
-from fedlap.storage.durable import sync_directory
+from fedlap.storage.durable import create_directory_durably, sync_directory
 
 ResultT = TypeVar("ResultT")
 _Arguments = TypeVarTuple("_Arguments")
@@ -121,7 +121,8 @@ class FileDisk:
         await self._run_blocking(write_and_sync)
 
     async def repair_state(self, promised_epoch: int, record: Record) -> None:
-        """Rewrite the files that no longer hold these values."""
+        """Rewrite the files that no longer hold these values, and recreate a deleted directory of blobs."""
+        await self._run_blocking(self._guard_write(lambda _: create_directory_durably(self._blobs.directory)))
         stored_epoch = await self._read_file(state_files.read_promise)
         if stored_epoch is None or max(stored_epoch, record.epoch) < promised_epoch:
             await self.write_promise(promised_epoch)
