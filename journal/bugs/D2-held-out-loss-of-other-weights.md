@@ -19,4 +19,4 @@ a test that required the repetition. `test_learner.py` and `test_machine.py` che
 **Original scripts.** All three pass, and `held_out_loss_includes_provisional_block`, plain and masked.
 
 **Cost.** An evaluation with a provisional block copies one block and writes it twice; this was not timed. `Learner.evaluate_held_out` has a new argument. A masked job has
-one noisy value per evaluation instead of several, which [hides more rises](D3-self-pause-misses.md#rates) at 100 clients.
+one noisy value per evaluation instead of several, which hid more rises at 100 clients until [rounds were pooled](D3-self-pause-misses.md#pooled-rounds).
