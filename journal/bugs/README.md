@@ -167,3 +167,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Replicas on old snapshots overwrote the last commits of returning disks](new-last-commit-overwritten.md)
 - [A restore's audit entry never reached the log](new-restore-not-logged.md)
 - [Revoking a whole token revoked nothing, and published it](new-revocation-of-whole-token.md)
+- [A round did not wait for a client whose aggregator had fallen silent](new-lost-update-not-awaited.md)

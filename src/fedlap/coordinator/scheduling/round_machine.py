@@ -320,8 +320,10 @@ class RoundMachine:
     def _count_expected_updates(self, now: float) -> int:
         """Return how many of the updates that are missing from clients_per_round may still arrive."""
         missing_count = min(self._job.spec.clients_per_round, len(self.client_ids)) - self._count_updates()
-        # Clients take a moment to learn that their updates are lost.
-        is_loss_recent = self.plan is not None and now < self._last_loss_at + self.plan.margin_seconds
+        # A client whose check-in the lost aggregator holds learns of the loss only after a timeout.
+        is_loss_recent = self.plan is not None and now < (
+            self._last_loss_at + self.plan.margin_seconds + compute_stall_timeout(self.plan.period_seconds)
+        )
         return max(
             missing_count if is_loss_recent else min(missing_count, self.progress.active_upload_count), 0
         )
