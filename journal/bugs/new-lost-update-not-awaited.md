@@ -6,6 +6,6 @@
 
 **Fix.** They are expected for a stall timeout longer. The grace still limits the wait. None of the 48 seeds now loses an update.
 
-**Tests.** That test is unchanged. `updates_that_are_lost_after_the_deadline_may_be_sent_again` in `tests/coordinator/test_round_machine.py` asserted the short wait. It now asserts a wait at 2 s, which fails without the fix, and the seal at the grace's end.
+**Tests.** That test is unchanged. `updates_that_are_lost_after_the_deadline_may_be_sent_again` in `tests/coordinator/test_round_machine.py` asserted the short wait. It now asserts a wait after 1 s, which fails without the fix, and the seal after 1.5 s.
 
 **Cost.** If a lost update's client is gone too, the round closes up to a stall timeout later.

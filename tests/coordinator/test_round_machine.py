@@ -81,7 +81,7 @@ def test_the_grace_is_short_if_few_updates_are_missing(delivered_count, expected
 
 @pytest.mark.parametrize(
     ("active_upload_count", "now", "expected"),
-    [(0, 12.1, "wait"), (0, 14.0, "wait"), (0, 15.1, "seal"), (2, 13.0, "wait"), (2, 17.0, "seal")],
+    [(0, 12.1, "wait"), (0, 13.0, "wait"), (0, 13.5, "seal"), (2, 13.0, "wait"), (2, 17.0, "seal")],
 )
 def test_updates_that_are_lost_after_the_deadline_may_be_sent_again(active_upload_count, now, expected):
     machine = create_machine(11)
