@@ -108,4 +108,5 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Partial failures, and records from many hosts](simulated-faults.md) |
 |  | [Review of dependencies and design](review.md) |
 |  | [The tests that the fixes of 0.4.0 changed](changed-tests.md) |
+|  | [The promises that 0.4.0 states more weakly](changed-promises.md) |
 |  | [What the fixes of 0.4.0 cost together](cost-of-fixes.md) |

@@ -50,10 +50,39 @@ Checked by a model that had not written them.
   and `test_padded_seal_that_needs_many_stall_timeouts_ends` covers them. It asserts that the sums were padded, and allows three times the bytes' own time: 872 s were measured, of which 265 s went to attempts while the timeout doubled.
 - `test_words_that_cancel_in_the_range_check_give_no_loss` asserted the bug. Its counterpart, which was expected to fail, now passes.
 - Tests that run aggregators in their own process sampled all of its unlinked files. After a test that had left plain spool files open, four tests of one worker failed with "a spool file does not look
-  random". They now sample only their own directory; the planted unmasked update is still found. The author of this change checked it alone.
+  random". They now sample only their own directory. That is as strict: `fedlap simulate` still samples every file, and `test_updates_without_a_mask` fails if nothing is sampled.
 
-Not yet checked by another model:
+## Changes since 47fad43
 
-- `test_divergence.py`, a change of a small cohort: the case of a rise from 2 to 4 had the same input as an expected failure, and the [opposite verdict](bugs/new-cohort-change-pauses-job.md). It now rises to 7.5.
-- `aggregation/test_losses.py`, a loss that nobody sent: ignores the raw histogram, which every noisy round now keeps.
-- The same file, words of half the ring: at 100 clients an evaluation round's training loss is too noisy for a value. The test checks both losses' bins, and the last loss's value, within the same limit.
+Another model reviewer, which had written none of them, read these likewise, and ran the old versions of the doubtful ones against the new code.
+
+| Test | Change | Now |
+|---|---|---|
+| `client/test_schedule.py`: a step longer than a round | Steps fell from 5 s to 1.5 s when the expected failure was removed | Both run. The old workload passes, in about 100 s |
+| `aggregation/test_losses.py`: words of half the ring | Checked only the last loss's value, in every case | Every value is checked again, but one. **At 100 clients an evaluation round's training loss has no value,** a cost of [the new split](bugs/D3-self-pause-misses.md). Its bins have the old limit |
+| `aggregation/test_planning.py`: 40% of the enrolled clients | They had to pay for 1.1 cohorts a round, and then for 1.37 times `min_updates`, by default 0.69 cohorts | At least 0.9 cohorts too. **The old limit fails with the default `min_updates`:** they pay for 0.91, the price of [less noise](bugs/C10-absent-clients.md). With whole cohorts the limit is stricter |
+| `aggregator/test_late_uploads.py`: a missed end of a job | Only a job that has expired | Both run. Without the expiry the answer must be `counted`, where it was 403 |
+| `replication/test_simulation.py`: a wiped promise, and one of five wiped | Mocks removed the second candidate and the staggered commit, so that the mutation shows | The schedules also run without the mocks |
+
+These stand:
+
+| Test | Verdict |
+|---|---|
+| `coordinator/test_divergence.py`: a rise from 2 to 4 at a change of two clients | Had the same input as an expected failure, and the [opposite verdict](bugs/new-cohort-change-pauses-job.md). Its 7.5 is just above the new limit of 7.3, and similar cohorts still pause at 4 |
+| `aggregation/test_losses.py`: a loss that nobody sent | Ignores only the raw histogram, which every noisy round now keeps |
+| `aggregation/test_planning.py`: absent clients | The function has other inputs. Each old case, and the expected failure, has a counterpart with the same count |
+| `coordinator/test_budget_planning.py`: the remedy after a wipe | States the fleet of 40 that it had enrolled, because the default now waits instead. A new test covers that |
+| `coordinator/test_round_machine.py`: lost updates | Asserted the bug, [too short a wait](bugs/new-lost-update-not-awaited.md). The seal is still required, 0.5 s later |
+| `coordinator/test_selection.py`: a retry on two aggregators | Its data exposed an update, which is now refused. The same assertions with a third client |
+| `coordinator/test_revocations.py` | The reply's list of silent aggregators is gone, and the test now requires that the token is refused. The 200 without peers moved to `?fallback=health`, since [both answers cannot be given](bugs/B5-revoked-tokens.md) |
+| `deterministic/test_revocations.py`: the caller's subject | Required a wait of 41 s, the longest lease, where the aggregator's own has 21 s. It now requires the refusal itself, on return |
+| `deterministic/test_promises.py`: two planted bugs | Bypass the confirmation of tokens, which would hide them. Each also runs without its bug |
+| `aggregator/test_capacity.py` | Sent one payload in two rounds, which is now refused. The same sizes and assertions |
+| `operations/test_diagnosis.py`: a draining aggregator | Asserted the bug, a false halt. Another case has `no_aggregator` |
+| `operations/test_accountability.py` | Starts the aggregator that a restore now awaits |
+| `training/test_chats.py`, `test_crafted_templates.py` | Asserted bugs: intact records, and a chat after a killed process, were skipped |
+| `key_holder/test_key_deletion.py`: an old copy | Omits only temporary files |
+| `test_faulty_clients.py`, `test_slowness.py`, `aggregator/test_uploads.py`, the replication simulation's check of disks | Stricter |
+
+The other expected failures lost only their mark. Every planted bug of both simulations and of the audit's privacy checks is still caught. The first violation of each mutation of the service
+and of the replication's commit and recovery rules was read, and names the rule that it removes.

@@ -15,4 +15,4 @@ since aggregators keep a paused job's uploads. They now count no delay while the
 **Tests.** `running_client_follows_its_enrolment_file` in `tests/client/test_access.py` times out on 4d3e2e4, and `stricter_policy_stops_a_registered_job` in
 `tests/key_holder/test_release.py` gets a release. `tests/client/test_privacy.py` and `tests/coordinator/test_masked_rounds.py` have the details. Both original scripts pass.
 
-**Cost.** `fedlap client` reads two small files per check-in, on a thread. The JavaScript example still needs a restart.
+**Cost.** `fedlap client` reads two small files per check-in, on a thread. The JavaScript example reads its files every second.

@@ -14,6 +14,7 @@
 | Check-ins go to a coordinator, and every error has a body | Aggregators answer them, and a 416 has no body |
 | A spent budget is both a plain exit and an error | It is a refusal on the wire and a normal end. Only the JavaScript example exits with an error |
 | Loopback has no noise, but an upgraded loopback cluster has epsilon 8 | The policy is chosen when the key holders are created |
+| An export loads with `AutoModelForCausalLM` | A multimodal one needs the class of its source checkpoint |
 | A device holds three connections, and a load balancer must check `/healthz` | It holds up to 17 on a lossy link. Each node has its own URL, so a check is optional |
 
 Two statements about [assignments](D12-assignments.md) were wrong too.

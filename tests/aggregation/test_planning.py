@@ -105,7 +105,8 @@ def test_two_fifths_of_the_enrolled_clients_can_pay_for_a_job_with_the_default_f
     job = add_masking(
         create_descriptor("job", job.spec, job.layout), PrivacyPolicy(), BLANK_KEY, enrolled_count
     )
-    assert 0.4 * enrolled_count * count_affordable_rounds(job) >= 1.37 * job.min_updates * 300
+    updates_per_round = 0.4 * enrolled_count * count_affordable_rounds(job) / 300
+    assert updates_per_round >= max(1.37 * job.min_updates, 0.9 * 2000)
 
 
 @pytest.mark.parametrize("tenure_rounds", [None, 1])

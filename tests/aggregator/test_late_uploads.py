@@ -159,15 +159,20 @@ async def test_upload_of_a_cancelled_job_gets_a_final_answer(leader):
     assert (await leader.send_upload("client", 1, leader.create_payload(1, 0))).status == "round_closed"
 
 
-async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_update(leader):
+@pytest.mark.parametrize("is_expired", [False, True])
+async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_update(leader, is_expired):
     payload, headers = leader.create_payload(1, 0), {"Fedlap-Ticket": leader.create_ticket(1)}
     await leader.send_upload("client", 1, payload)
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
     await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[:1])
     leader.ended_job_ids = ("job-1",)
-    del leader.job_views["job-1"]  # It has expired, so the aggregator cannot load its end.
+    if is_expired:
+        del leader.job_views["job-1"]  # The aggregator then cannot load the job's end.
     await leader.start_job(job_id="job-2")
     assert (await leader.send_upload("client", 1, payload, headers=headers)).status == "counted"
-    with pytest.raises(ForbiddenError, match="job-1 has ended"):
-        await leader.send_upload("client", 1, payload, 1, headers=headers)
+    if is_expired:
+        with pytest.raises(ForbiddenError, match="job-1 has ended"):
+            await leader.send_upload("client", 1, payload, 1, headers=headers)
+    else:
+        assert (await leader.send_upload("client", 1, payload, 1, headers=headers)).status == "counted"

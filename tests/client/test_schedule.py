@@ -145,11 +145,14 @@ async def test_device_that_has_become_slower_runs_fewer_steps(job: TinyJob):
         assert (await device.wait_for_event(events.UpdateEncoded)).metadata.weight > 0
 
 
-async def test_device_whose_step_has_become_longer_than_a_round_trains_again(job: TinyJob):
+@pytest.mark.parametrize("step_seconds", [1.5, 5.0])
+async def test_device_whose_step_has_become_longer_than_a_round_trains_again(job: TinyJob, step_seconds):
     await job.submit_job(rounds=ROUND_COUNT, local_steps=2, privacy_epsilon=8.0)
     device, peer = job.create_devices()
-    device.trainer = ThrottledTrainer(1.5)
+    device.trainer = ThrottledTrainer(step_seconds)
     async with run_devices(device, peer):
+        # With steps of 5 s the job's schedule takes about 100 s, too close to the timeout of one wait.
+        await device.wait_for_event(events.UpdateEncoded, lambda event: event.update.round >= 3)
         weights = [item.weight for item in await wait_for_uploads(job, device)]
     assert any(weights)
 

@@ -88,11 +88,12 @@ async def wipe_follower_before_the_leader_has_written(delay_seconds=0.1):
     return await finish_schedule(cluster)
 
 
-async def wipe_one_of_five_before_the_second_acknowledgement():
+async def wipe_one_of_five_before_the_second_acknowledgement(is_staggered=False):
     cluster, leader, (fast, slow, *others) = await start_cluster(5)
     cluster.blocked_links = {(leader, other) for other in others}
-    # A staggered commit could defer the Accept of `fast` until `slow` has written.
-    leader.participant.replica.measure_added_blobs = mock.AsyncMock(return_value=0)
+    if not is_staggered:
+        # A staggered commit could defer the Accept of `fast` until `slow` has written.
+        leader.participant.replica.measure_added_blobs = mock.AsyncMock(return_value=0)
     slow.record_write_delay_seconds = 0.5
     position = leader.image.record.position
     while fast.image.record.position == position:
@@ -145,11 +146,12 @@ async def leave_a_corrupt_blob_that_no_record_references():
     return await finish_schedule(cluster)
 
 
-async def wipe_a_promise_before_the_candidate_has_written():
+async def wipe_a_promise_before_the_candidate_has_written(has_two_candidates=False):
     cluster, leader, followers = await start_cluster(3)
     cluster.blocked_links = {link for other in followers for link in [(leader, other), (other, leader)]}
-    # With two candidates, the first promise may be for the epoch that loses.
-    followers[1].participant._acquire_lease = mock.AsyncMock(return_value=False)
+    if not has_two_candidates:
+        # With two candidates, the first promise may be for the epoch that loses.
+        followers[1].participant._acquire_lease = mock.AsyncMock(return_value=False)
     promised = asyncio.get_running_loop().create_future()
 
     def observe_reply(machine, request):
@@ -192,6 +194,14 @@ SCHEDULES_BY_MUTATION = {
 
 def test_commit_survives_the_wipe_of_a_follower_between_its_two_acknowledgements():
     assert not run_in_virtual_time(wipe_follower_before_the_leader_has_written(0.0))
+
+
+def test_staggered_commit_survives_the_wipe_of_one_of_five():
+    assert not run_in_virtual_time(wipe_one_of_five_before_the_second_acknowledgement(is_staggered=True))
+
+
+def test_election_with_two_candidates_survives_the_wipe_of_a_promise():
+    assert not run_in_virtual_time(wipe_a_promise_before_the_candidate_has_written(has_two_candidates=True))
 
 
 def test_commit_survives_the_wipe_of_both_followers_that_stored_it():
