@@ -68,7 +68,9 @@ class ProcessCluster:
         return [other_id for other_id in self.node_ids if other_id != node_id]
 
     async def get_state(self, node_id):
-        """Return None if the node does not answer."""
+        """Return None if the node does not answer. Raise ChildProcessError if it has exited with an error."""
+        if node_id in self.processes and (exit_status := self.processes[node_id].poll() or 0) > 0:
+            raise ChildProcessError(f"{node_id} exited with status {exit_status}")
         with contextlib.suppress(UnavailableError):
             url = self.configs[node_id].url + STATE_PATH
             return await self.http.request_json("GET", url, reply_type=ProcessState, timeout_seconds=5)

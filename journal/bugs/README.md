@@ -168,3 +168,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A restore's audit entry never reached the log](new-restore-not-logged.md)
 - [Revoking a whole token revoked nothing, and published it](new-revocation-of-whole-token.md)
 - [A round did not wait for a client whose aggregator had fallen silent](new-lost-update-not-awaited.md)
+- [A backward clock step kept a key holder's mask seeds](new-clock-step-keeps-seeds.md)
+- [One early outage inflated the planned commit time](new-outage-inflates-commit-time.md)
+- [A test with real etcd members hung during its setup](new-process-test-waits-for-dead-replicas.md)
+- [After all current disks returned at once, status blamed the aggregators](new-returned-disks-are-ignored.md)
+- [Slow disks of the key holders failed every submission](new-slow-key-holders-fail-submission.md)

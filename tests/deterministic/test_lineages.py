@@ -179,3 +179,33 @@ def test_backup_of_any_survivor_holds_the_version_that_was_just_announced():
             assert create_backup(cluster, host, host.name).get_job(JOB_ID).latest_version == 2
 
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+def test_status_names_the_remedy_after_all_current_disks_return_at_once():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        old_volumes = await detach_volumes(cluster, "coordinator")
+        await restart_hosts(cluster, old_volumes)
+        await cluster.wait_for_version(2)
+        current_volumes = await detach_volumes(cluster, "coordinator")
+        for volumes in (old_volumes, {}, {}):
+            await restart_hosts(cluster, volumes or await detach_volumes(cluster, "coordinator"))
+            await asyncio.sleep(2.0)
+        await restart_hosts(cluster, current_volumes)
+        await asyncio.sleep(10.0)
+
+        (problem,) = (await cluster.diagnose()).problems
+        assert problem.code == "history_conflict"
+        assert f"back up {cluster.find_leader().name}" in problem.fix
+        assert "another history" in (await get_job(cluster)).reason
+        leader = cluster.find_leader()
+        await detach_volumes(cluster, "coordinator")
+        create_backup(cluster, leader)
+        await restore_backup(cluster, cluster.list_hosts("coordinator"))
+        assert (await get_job(cluster)).latest_version == 2
+        await cluster.start_job("next")
+        assert await cluster.wait_until(lambda: cluster.checker.get_announced_version("next") >= 1, 90.0)
+        assert not (await cluster.diagnose()).problems
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations

@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.coordinator.commit import attempt
+from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.operations.provisioning import get_node_directory
+from fedlap.protocol.errors import UnavailableError
 from fedlap.runtime.config import load_node_config, update_node_settings
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
@@ -42,6 +44,51 @@ def test_equally_slow_disks_depose_no_leader(role, fsync_seconds):
         assert not count_log_lines(cluster, "resigned")
 
     check_schedule(run_schedule, MASKED_ROUNDS)
+
+
+@pytest.mark.parametrize("fsync_seconds", [2.5, 10.0])
+def test_submission_outlasts_slow_disks_of_the_key_holders(fsync_seconds):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(2.0)
+        for host in cluster.list_hosts("key-holder"):
+            host.fsync_seconds = fsync_seconds
+        await cluster.start_job()
+        assert (await cluster.get_status()).latest_version == 0
+
+    check_schedule(run_schedule, MASKED_ROUNDS)
+
+
+def test_submission_fails_if_the_disks_of_the_key_holders_hang():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(2.0)
+        for host in cluster.list_hosts("key-holder"):
+            host.is_fsync_hung = True
+        with pytest.raises(UnavailableError, match="no key holder answered"):
+            await asyncio.wait_for(cluster.start_job(), 180.0)
+
+    check_schedule(run_schedule, MASKED_ROUNDS)
+
+
+def test_outage_during_the_first_commit_counts_once_in_the_plan(monkeypatch):
+    estimates, record_history = [], FleetEstimator.record_history
+
+    def record_estimate(estimator, summaries):
+        record_history(estimator, summaries)
+        estimates.append(estimator._commit_seconds)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        _, resumed = await cluster.wait_for_step("seal.frozen", 1)
+        await asyncio.sleep(20.0)
+        resumed.set()
+        await cluster.wait_for_version(3)
+        assert all(item.commit_seconds > 10.0 for item in (await cluster.get_status()).history[:2])
+
+    monkeypatch.setattr(FleetEstimator, "record_history", record_estimate)
+    check_schedule(run_schedule, SHORT_ROUNDS)
+    assert max(estimates) < 5.0
 
 
 def test_hung_leader_resigns_in_favour_of_slow_followers():

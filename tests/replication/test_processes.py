@@ -3,6 +3,7 @@
 import resource
 import shutil
 import signal
+import socket
 import ssl
 
 import aiohttp
@@ -43,6 +44,14 @@ def is_running(process):
         return process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+async def test_wait_ends_if_a_replica_cannot_bind_its_port(tmp_path):
+    async with run_replicas(tmp_path / "cluster", 1, base_port := reserve_base_port()) as cluster:
+        cluster.kill_node("coordinator-1")
+        with socket.create_server(("127.0.0.1", base_port)), pytest.raises(ChildProcessError):
+            cluster.start_node("coordinator-1")
+            await cluster.find_leader_id()
 
 
 async def test_failover_after_pause_kill_and_shutdown_keeps_every_commit(cluster):

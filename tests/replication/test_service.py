@@ -7,6 +7,7 @@ import json
 import os
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -63,6 +64,10 @@ async def find_leader(services):
         lambda: [service for service in services if service.get_status().role == "leader"]
     )
     return leaders[0], await leaders[0].acquire_leadership()
+
+
+def end_grace(service, digest):
+    service.blobs.write_times[digest] = time.monotonic() - 2 * garbage.GRACE_SECONDS
 
 
 def read_stored_record(service):
@@ -136,14 +141,36 @@ async def test_garbage_collection_spares_referenced_pinned_and_new_blobs(tmp_pat
         await leadership.write(b"first", [live, released])
         leader.pin_blob(pinned, 3600.0)
         for digest in (live, pinned, orphaned):
-            os.utime(leader.blobs.get_path(digest), (0, 0))
-        write_time = leader.blobs.get_path(released).stat().st_mtime - 1.0
-        os.utime(leader.blobs.get_path(released), (write_time, write_time))
+            end_grace(leader, digest)
 
         await leadership.write(b"second", [live])
 
         await wait_until(lambda: not leader.blobs.list_digests() & {released, orphaned})
         assert leader.blobs.list_digests() == {live, pinned, new}
+
+
+@pytest.mark.parametrize("step_seconds", [-3600.0, 3600.0])
+async def test_clock_step_neither_delays_nor_advances_a_deletion(tmp_path, monkeypatch, step_seconds):
+    async with run_services(tmp_path, 1) as services:
+        leader, leadership = await find_leader(services)
+        released, new = (leader.blobs.write_blob(data) for data in (b"mask seeds", b"new"))
+        await leadership.write(b"first", [released])
+        clock = SimpleNamespace(time=lambda: time.time() + step_seconds, monotonic=time.monotonic)
+        monkeypatch.setattr(garbage, "time", clock)
+
+        await leadership.write(b"second", [])
+
+        await wait_until(lambda: not leader.blobs.has_blob(released))
+        await leader._garbage.collect_garbage()
+        assert leader.blobs.list_digests() == {new}
+
+
+async def test_orphan_from_before_a_restart_and_a_backward_clock_step_is_deleted(tmp_path):
+    async with run_services(tmp_path, 1) as services:
+        path = services[0].blobs.get_path(services[0].blobs.write_blob(b"mask seeds"))
+    os.utime(path, (time.time() + 3600,) * 2)
+    async with run_services(tmp_path, 1):
+        await wait_until(lambda: not path.exists())
 
 
 async def test_prefetched_blobs_reach_a_majority_and_outlast_the_grace_period(tmp_path):
@@ -156,9 +183,9 @@ async def test_prefetched_blobs_reach_a_majority_and_outlast_the_grace_period(tm
         holder, *_ = (
             service for service in services if service is not leader and service.blobs.has_blob(digest)
         )
-        os.utime(holder.blobs.get_path(digest), (0, 0))
+        end_grace(holder, digest)
         orphaned = holder.blobs.write_blob(b"orphaned")
-        os.utime(holder.blobs.get_path(orphaned), (0, 0))
+        end_grace(holder, orphaned)
         await wait_until(lambda: not holder.blobs.has_blob(orphaned))
         assert holder.blobs.has_blob(digest)
 
@@ -170,7 +197,7 @@ async def test_prefetched_blobs_that_no_record_references_are_deleted(tmp_path, 
         digest = leader.blobs.write_blob(b"refused")
         await leadership.prefetch_blobs([digest])
         holder = next(item for item in services if item is not leader and item.blobs.has_blob(digest))
-        os.utime(holder.blobs.get_path(digest), (0, 0))
+        end_grace(holder, digest)
         await wait_until(lambda: not holder.blobs.has_blob(digest))
 
 

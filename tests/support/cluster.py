@@ -51,6 +51,9 @@ def reserve_base_port() -> int:
         _reservations.append(socket.socket(type=socket.SOCK_DGRAM))
         with contextlib.suppress(OSError):
             _reservations[-1].bind(("127.0.0.1", base_port))
+            # A server that is no test reserves nothing.
+            for port in range(base_port, base_port + _BASE_PORT_RANGE.step):
+                socket.create_server(("127.0.0.1", port)).close()
             return base_port
         _reservations.pop().close()
 

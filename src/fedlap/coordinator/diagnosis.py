@@ -59,7 +59,7 @@ def diagnose_cluster(
     if leader is not None and leader.awaited_aggregator_ids is not None:
         problems.append(explain_restore_wait(leader.awaited_aggregator_ids))
     elif leader is not None and id_prefix == "coordinator":
-        problems += find_aggregator_problems(leader.aggregators)
+        problems += find_aggregator_problems(leader.aggregators, leader.replica.node_id)
     if leader is not None and key_holders and not leader.grant_refusal:
         problems += find_replica_problems(key_holders, WORDINGS["key-holder"])
     # A cause that persists replaces the resignation that it led to.

@@ -127,6 +127,10 @@ class Leader:
         )
 
     def _find_outage(self) -> Reason | None:
+        if not self.pool.live and self.pool.other_history_ids:
+            return Reason(
+                "no_aggregator", "the aggregators follow another history; see `fedlap cluster status`"
+            )
         if not self.pool.live:
             return Reason("no_aggregator", "no aggregator is reachable; start one")
         if error := self._registrations.error:

@@ -205,6 +205,8 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     disk_problem: str | None = None
     coordinator_problem: str | None = None
     """Why its own requests get through to no coordinator."""
+    has_other_history: bool = False
+    """It ignores the leader, because it has followed one that a majority of the coordinators' disks lacks."""
 
 
 class Resignation(msgspec.Struct, frozen=True):

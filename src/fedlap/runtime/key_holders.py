@@ -6,9 +6,10 @@ import hashlib
 import itertools
 import logging
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeVar
 
+import aiohttp
 from msgspec.structs import replace
 
 from fedlap.protocol import key_holder_messages as api
@@ -28,6 +29,11 @@ ResultT = TypeVar("ResultT")
 
 _ADMINISTRATION_TIMEOUT_SECONDS = 2.0
 _RETRY_TIMEOUTS = 5
+_WRITE_PATHS = (api.KEY_PATH, api.REGISTRATION_PATH, api.SUSPEND_PATH, api.END_PATH, api.COSTS_PATH)
+"""These wait for a commit. A submission that fails at one of them starts again with another descriptor."""
+_MAX_WRITE_TIMEOUT_SECONDS = 300.0
+_CONNECT_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0)
+"""Without the session's read timeout, which would end a request before its own, longer one."""
 # No round has this number, so the answer about it is short.
 _UNUSED_ROUND = 2**31 - 1
 _MAX_LEADER_POLL_SECONDS = 0.5
@@ -40,11 +46,28 @@ def derive_legacy_sample_key(grant_token: str) -> str:
     return hashlib.sha256(b"fedlap range check 1" + grant_token.encode()).hexdigest()
 
 
+def _select_leader_id(reports: Iterable[ReplicaReport]) -> str | None:
+    replicas = [report.replica for report in reports]
+    leaders = [(item.promised_epoch, item.leader_id) for item in replicas if item and item.leader_id]
+    return max(leaders)[1] if leaders else None
+
+
+def _can_commit(reports: Sequence[ReplicaReport], max_stall_seconds: float) -> bool:
+    """Return whether a leader answers, and a majority's disks have written within `max_stall_seconds`."""
+    roles = [
+        replica.role
+        for replica in (report.replica for report in reports)
+        if replica and not replica.disk_error and replica.disk_stall_seconds < max_stall_seconds
+    ]
+    return "leader" in roles and 2 * (len(roles) - roles.count("recovering")) > len(reports)
+
+
 class KeyHolderClient:
     """Calls retry through a failover, and then raise UnavailableError.
 
     A slow leader is not a failed one. A request moves on as soon as another key holder leads, and otherwise
     gets twice `timeout_seconds`, which doubles with each retry. A round's next call continues from there.
+    The timeout of a write is no failure while the key holders' disks make progress.
     """
 
     def __init__(
@@ -109,9 +132,7 @@ class KeyHolderClient:
 
     async def find_leader_id(self, timeout_seconds: float) -> str | None:
         """Return the leader of the highest epoch that some key holder follows or leads."""
-        replicas = [report.replica for report in await self.get_reports(timeout_seconds)]
-        leaders = [(item.promised_epoch, item.leader_id) for item in replicas if item and item.leader_id]
-        return max(leaders)[1] if leaders else None
+        return _select_leader_id(await self.get_reports(timeout_seconds))
 
     async def request_handover(self, leader_id: str, successor_id: str, timeout_seconds: float) -> None:
         """Ask `leader_id` to resign, through every key holder because any link to it may have failed."""
@@ -194,18 +215,22 @@ class KeyHolderClient:
         poll_seconds = min(timeout_seconds, _MAX_LEADER_POLL_SECONDS)
         timeout = self._round_timeouts.get(path) or AdaptiveTimeout()
         limit_seconds = timeout.get_seconds(2 * timeout_seconds)
+        reports: Sequence[ReplicaReport] = ()
+        slow_write_count = 0
 
         async def send_request(url: str) -> bytes:
-            nonlocal limit_seconds
+            nonlocal limit_seconds, slow_write_count
             sent_time = time.monotonic()
             try:
                 async with (
                     asyncio.timeout(limit_seconds),
-                    http.request("POST", url + path, data=body) as reply,
+                    http.request("POST", url + path, data=body, timeout=_CONNECT_TIMEOUT) as reply,
                 ):
                     data = await reply.read()
             except TimeoutError:
                 timeout.record_duration(limit_seconds)
+                if path in _WRITE_PATHS and limit_seconds < _MAX_WRITE_TIMEOUT_SECONDS:
+                    slow_write_count += _can_commit(reports, limit_seconds)
                 message = f"{url} did not answer within {limit_seconds:g} s"
                 limit_seconds = timeout.get_seconds(limit_seconds)
                 raise UnavailableError(message) from None
@@ -213,9 +238,11 @@ class KeyHolderClient:
             return data
 
         async def raise_when_replaced(url: str) -> bytes:
+            nonlocal reports
             while True:
                 await asyncio.sleep(poll_seconds)
-                leader_url = self.urls.get(await self.find_leader_id(poll_seconds) or "", url)
+                reports = await self.get_reports(poll_seconds)
+                leader_url = self.urls.get(_select_leader_id(reports) or "", url)
                 if leader_url != url:
                     raise UnavailableError(f"{url} did not answer, and does not lead", leader_url=leader_url)
 
@@ -224,6 +251,7 @@ class KeyHolderClient:
             return await self._leader_finder.run_on_leader(
                 lambda url: run_until_first_exit(send_request(url), raise_when_replaced(url)),
                 _RETRY_TIMEOUTS * timeout_seconds,
+                lambda: slow_write_count,
             )
         except UnauthenticatedError:
             self.refusal_count += 1

@@ -7,6 +7,7 @@ import hashlib
 import os
 import re
 import secrets
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Self
@@ -48,10 +49,13 @@ def verify_file(path: Path, digest: str) -> bool:
 class BlobWriter:
     """Streams one blob into a store. Leaving the context without `finish` discards the bytes."""
 
-    def __init__(self, directory: Path, is_durable: bool, unsynced_digests: set[str]) -> None:
+    def __init__(
+        self, directory: Path, is_durable: bool, unsynced_digests: set[str], write_times: dict[str, float]
+    ) -> None:
         self.size_bytes = 0
         self.is_finished = False
         self._unsynced_digests = unsynced_digests
+        self._write_times = write_times
         self._writeback_offset = 0
         self._is_durable = is_durable
         self._hash = hashlib.sha256()
@@ -96,6 +100,7 @@ class BlobWriter:
         if self._is_durable:
             os.fsync(self._file.fileno())
             self._unsynced_digests.add(digest)
+            self._write_times[digest] = time.monotonic()
         os.replace(self._path, self._path.with_name(digest))
         if self._is_durable:
             sync_directory(self._path.parent)
@@ -115,6 +120,8 @@ class BlobStore:
         self._is_durable = is_durable
         self.unsynced_digests: set[str] = set()
         """Blobs of this process that may be visible although their directory entry is not durable."""
+        self.write_times: dict[str, float] = {}
+        """The monotonic time of this process's durable writes. A modification time follows clock steps."""
         if not is_read_only:
             create_directory_durably(directory)
             self._delete_abandoned_files()
@@ -142,7 +149,7 @@ class BlobStore:
         return verify_file(self.get_path(digest), digest)
 
     def open_writer(self) -> BlobWriter:
-        return BlobWriter(self.directory, self._is_durable, self.unsynced_digests)
+        return BlobWriter(self.directory, self._is_durable, self.unsynced_digests, self.write_times)
 
     def write_blob(self, data: bytes | bytearray | memoryview) -> str:
         return self.write_chunks([data])
@@ -157,6 +164,7 @@ class BlobStore:
             return writer.finish(expected_digest)
 
     def delete_blob(self, digest: str) -> None:
+        self.write_times.pop(digest, None)
         self.get_path(digest).unlink(missing_ok=True)
 
     def _delete_abandoned_files(self) -> None:

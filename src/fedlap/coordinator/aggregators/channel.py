@@ -1,6 +1,7 @@
 """The leader's one channel to each aggregator: view and announcement out, status and client reports in."""
 
 import asyncio
+import contextlib
 import dataclasses
 import itertools
 import time
@@ -17,7 +18,7 @@ from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.announcements import Announcement
 from fedlap.protocol.device_messages import AggregatorAddress
-from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.errors import FedlapError, FencedError, UnavailableError
 from fedlap.protocol.node_messages import EXCHANGE_PATH, ClusterView, ExchangeReply, ExchangeRequest, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
@@ -121,6 +122,7 @@ class AggregatorChannels:
                 )
             except FedlapError as error:
                 failure_count += 1
+                await self._record_refusal(node_id, error)
                 is_timeout = isinstance(error.__cause__, TimeoutError)
                 has_other_answered = pool.answered_at > start_time
                 # If it accepts connections and no other is faster, the message may need more time.
@@ -138,8 +140,18 @@ class AggregatorChannels:
                 await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             else:
                 failure_count, slow_timeout = 0, AdaptiveTimeout()
+                pool.other_history_ids.discard(node_id)
                 await pool.changed.wait_for_change(wait_seconds)
         pool.drop_aggregator(node_id, "its registration has expired, or its token is revoked")
+
+    async def _record_refusal(self, node_id: str, error: FedlapError) -> None:
+        """Aggregators follow only committed takeovers, which a majority knows unless disks were swapped."""
+        if not isinstance(error, FencedError):
+            self._pool.other_history_ids.discard(node_id)
+            return
+        with contextlib.suppress(UnavailableError):
+            await self._store.confirm_state()
+            self._pool.other_history_ids.add(node_id)
 
     async def _exchange_messages(
         self, address: AggregatorAddress, timeout_seconds: float, connect_timeout_seconds: float

@@ -60,6 +60,8 @@ class AggregatorPool:
         self.connected: dict[str, LiveAggregator] = {}
         """The aggregators that answer, evicted or not."""
         self.evictions: dict[str, Eviction] = {}
+        self.other_history_ids: set[str] = set()
+        """The aggregators that refuse this leader for a later one, although a majority confirms it."""
         self.census = ClientCensus()
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""
@@ -238,4 +240,5 @@ class AggregatorPool:
             storage_problem=aggregator.status.storage_problem if aggregator else None,
             disk_problem=aggregator.status.disk_problem if aggregator else None,
             coordinator_problem=aggregator.status.coordinator_problem if aggregator else None,
+            has_other_history=node_id in self.other_history_ids,
         )

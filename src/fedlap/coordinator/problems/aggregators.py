@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from fedlap.coordinator.problems.problem import Problem
+from fedlap.coordinator.problems.wording import WORDINGS
 from fedlap.protocol.operator_messages import AggregatorHealth
 
 
@@ -18,7 +19,22 @@ def explain_restore_wait(unregistered_ids: Sequence[str]) -> Problem:
     )
 
 
-def find_aggregator_problems(aggregators: Sequence[AggregatorHealth]) -> Iterator[Problem]:
+def _explain_other_history(node_ids: Sequence[str], leader_id: str) -> Problem:
+    return Problem(
+        "history_conflict",
+        None,
+        f"The leader is ignored by {' and '.join(node_ids)}, and by the clients, which have followed a later "
+        "leader that the coordinators' disks do not know. The coordinators run, or have run, on old copies.",
+        "If the disks in use are the old copies, stop all coordinators and return the current ones. To "
+        f"continue the history in use, {WORDINGS['coordinator'].branch_fix.format(leader_id)}. Then submit "
+        "a job --from the one that the restore cancels.",
+    )
+
+
+def find_aggregator_problems(aggregators: Sequence[AggregatorHealth], leader_id: str) -> Iterator[Problem]:
+    if node_ids := [health.node_id for health in aggregators if health.has_other_history]:
+        yield _explain_other_history(node_ids, leader_id)
+        return
     has_accepting = any(health.is_live and not health.is_draining for health in aggregators)
     live_ids = [health.node_id for health in aggregators if health.is_live]
     if live_ids and not has_accepting:

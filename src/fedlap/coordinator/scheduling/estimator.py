@@ -75,8 +75,8 @@ class FleetEstimator:
     def record_history(self, summaries: Sequence[RoundSummary]) -> None:
         """Take the commit time, the delivery share and the patch size from the latest rounds."""
         if summaries:
-            # Repeated attempts are due to a fault, and one long commit may be, so neither predicts the next.
-            seconds = [item.commit_seconds - item.step_seconds.get("retries", 0.0) for item in summaries]
+            # One long commit may be due to a fault, so it does not predict the next.
+            seconds = list(map(_compute_commit_seconds, (None, *summaries), summaries))
             if len(seconds) == 1:
                 seconds.append(summaries[0].train_seconds or math.inf)
             self._commit_seconds = max(median_low(seconds), 0.0)
@@ -132,6 +132,14 @@ class FleetEstimator:
             return []
         median_rate = median(known_rates)
         return [rate or median_rate for rate in rates]
+
+
+def _compute_commit_seconds(previous: RoundSummary | None, summary: RoundSummary) -> float:
+    """Omit repeated attempts, and the wait for `previous`, with which one outage would count twice."""
+    seconds = summary.commit_seconds
+    if previous is not None and previous.committed_unix_seconds < summary.committed_unix_seconds:
+        seconds = min(seconds, summary.committed_unix_seconds - previous.committed_unix_seconds)
+    return seconds - summary.step_seconds.get("retries", 0.0)
 
 
 def _limit_logarithm(value: float) -> float:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from contextlib import suppress
 
@@ -27,7 +28,7 @@ class GarbageCollector:
         self._blobs = blobs
         self._pin_expiry_times: dict[str, float] = {}
         self._released_times: dict[str, float] = {}
-        """Unix time at which a record stopped referencing a blob. Such a blob needs no grace."""
+        """Monotonic time at which a record stopped referencing a blob. Such a blob needs no grace."""
         self._unscanned_blobs: list[str] = []
         replica.change_observers.append(self._observe_change)
 
@@ -70,16 +71,20 @@ class GarbageCollector:
         return [self._unscanned_blobs.pop() for _ in range(min(len(self._unscanned_blobs), SCAN_BATCH_SIZE))]
 
     def _observe_change(self, change: GraphChange) -> None:
-        self._released_times.update(dict.fromkeys(change.released, time.time()))
+        self._released_times.update(dict.fromkeys(change.released, time.monotonic()))
         for digest in change.added:
             self._pin_expiry_times.pop(digest, None)
             self._released_times.pop(digest, None)
+            self._blobs.write_times.pop(digest, None)
 
     def _is_expired(self, digest: str) -> bool:
         with suppress(FileNotFoundError):
-            write_time = self._blobs.get_path(digest).stat().st_mtime
-            # The margin covers the coarse clock of modification times.
-            return write_time < max(time.time() - GRACE_SECONDS, self._released_times.get(digest, 0.0) - 0.02)
+            modification_time = self._blobs.get_path(digest).stat().st_mtime
+            released_time = self._released_times.get(digest, -math.inf)
+            if (write_time := self._blobs.write_times.get(digest)) is not None:
+                return write_time < max(time.monotonic() - GRACE_SECONDS, released_time)
+            # No write of this process awaits its record, so the grace only saves a transfer after a restart.
+            return released_time > -math.inf or abs(time.time() - modification_time) > GRACE_SECONDS
         return False
 
     async def _delete_blob(self, digest: str) -> None:
