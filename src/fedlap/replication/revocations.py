@@ -129,7 +129,10 @@ class ReplicaRevocations:
         if not (self._has_record() or self._peer_lists or self._is_recovered()):
             raise self._create_error("it is recovering without a readable record, and no peer answers")
         if self._confirmed_at < start_time and not await self._confirm_leadership():
-            raise self._create_error("no majority of recovered replicas answers", UnconfirmedRevocationsError)
+            own_state = "" if self._is_recovered() else "it is recovering, and "
+            raise self._create_error(
+                f"{own_state}no majority of recovered replicas answers", UnconfirmedRevocationsError
+            )
         is_complete = self._has_complete_peer or (self._is_complete and self._is_recovered())
         # The aggregators bring the missing entries.
         if not is_complete and role != "aggregator":
