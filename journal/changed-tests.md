@@ -86,3 +86,6 @@ These stand:
 
 The other expected failures lost only their mark. Every planted bug of both simulations and of the audit's privacy checks is still caught. The first violation of each mutation of the service
 and of the replication's commit and recovery rules was read, and names the rule that it removes.
+
+`test_an_interruption_at_each_step_changes_neither_the_release_nor_the_version` failed once under load, without a log. Over 150 runs with CPU contention, pauses and stalled fsyncs passed.
+The likeliest cause is its comparison of two different blocks' losses: they are 0.022 apart, and a round that its deadline shortened had a loss up to 0.018 higher.
