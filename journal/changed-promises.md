@@ -23,7 +23,7 @@ The code is unchanged: [0.3.0 never kept the old statement](bugs/D12-wrong-docum
 | In 0.3.0 | Now | Allowed by |
 |---|---|---|
 | A stale update is refused | An aggregator that is cut off may answer `received` | [A limit without a fix](../docs/guarantees.md#limits-without-a-fix) |
-| Three coordinators commit with one down | Unless another restarts | The same |
+| Three coordinators commit with one down, and five with two | Unless another restarts. Key holders likewise | The same |
 | One sum per update, with one key holder rolled back | Wiped and corrupt disks count towards that one. Epsilon has the same condition | [No disk shows its age](bugs/B1-repeated-noise.md) |
 | Any request may be repeated | A pause, resume or drain needs a `command_id` | [A copy equals a new command](bugs/new-retried-commands.md) |
 | A revocation applies on every node at once | A node without a current list reports its own health, and admits nodes by its last list | [Status and recovery need them](bugs/B5-revoked-tokens.md) |

@@ -82,6 +82,7 @@ These stand:
 | `operations/test_accountability.py` | Starts the aggregator that a restore now awaits |
 | `training/test_chats.py`, `test_crafted_templates.py` | Asserted bugs: intact records, and a chat after a killed process, were skipped |
 | `key_holder/test_key_deletion.py`: an old copy | Omits only temporary files |
+| `replication/test_service.py`: garbage collection | Ages blobs on the monotonic clock, which the collector now uses. The same assertions |
 | `test_faulty_clients.py`, `test_slowness.py`, `aggregator/test_uploads.py`, the replication simulation's check of disks | Stricter |
 
 The other expected failures lost only their mark. Every planted bug of both simulations and of the audit's privacy checks is still caught. The first violation of each mutation of the service
