@@ -55,6 +55,7 @@ The effect on learning, and the 3B layout's peak memory, were not measured. No f
 | Bug | Fix | Test, which failed on 47fad43 |
 |---|---|---|
 | A killed child process dropped its chat until the next load | After SIGKILL or SIGTERM the request is repeated, three times at most | `chat_is_encoded_again_if_the_process_is_killed_while_it_works`, `also_after_a_kill` |
+| A call that found its reply stored resumed the process, which then ran another chat's template between rounds | Only a call that waits resumes it | `stored_reply_does_not_resume_the_template_of_another_chat`, which failed before this fix |
 | The model's error during the measurement was hidden, which gave a schedule that was too short | It fails the load | `error_of_the_model_fails_the_measurement` |
 | `unload_model` ran after the fixed wait, and the next load freed the cached examples | Both happen within the fixed time | `model_is_unloaded_within_the_scheduled_time` |
 | NumPy numbers from `measure_steps` ended the client | They are converted and validated | `measurement_may_return_numpy_numbers` |
@@ -77,3 +78,7 @@ The unloading takes 0.1 s and a garbage collection longer. A looping template no
   the first round has none, and later ones come from the clients' pace. Rounding times up to powers of two was rejected, because a template can encode a digit in the exponent. A `measure_steps` that returns two constants suffices.
 - **The processor's load.** A template is a program, so its running time depends on its input. Equal load for all inputs means running every round's whole time at full load, with equal use of caches and memory bandwidth, which no process can enforce on another program.
   The load is now confined to the calls' scheduled times. What an operator can read from it, for example from many check-ins to a device with one core, was not measured.
+- **Charged zeros while a killed child process restarts.** The first start is part of the load, and costs no round. A template decides from a chat how much memory the process holds, and so whether a device that is short of memory kills it.
+  The signal does not tell that kill from any other. If the client skipped or delayed a round after a kill, the operator would see one bit of a chat. So it must upload on time, and has only zeros unless examples are cached.
+  It must charge them too: the key holders count every update, and a ledger that omitted them would show their number in the time at which the client stops.
+  This does not bound the number of such rounds, which was 8 with the tiny model, and is the restart's seconds divided by a round's. A second, idle process would shorten it, but needs another 0.25 GB on a device that lacks memory, and was not tried.

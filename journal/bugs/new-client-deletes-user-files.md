@@ -5,8 +5,11 @@
 **Cause.** The store took every file under those names for its own.
 
 **Fix.** It deletes only its two download files, and its links to blobs or copies of them. If `assets/` has another entry, which a job's assets could read, the links go to `.fedlap/assets/`.
-A foreign `job.json`, `record.json` or `training.json` in a directory that no client has used is refused.
+A `job.json`, `record.json` or `training.json` whose first JSON value lacks the client's keys is refused, and so is a chat file at the history's path.
 
-**Test.** `tests/client/test_foreign_files.py`. It fails on 47fad43, except for the case which checks that a copied directory still opens.
+The first fix took all invalid JSON for a corrupt record, so a second model tester lost JSON Lines chats in `training.json`. Invalid JSON is now refused in a directory without `lock`.
+In a used one it cannot be told from a corrupt record, which must not stop the client, so a hard link `NAME.unreadable-INODE` keeps its content.
 
-**Cost.** A client does not start in a directory with such a record. No format changes.
+**Test.** `tests/client/test_foreign_files.py`. It fails on 47fad43, except for the case which checks that a copied directory still opens. Its cases of JSON Lines and invalid JSON, and `history_cannot_replace_the_chat_file`, fail with the first fix.
+
+**Cost.** A client does not start in a directory with such a record. The links stay until the user deletes them, and need a file system that has hard links. No format changes.

@@ -7,6 +7,10 @@
 **Fix.** The history also holds a digest of the imported model's assets and weight RMS. A job with an `origin` and the same digest keeps the losses, also if the client missed a job in between.
 The client keeps one model's losses, so training another model, or an export that is submitted as a new one, still starts the guard again.
 
-**Test.** `tests/training/test_history.py`. Its case of a continuation fails on 47fad43, with a step factor of 1.
+**A regression,** found by a second model tester. The losses are relative to the held-out example, and another `max_length` gives the same chat another window. Steps on chats that were never memorised
+shrank to about 2%. The history now holds that example's key and lowest loss. When the key changes, the losses are scaled by the ratio of that loss to the new example's.
+Clearing them would bring the first bug back. The latest loss was rejected, because it may be that of a diverged version. The scale is an estimate: a fall of the held-out loss in rounds that the client missed counts as memorisation.
 
-**Cost.** One optional field in `training.json`.
+**Test.** `tests/training/test_history.py`. Its case of a continuation fails on 47fad43, with a step factor of 1. Both cases with another `max_length` fail with the first fix.
+
+**Cost.** Two optional fields in `training.json`.

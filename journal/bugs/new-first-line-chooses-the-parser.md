@@ -4,9 +4,9 @@
 
 **Cause.** The first line alone decided between reading lines and splitting a sequence of records.
 
-**Fix.** A file is split if any line that is not one object begins an intact record. A line that is only damaged does not count, since the usual interrupted append would then keep the file in memory.
+**Fix.** A file is split if any line that is not one object begins an intact record, or an array of them, which a second model tester found missing. A line that is only damaged does not count, since the usual interrupted append would then keep the file in memory.
 
 **Tests.** `json_lines_may_continue_as_another_sequence_of_records` in `tests/training/test_chats.py`: all eight cases fail without the fix. Two cases of `a_last_line_that_is_skipped_is_named` asserted
-the skipping, and moved to `a_last_line_of_intact_records_is_read`. The tester's script passes.
+the skipping, and moved to `a_last_line_of_intact_records_is_read`. `json_lines_may_continue_as_an_array` also fails without its fix. The tester's script passes.
 
 **Cost.** After a change of a file of 28 MB, its index takes 0.42 s of CPU instead of 0.22 s, in one run each on a busy machine.

@@ -20,10 +20,18 @@ a deadline could shorten a round below one step; and a round that had closed bef
 - A round that the probe shows to have been too short, or that had no scheduled step, is not charged, and is trained again.
 - A round lasts at least as long as the longest call, and the client skips a round whose deadline is shorter.
 
+**Two causes in the probe,** from another model tester. The shortest round covers 1.5 longest steps, but the probe ignored slowdowns up to 2, so a factor of 1.9 gave zeros for ever.
+And a probe that took longer than its slot, like one that times eight steps, could fill the round.
+
+- A round is skipped without a charge if the probe's duration and its longest step exceed it. If a probe of one typical step would not help, the schedule follows; otherwise the next round has no probe.
+- With `set_cancel_event` the probe is read at the end of its own round. It can be unfinished then only if the round was too short, so the wait shows nothing else.
+- Without that method the probe is still read after its timeout, so a few short rounds after a slowdown are charged (an `xfail` test). Before the timeout, an unfinished probe may be behind a call that the data prolongs, and a skip or a wait would show that.
+
 **Rejected.** A blocking measurement every few rounds takes 16 typical steps, and shows the remainder of the last real step. A probe on a second thread competes with the trainer's, so it measures the chats.
 
 **Tests.** `test_round_ends_while_the_history_waits_for_an_fsync` and `test_device_that_has_become_slower_runs_fewer_steps` failed before the fix.
 On 47fad43 these fail too: `step_has_become_longer_than_a_round_trains_again`, `short_deadline_leaves_time_for_the_longest_step`, and in `test_speed_changes.py` the tests of a slowdown, a speed-up and a round without a scheduled step.
+Its tests of a small slowdown and of a long probe fail without the last two fixes.
 
 **The original scripts** pass, in one run each on a busy machine. With the slow fsync, all 30 updates have 6 to 20 steps. A SmolLM2-135M client that shares its core with three
 busy loops from round 2 on loses that round, and then runs one step of ten in each. With the probe it sent no zeros in one run; another, at a load average of 49, timed out without logs.
@@ -32,3 +40,4 @@ A constantly slow client sent 1 to 4 steps in all 12 updates with two loops. Wit
 
 **Cost.** In a private job, a crash can lose the latest rounds of the training history, and a slowed device runs fewer steps. The probe adds one typical step to a round of about 26, by calculation, and every eighth
 takes a longest step from the real ones. The round during which a device slows down can still be zeros. A device that needs longer for 1.5 steps of `max_length` than the deadline allows no longer contributes, even with short chats.
+A trainer whose probe always fills a round needs two attempts per update.

@@ -43,3 +43,26 @@ def test_copy_of_a_directory_without_its_links_is_accepted(tmp_path):
     with DiskStore(shutil.copytree(tmp_path / "original", tmp_path / "copy")) as store:
         assert store.link_assets(assets) == tmp_path / "copy" / "assets"
     assert (tmp_path / "copy" / "assets" / ASSET_FILE_NAME).is_symlink()
+
+
+@pytest.mark.parametrize("name", ["job.json", "record.json", "training.json"])
+@pytest.mark.parametrize("has_lock_file", [False, True])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("text", ['{"a": 1}\n{"a": 2}\n', '[{"text": "format_version"}]'])
+def test_json_lines_and_arrays_are_not_taken_for_records(tmp_path, name, has_lock_file, encoding, text):
+    if has_lock_file:
+        (tmp_path / "lock").touch()
+    (tmp_path / name).write_text(text, encoding)
+    with pytest.raises(ConflictError, match="does not belong to the client"), DiskStore(tmp_path):
+        pass
+
+
+async def test_invalid_json_is_refused_in_a_new_directory_and_kept_in_a_used_one(tmp_path):
+    (tmp_path / "record.json").write_text('[{"user": 1},]')
+    with pytest.raises(ConflictError, match="does not belong to the client"), DiskStore(tmp_path):
+        pass
+    (tmp_path / "lock").touch()
+    with DiskStore(tmp_path) as store:
+        await store.save_record(await store.load_record())
+
+    assert [path.read_text() for path in tmp_path.glob("record.json.unreadable-*")] == ['[{"user": 1},]']

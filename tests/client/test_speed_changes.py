@@ -93,6 +93,58 @@ async def test_only_a_large_change_of_speed_changes_the_schedule(tmp_path, speed
     assert ratio < 0.6 if is_followed else ratio == pytest.approx(1)
 
 
+class LongStepTrainer(TinyTrainer):
+    """Its longest step dominates a round, as under a short deadline. It lacks set_cancel_event."""
+
+    longest_seconds, probe_seconds = 1.0, 0.0
+
+    def measure_steps(self):
+        time.sleep(self.probe_seconds)
+        return StepTimes(0.01, self.longest_seconds)
+
+
+class CancellableLongStepTrainer(LongStepTrainer):
+    def set_cancel_event(self, event):
+        self.cancel_event = event
+
+
+@pytest.mark.parametrize("trainer_type", [LongStepTrainer, CancellableLongStepTrainer])
+async def test_schedule_follows_a_small_slowdown_after_which_no_step_fits(tmp_path, trainer_type):
+    async with load_learner(tmp_path, trainer := trainer_type()) as (_, train_round):
+        trainer.longest_seconds = 1.9
+        end_times = [(await train_round())[1] for _ in range(3)][-1]
+
+    assert end_times[-1] - end_times[0] > 1.5 * trainer.longest_seconds
+
+
+@pytest.mark.parametrize(
+    "trainer_type",
+    [
+        CancellableLongStepTrainer,
+        pytest.param(
+            LongStepTrainer,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its calls may never end"),
+        ),
+    ],
+)
+async def test_first_short_round_after_a_slowdown_is_skipped(tmp_path, trainer_type):
+    async with load_learner(tmp_path, trainer := trainer_type()) as (learner, train_round):
+        learner._schedule.write_seconds = 0.5  # The probe's timeout then exceeds the round by about 0.9 s.
+        trainer.longest_seconds = 3.0
+        _, end_times = await train_round()
+
+    assert len(end_times) == 1
+
+
+async def test_round_that_a_long_probe_fills_is_skipped_and_repeated_without_a_probe(tmp_path):
+    async with load_learner(tmp_path, trainer := CancellableLongStepTrainer()) as (_, train_round):
+        trainer.probe_seconds = 2.0
+        _, end_times = await train_round()
+        result, _ = await train_round()
+
+    assert len(end_times) == 1 and result.step_count > 0
+
+
 async def test_model_is_unloaded_within_the_scheduled_time(tmp_path, monkeypatch):
     trainer, is_unloaded = VariableTrainer(), threading.Event()
     trainer.unload_model = is_unloaded.set

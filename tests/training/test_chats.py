@@ -435,6 +435,17 @@ def test_json_lines_may_continue_as_another_sequence_of_records(tmp_path, separa
     assert [chat.messages for chat in read_chats(path)] == [record["messages"] for record in records]
 
 
+@pytest.mark.parametrize("indent", [None, 2])
+@pytest.mark.parametrize("separator", ["", "\n"])
+@pytest.mark.parametrize("element_count", [1, 2])
+def test_json_lines_may_continue_as_an_array(tmp_path, indent, separator, element_count):
+    records = [{"messages": create_messages(str(index), "b")} for index in range(2 + element_count)]
+    lines = "\n".join(map(json.dumps, records[:2]))
+    (path := tmp_path / "chats.jsonl").write_text(lines + separator + json.dumps(records[2:], indent=indent))
+
+    assert [chat.messages for chat in read_chats(path)] == [record["messages"] for record in records]
+
+
 def test_the_only_record_after_a_cut_first_line_is_read(tmp_path):
     (path := tmp_path / "chats.jsonl").write_text(f'{{"messages": [\n{LINES[0]}\n')
 

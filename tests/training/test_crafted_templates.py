@@ -178,6 +178,49 @@ async def test_cancelled_call_frees_the_thread_and_suspends_the_template(tmp_pat
         trainer.interrupt_call()
 
 
+async def test_stored_reply_does_not_resume_the_template_of_another_chat(tmp_path):
+    previous_children = set(psutil.Process().children())
+    _, trainer = load_private_trainer(tmp_path, ENDLESS_LOOP, "Hello", "PIN 7381")
+    [child], encoder = set(psutil.Process().children()) - previous_children, trainer.dataset._encoder
+    chats = read_chats(tmp_path / "chats.jsonl")
+    child.suspend()
+    try:
+        # The process gets no SIGCONT, so both calls are cancelled while their requests run.
+        for count, chat in enumerate(chats, 1):
+            with mock.patch.object(encoder, "_set_suspended"):
+                trainer.set_cancel_event(cancel_event := threading.Event())
+                call = asyncio.create_task(asyncio.to_thread(encoder.encode_segment, chat, 0))
+                await wait_until(lambda: any(reply.running() for reply in list(encoder._replies.values())))
+                cancel_event.set()
+                with pytest.raises(CallCancelledError):
+                    await call
+            if count == 1:
+                child.resume()
+                await wait_until(lambda: all(reply.done() for reply in encoder._replies.values()))
+        child.suspend()
+        await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
+        trainer.set_cancel_event(threading.Event())
+
+        assert encoder.encode_segment(chats[0], 0) and child.status() == psutil.STATUS_STOPPED
+    finally:
+        trainer.interrupt_call()
+
+
+@pytest.mark.xfail(strict=True, raises=CallCancelledError, reason="the restart takes longer than a round")
+def test_round_after_a_kill_of_the_tokenizer_process_has_a_step(tmp_path):
+    previous_children = set(psutil.Process().children())
+    _, trainer = load_private_trainer(tmp_path, "", "Hello")
+    [child] = set(psutil.Process().children()) - previous_children
+    child.kill()
+    trainer.set_cancel_event(cancel_event := threading.Event())
+    trainer.start_round(0, 0)
+    threading.Timer(0.2, cancel_event.set).start()  # The shortest round.
+    try:
+        assert trainer.train_step()
+    finally:
+        trainer.interrupt_call()
+
+
 def test_cancelled_choice_of_the_held_out_chat_is_repeated(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", *(f"Hello {index}" for index in range(5)))
     trainer.set_cancel_event(cancel_event := threading.Event())

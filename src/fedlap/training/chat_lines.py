@@ -19,7 +19,7 @@ _PREFIX_BYTES = 4096
 _MAX_SYNTAX_ERRORS = 1000
 _RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
 _LATER_ELEMENT = re.compile(r'[,}\]][ \t]*(?=\{\s*("|\Z))')
-_RECORD_END = re.compile(r"[ \t,\ufeff]*(\{|\n|\Z)")
+_RECORD_END = re.compile(r"[ \t,\ufeff]*([{\[\]\n]|\Z)")
 _LAST_TOKEN = re.compile(rb"(?<![-+.\w])[-+.\w]{1,32}\Z")
 
 
@@ -52,8 +52,11 @@ def _is_one_object(line: bytes) -> bool:
 
 
 def _has_record(lines: list[bytes]) -> bool:
-    """Return whether consecutive lines, of which none is one object, begin with a record that is intact."""
-    text = b"\n".join(lines).decode(errors="surrogateescape")
+    """Return whether consecutive lines, of which none is one object, begin with a record that is intact.
+
+    It may be the first element of an array.
+    """
+    text = b"\n".join(lines).decode(errors="surrogateescape").lstrip("[ \t\n")
     try:
         record, stop = json.JSONDecoder().raw_decode(text)
     except (ValueError, RecursionError):

@@ -1,6 +1,7 @@
 """A client's examples, tokenised when they are drawn, and the choice of those to train on."""
 
 import itertools
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -57,6 +58,20 @@ class ClientDataset:
         except BaseException:  # The encoder's call may be cancelled, and the next refresh must start again.
             self._index = self._index[:0]
             raise
+
+    def record_held_out_loss(self, loss: float) -> None:
+        """Record the loss on held_out_example. With another max_length the same chat has another example."""
+        assert self.held_out_example is not None
+        self.guard.record_held_out_loss(loss)
+        if not 0 < loss < math.inf:
+            return
+        key = self.held_out_example.key
+        reference_key, min_loss = self._history.held_out_reference or (key, loss)
+        if reference_key != key:
+            # The latest loss could be that of a diverged version, and would shrink every step.
+            self.guard.scale_first_losses(min_loss / loss)
+            min_loss = loss
+        self._history.held_out_reference = key, min(min_loss, loss)
 
     def _apply_index(self) -> None:
         index = self._index = self._chat_file.index
@@ -184,6 +199,7 @@ class ClientDataset:
     def _set_held_out_example(self, key: int | None, example: Example | None) -> None:
         if key != self._history.held_out_key:
             self.guard.clear_losses()
+            self._history.held_out_reference = None
         if example is not self.held_out_example:
             # Which examples are copies has changed.
             self._cache, self._usable_key = {}, None

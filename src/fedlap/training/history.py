@@ -27,6 +27,8 @@ class TrainingHistory(msgspec.Struct):
     """The memorisation guard's, in the job `job_digest` and those that it continues."""
     model_digest: str = ""
     """Identifies the imported model from which that job descends."""
+    held_out_reference: tuple[bytes, float] | None = None
+    """The key of the example to which first_relative_losses are relative, and its lowest loss so far."""
 
     def select_job(self, job: JobDescriptor) -> None:
         """A continuation's model has already learnt the examples, so their first losses still apply."""
@@ -34,7 +36,7 @@ class TrainingHistory(msgspec.Struct):
         model_digest = compute_digest(encode_message((job.layout.weight_rms, job.layout.assets)))
         is_continuation = job.origin is not None and model_digest == self.model_digest
         if job_digest != self.job_digest and not is_continuation:
-            self.first_relative_losses = {}
+            self.first_relative_losses, self.held_out_reference = {}, None
         self.job_digest, self.model_digest = job_digest, model_digest
 
 

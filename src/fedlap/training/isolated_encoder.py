@@ -61,17 +61,11 @@ class IsolatedEncoder:
         if self.cancel_event.is_set():
             raise CallCancelledError
         request = pickle.dumps((chat, segment))
-        self._set_suspended(False)
         if request not in self._replies:
             if len(self._replies) >= _MAX_PENDING_REQUEST_COUNT:
                 del self._replies[next(iter(self._replies))]
             self._replies[request] = self._pipe_thread.submit(self._fetch_reply, request)
-        while not wait([self._replies[request]], _CANCEL_POLL_SECONDS).done:
-            if self.cancel_event.is_set():
-                self._set_suspended(True)
-                if self._replies[request].cancel():
-                    del self._replies[request]
-                raise CallCancelledError
+        self._wait_for_reply(request)
         windows, causes = self._replies.pop(request).result()
         for cause in causes:
             self.skipped_replies.record_cause(cause, chat.line_number)
@@ -82,6 +76,20 @@ class IsolatedEncoder:
         with self._lock:
             self._is_closed = True
             self._process.kill()
+
+    def _wait_for_reply(self, request: bytes) -> None:
+        """The process runs only during this call, also if the request of a cancelled call is pending."""
+        reply = self._replies[request]
+        if reply.done():
+            return
+        self._set_suspended(False)
+        while not wait([reply], _CANCEL_POLL_SECONDS).done:
+            if self.cancel_event.is_set():
+                self._set_suspended(True)
+                if reply.cancel():
+                    del self._replies[request]
+                raise CallCancelledError
+        # Requests are served in order, and no cancelled one stays queued, so none is running now.
 
     def _set_suspended(self, is_suspended: bool) -> None:
         """A template that ran outside its call would slow down the measurement of the device's speed."""

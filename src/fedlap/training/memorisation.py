@@ -36,6 +36,11 @@ class MemorisationGuard:
         self._held_out_loss, self.has_held_out_loss = 1.0, False
         self._first_relative_losses.clear()
 
+    def scale_first_losses(self, factor: float) -> None:
+        """`factor` is the loss on the previous held-out example, divided by that on the new one."""
+        for key in self._first_relative_losses:
+            self._first_relative_losses[key] *= factor
+
     def compute_step_factor(self, batch: Sequence[Example], losses: Sequence[float]) -> float:
         """Record the loss of each example of `batch`, and return the factor on its learning rate."""
         expected_loss = self._held_out_loss * sum(

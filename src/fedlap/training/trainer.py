@@ -61,6 +61,11 @@ class TransformersTrainer:
 
         The file `history_path` keeps the held-out chat and the memorisation guard across restarts.
         """
+        if history_path and Path(history_path).resolve() == Path(chat_path).resolve():
+            raise InvalidInputError(
+                f"the chat file {chat_path} would be replaced by the client's training history: "
+                "rename the file, or use another directory for the client"
+            )
         self._history_writer = HistoryWriter(history_path) if history_path else None
         self._history = load_history(history_path) if history_path else TrainingHistory()
         self._chat_file = ChatFile(Path(chat_path), client_id)
@@ -220,7 +225,7 @@ class TransformersTrainer:
         if self.dataset.held_out_example is not None:
             with self._hide_model_errors():
                 loss = self.model.compute_mean_loss([self.dataset.held_out_example])
-                self.dataset.guard.record_held_out_loss(loss)
+                self.dataset.record_held_out_loss(loss)
         return loss
 
     def _compute_train_loss(self, loss_sums: list[tuple[Example, float]]) -> float:

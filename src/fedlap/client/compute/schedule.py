@@ -20,7 +20,8 @@ logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
-# Within these factors on a round's duration a probe changes nothing, so that its noise stays invisible.
+# Within these factors on a round's duration a probe changes nothing, so that its noise stays invisible,
+# unless the longest step no longer fits.
 _MAX_SLOWDOWN_FACTOR = 2.0
 _MAX_SPEEDUP_FACTOR = 1.5
 
@@ -66,6 +67,8 @@ class FixedSchedule:
     _error: BaseException | None = None
     _timer: RealStepTimer = field(default_factory=RealStepTimer)
     _probe: tuple[SpeedProbe, Future[StepTimes | None]] | None = None
+    _should_omit_probe: bool = False
+    """The last probe took the time of its round's step, so the next round has none."""
 
     @property
     def longest_call_seconds(self) -> float:
@@ -99,7 +102,7 @@ class FixedSchedule:
     async def train_round(self, train: Callable[[RoundPlan], ResultT], plan: RoundPlan) -> ResultT | None:
         """Report steps of constant duration to `plan`, while `train` runs as many real ones as fit.
 
-        If a probe shows that no step could fit, `plan` is reset to 0 steps, so that no update is sent.
+        If a probe shows that the round was too short, `plan` is reset to 0 steps, so that no update is sent.
         """
         local_steps = self.local_steps
         step_seconds = self._compute_round_seconds(self.steps) / local_steps
@@ -138,8 +141,9 @@ class FixedSchedule:
         finally:
             future.cancel()
             cancel_event.set()
-        result, available_seconds = self._get_result(future), self.probe_seconds + step_count * step_seconds
-        if await self._apply_probe() > available_seconds:
+        result = self._get_result(future)
+        available_seconds = self.probe_seconds + max(step_count, min_step_count) * step_seconds
+        if await self._apply_probe(available_seconds, is_round_complete=step_count >= min_step_count):
             plan.should_continue(0, time.monotonic())
             return None
         if result is None and step_count:
@@ -151,40 +155,48 @@ class FixedSchedule:
         return self.local_steps * steps.step_seconds + reserve_seconds
 
     def _submit_probe(self) -> None:
-        if self._probe is None:
+        if self._should_omit_probe:
+            self._should_omit_probe = False
+        elif self._probe is None:
             seconds = self.steps.longest_step_seconds + 2 * self.write_seconds + self.probe_seconds
             probe = SpeedProbe(self.measure_steps, _MAX_SLOWDOWN_FACTOR * seconds + MARGIN_SECONDS)
             self._probe = probe, self._submit_call(probe.measure_steps)
 
-    async def _apply_probe(self) -> float:
-        """Follow a change of the device's speed. Return the seconds of a probe and a step after one, or 0.
+    async def _apply_probe(self, available_seconds: float, is_round_complete: bool) -> bool:
+        """Follow a change of the device's speed. Return whether the round was too short for the longest step.
 
         The probe's start depends on the data, so neither the time of this check nor that of its return does.
         """
-        if self._probe is None or not self._probe[0].is_due:
-            return 0.0
+        if self._probe is None:
+            return False
         probe, future = self._probe
-        is_end_bounded = self.set_cancel_event is not None
+        is_due, is_end_bounded = probe.is_due, self.set_cancel_event is not None
+        # Behind a bounded call, a probe outlasts a complete round only if that round was too short.
+        if not (is_due or (is_end_bounded and is_round_complete)):
+            return False
         if not (future.done() or probe.is_slow or is_end_bounded):
-            return 0.0  # An earlier call may hang, and waiting for it would show that.
+            return False  # An earlier call may hang, and waiting for it would show that.
         steps = await asyncio.shield(asyncio.wrap_future(future))
         if steps is None:
             self._probe = None
-            return 0.0
+            return False
         factor = self._compute_round_seconds(steps) / self._compute_round_seconds(self.steps)
-        has_changed = not 1 / _MAX_SPEEDUP_FACTOR <= factor <= _MAX_SLOWDOWN_FACTOR
-        if has_changed or is_end_bounded:
+        spare_seconds = available_seconds - steps.longest_step_seconds - 2 * self.write_seconds
+        probe_seconds = min(probe.duration_seconds, steps.step_seconds)
+        is_too_short = probe.duration_seconds > spare_seconds
+        is_within_limits = 1 / _MAX_SPEEDUP_FACTOR <= factor <= _MAX_SLOWDOWN_FACTOR
+        has_changed = not is_within_limits or probe_seconds > spare_seconds
+        if has_changed or is_too_short or (is_due and is_end_bounded):
             await sleep_until(probe.compute_latest_end_time(steps))
-        self._probe = None
-        if not has_changed:
-            return 0.0
-        logger.info("the device's speed has changed, so a round now takes %.2f times as long", factor)
-        speed_factor = steps.step_seconds / self.steps.step_seconds if self.steps.step_seconds else 1.0
-        self.write_seconds *= speed_factor
-        self.encoding_seconds *= speed_factor
-        self.steps, self.probe_seconds = steps, min(probe.duration_seconds, steps.step_seconds)
-        self._timer = RealStepTimer()
-        return probe.duration_seconds + steps.step_seconds
+        self._probe, self._should_omit_probe = None, is_too_short and not has_changed
+        if has_changed:
+            logger.info("the device's speed has changed, so a round now takes %.2f times as long", factor)
+            speed_factor = steps.step_seconds / self.steps.step_seconds if self.steps.step_seconds else 1.0
+            self.write_seconds *= speed_factor
+            self.encoding_seconds *= speed_factor
+            self.steps, self.probe_seconds = steps, probe_seconds
+            self._timer = RealStepTimer()
+        return is_too_short
 
     def _submit_call(
         self, function: Callable[[], ResultT], cancel_event: threading.Event | None = None

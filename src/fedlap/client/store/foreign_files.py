@@ -9,6 +9,7 @@ from fedlap.protocol.errors import ConflictError
 from fedlap.storage.blobs import BlobStore
 
 _RECORD_NAMES = ("job.json", "record.json", "training.json")
+_RECORD_KEYS = {"checksum", "descriptor_digest", "manifest_digest", "record", "held_out_key", "trained_keys"}
 
 
 def _create_conflict_error(path: Path) -> ConflictError:
@@ -19,14 +20,33 @@ def _create_conflict_error(path: Path) -> ConflictError:
 
 
 def require_no_foreign_records(directory: Path) -> None:
-    """Call it before the directory is locked. In a directory that has a lock file, they are the client's."""
-    if (directory / "lock").exists():
-        return
+    """Call it before the directory is locked: only one with a lock file can hold a corrupt record."""
+    has_lock_file = (directory / "lock").exists()
     for path in (directory / name for name in _RECORD_NAMES):
-        # Invalid JSON is taken for a damaged record.
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            if "format_version" not in json.dumps(json.loads(path.read_bytes())):
-                raise _create_conflict_error(path)
+        try:
+            data = path.read_bytes()
+        except OSError:  # The record's reader handles it.
+            continue
+        if not data.strip(b"{}\0 \r\n"):
+            continue
+        value = _decode_first_value(data)
+        if isinstance(value, dict) and _RECORD_KEYS & value.keys():
+            if has_lock_file or "format_version" in value:
+                continue
+        elif has_lock_file and not (value and isinstance(value, dict | list)):
+            # A corrupt record is replaced. It could also be a user's file, so a hard link keeps its content.
+            with contextlib.suppress(OSError):
+                path.with_name(f"{path.name}.unreadable-{path.stat().st_ino}").hardlink_to(path)
+            continue
+        raise _create_conflict_error(path)
+
+
+def _decode_first_value(data: bytes) -> object:
+    """Return the first value of JSON or JSON Lines, or None if it is invalid."""
+    try:
+        return json.JSONDecoder().raw_decode(data.decode(json.detect_encoding(data), "replace").lstrip())[0]
+    except (ValueError, RecursionError):
+        return None
 
 
 def clear_asset_directory(directory: Path, blobs: BlobStore) -> Path:
