@@ -56,6 +56,7 @@ The effect on learning, and the 3B layout's peak memory, were not measured. No f
 |---|---|---|
 | A killed child process dropped its chat until the next load | After SIGKILL or SIGTERM the request is repeated, three times at most | `chat_is_encoded_again_if_the_process_is_killed_while_it_works`, `also_after_a_kill` |
 | A call that found its reply stored resumed the process, which then ran another chat's template between rounds | Only a call that waits resumes it | `stored_reply_does_not_resume_the_template_of_another_chat`, which failed before this fix |
+| A suspended child process outlived its killed client under a subreaper of the same session | On Linux it has SIGKILL as its parent-death signal | `suspended_tokenizer_process_ends_with_its_killed_client`, which failed before this fix |
 | The model's error during the measurement was hidden, which gave a schedule that was too short | It fails the load | `error_of_the_model_fails_the_measurement` |
 | `unload_model` ran after the fixed wait, and the next load freed the cached examples | Both happen within the fixed time | `model_is_unloaded_within_the_scheduled_time` |
 | NumPy numbers from `measure_steps` ended the client | They are converted and validated | `measurement_may_return_numpy_numbers` |

@@ -1,8 +1,10 @@
 """Under a guarantee, what a chat template does with a chat stays invisible to the operator."""
 
 import asyncio
+import contextlib
 import json
 import os
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -219,6 +221,32 @@ def test_round_after_a_kill_of_the_tokenizer_process_has_a_step(tmp_path):
         assert trainer.train_step()
     finally:
         trainer.interrupt_call()
+
+
+async def test_suspended_tokenizer_process_ends_with_its_killed_client(tmp_path):
+    program = (
+        "import sys; from fedlap.training.isolated_encoder import IsolatedEncoder; "
+        "encoder = IsolatedEncoder(sys.argv[1], 64); encoder.wait_until_ready(); print(flush=True); input()"
+    )
+    # PR_SET_CHILD_SUBREAPER, as in a container: the kernel then sends no SIGHUP to the orphan.
+    reaper_program = (
+        "import ctypes, subprocess, sys; ctypes.CDLL(None).prctl(36, ctypes.c_ulong(1)); "
+        "subprocess.run([sys.executable, '-c', *sys.argv[1:]]); input()"
+    )
+    arguments = reaper_program, program, create_crafted_checkpoint(tmp_path / "model", "")
+    pipes = dict.fromkeys(("stdin", "stdout"), asyncio.subprocess.PIPE)
+    reaper = await asyncio.create_subprocess_exec(sys.executable, "-c", *arguments, **pipes)
+    assert await reaper.stdout.readline()
+    client, child = psutil.Process(reaper.pid).children(recursive=True)
+    try:
+        child.suspend()
+        await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
+        client.kill()
+        await wait_until(lambda: child.status() == psutil.STATUS_ZOMBIE)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            child.kill()
+        await reaper.communicate(b"\n")
 
 
 def test_cancelled_choice_of_the_held_out_chat_is_repeated(tmp_path):

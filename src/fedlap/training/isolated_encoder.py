@@ -38,6 +38,13 @@ _MAX_PENDING_REQUEST_COUNT = 16
 _CANCEL_POLL_SECONDS = 0.01
 MAX_SEGMENT_WINDOW_COUNT = 512
 """The client's process converts each window of a segment while it holds the interpreter lock."""
+# A suspended process cannot read EOF. PR_SET_PDEATHSIG (1) precedes the imports, which take seconds.
+_CHILD_PROGRAM = f"""
+import ctypes, runpy, signal, sys
+if sys.platform == "linux":
+    ctypes.CDLL(None).prctl(1, ctypes.c_ulong(signal.SIGKILL))
+runpy.run_module("{__name__}", run_name="__main__", alter_sys=True)
+"""
 
 
 class IsolatedEncoder:
@@ -45,14 +52,14 @@ class IsolatedEncoder:
 
     def __init__(self, directory: Path, max_length: int) -> None:
         self.max_length, self.skipped_replies = max_length, SkippedReplies()
-        self._command = [sys.executable, "-P", "-m", __name__, str(directory), str(max_length)]
+        self._command = [sys.executable, "-P", "-c", _CHILD_PROGRAM, str(directory), str(max_length)]
         self.cancel_event = threading.Event()
         """Once it is set, encode_segment suspends the child process and raises CallCancelledError."""
         self._lock, self._is_closed, self._is_suspended = threading.Lock(), False, False
         self._pipe_thread = ThreadPoolExecutor(1, "fedlap-encoder")
         self._replies: dict[bytes, Future[Any]] = {}
         """By request. That of a cancelled call stays, so that a chat may take longer than one call."""
-        self._start_process()
+        self._pipe_thread.submit(self._start_process).result()  # The process dies with its starting thread.
 
     def wait_until_ready(self) -> None:
         self._send_request(b"")
