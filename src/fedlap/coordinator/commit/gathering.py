@@ -38,11 +38,14 @@ class Gathering:
             return {node_id: redirection for node_id in held_ids if node_id != complete_ids[0]}
         if now < self._due_time + is_uploading * _MAX_WAIT_STALL_TIMEOUTS * stall_timeout_seconds:
             return {}
-        candidate_ids = (held_ids.keys() - draining_ids) or set(held_ids)
-        if candidate_ids <= self._tried_ids:
+        if held_ids.keys() <= self._tried_ids:
             self._tried_ids.clear()
             self._wait_stall_timeouts = min(2 * self._wait_stall_timeouts, _MAX_WAIT_STALL_TIMEOUTS)
-        target_id = max(sorted(candidate_ids - self._tried_ids), key=lambda node_id: len(held_ids[node_id]))
+        # A draining aggregator comes last, but it may be the only one that all clients reach.
+        target_id = max(
+            sorted(held_ids.keys() - self._tried_ids),
+            key=lambda node_id: (node_id not in draining_ids, len(held_ids[node_id])),
+        )
         self._tried_ids.add(target_id)
         self._due_time = now + self._wait_stall_timeouts * stall_timeout_seconds
         redirection = Redirection(tuple(sorted(client_ids - held_ids[target_id])))
