@@ -2,14 +2,17 @@
 
 import asyncio
 import json
+import os
 import shutil
 import signal
 import ssl
+import subprocess
 from http.client import HTTPSConnection
 
 import pytest
 
 from fedlap.operations.backup import create_backup, restore_backup
+from fedlap.operations.changes import rotate_key
 from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import (
@@ -110,6 +113,22 @@ async def test_an_aggregator_that_missed_a_revocation_admits_no_client(tmp_path)
         assert await request_download(cluster, "stolen") == 401
 
 
+async def test_a_restarted_aggregator_reports_its_health_if_nothing_was_ever_revoked(tmp_path):
+    async with run_cluster(tmp_path, key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+
+        async def is_list_saved():
+            return (cluster.get_node_directory("aggregator-1") / "data/revocations.json").exists()
+
+        await wait_until(is_list_saved)
+        await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1", "aggregator-1"])
+        cluster.start_node("aggregator-1")
+        await wait_until(lambda: is_serving(cluster, "aggregator-1"))
+        assert (
+            await request_status(cluster, "aggregator-1", "/metrics" + HEALTH_QUERY, "viewer", "any") == 200
+        )
+
+
 async def test_a_revoked_aggregator_is_dropped_at_once(tmp_path):
     async with run_cluster(tmp_path, 1, 2, key_holder_count=0) as cluster:
 
@@ -163,9 +182,11 @@ async def test_an_empty_coordinator_without_peers_admits_no_token(tmp_path):
             assert await request_status(cluster, "coordinator-1", path, "viewer", "former") == 503
 
 
-@pytest.mark.parametrize("is_aggregator_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("is_aggregator_restarted", "is_certificate_rotated"), [(False, False), (True, False), (True, True)]
+)
 async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
-    tmp_path, is_aggregator_restarted
+    tmp_path, is_aggregator_restarted, is_certificate_rotated
 ):
     async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
         await wait_for_admission(cluster)
@@ -177,11 +198,14 @@ async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
         await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1"])
         if is_aggregator_restarted:
             await asyncio.to_thread(cluster.stop_nodes, ["aggregator-1"])
+            for step in ("add", "activate", "retire") if is_certificate_rotated else ():
+                rotate_key(cluster.directory, "certificate", step)
             cluster.start_node("aggregator-1")
             await wait_until(lambda: is_serving(cluster, "aggregator-1"))
         shutil.rmtree(directory / "data")
         await asyncio.to_thread(restore_backup, tmp_path / "backup", directory)
         cluster.start_node("coordinator-1")
+        await cluster.reconnect_operator()
         entries = await cluster.operator.read_audit_log()
         assert [entry.target for entry in entries if entry.action == "revoke"][-1:] == ["subject:user-79"]
         assert (
@@ -212,6 +236,27 @@ async def test_the_http_status_of_a_revocation_follows_the_lease_of_a_silent_agg
         cluster.processes["aggregator-1"].send_signal(signal.SIGCONT)
         for path, role in ((DOWNLOAD_PATH, "device"), ("/metrics", "viewer")):
             assert await request_status(cluster, "aggregator-1", path, role, "stolen") in (401, 503)
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="needs Node")
+async def test_fetch_of_node_gets_the_status_of_a_revocation_that_waits(tmp_path):
+    program = """
+        const [url, token] = process.argv.slice(1), body = JSON.stringify({entry: "subject:stolen"});
+        const reply = await fetch(url, {method: "POST", body, headers: {Authorization: `Bearer ${token}`}});
+        console.log(reply.status);
+    """
+    async with run_cluster(tmp_path, key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+        cluster.kill_node("aggregator-1")
+        url = get_url(cluster, "coordinator-1") + REVOCATIONS_PATH
+        token = load_access_profile(tmp_path / "operator.toml").token
+        authority_path = cluster.get_node_directory("coordinator-1") / "ca.pem"
+        output = await asyncio.to_thread(
+            subprocess.check_output,
+            ["node", "--input-type=module", "-e", program, url, token],
+            env=os.environ | {"NODE_EXTRA_CA_CERTS": str(authority_path)},
+        )
+        assert output == b"200\n"
 
 
 async def test_a_key_holder_that_missed_a_revocation_admits_no_revoked_token(tmp_path):

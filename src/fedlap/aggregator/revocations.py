@@ -109,7 +109,15 @@ class AggregatorRevocations:
         except (OSError, InvalidInputError) as error:
             logger.warning("%s is ignored: %s", self._path, error)
             return ()
-        authorities = self._node.config.ca_path.read_text()
-        return tuple(
+        authorities = self._node.config.ca_path.read_text() + self._node.credentials.retired_certificates
+        own_lists = tuple(
             item for item in lists if is_signed_by_cluster(item.entries, item.signature, authorities)
         )
+        if foreign_entries := [entry for item in lists if item not in own_lists for entry in item.entries]:
+            logger.warning(
+                "%d revocations in %s are ignored, because this cluster did not sign them. The last: %s",
+                len(foreign_entries),
+                self._path,
+                foreign_entries[-10:],
+            )
+        return own_lists

@@ -44,6 +44,8 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     """Of replaced machines. A node with an empty disk must admit other nodes before it has a list."""
     revocations: tuple[str, ...] = ()
     """For a key holder: the entries that its directory has recorded, which thus outlive every disk."""
+    retired_certificates: str = ""
+    """The former authorities. They verify only the revocation lists that aggregators have stored."""
 
 
 class KeyRing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -128,6 +130,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             sample_key=self.sample_key if role == "aggregator" else None,
             revoked_token_ids=(*self.revoked_token_ids, *self.list_replaced_token_ids()),
             revocations=revocations,
+            retired_certificates=self.retired_certificates,
         )
 
     def rotate_key(self, kind: KeyKind, step: RotationStep) -> Self:

@@ -58,7 +58,7 @@ class LeaseKeeper:
             compute_stall_timeout(float("inf"))
         )
         """A former leader's leases have ended by then."""
-        self._signature: tuple[LogReference[str], str | None] = LogReference(), None
+        self._signature: tuple[LogReference[str] | None, str | None] = None, None
         self._changed = ChangeSignal()
 
     async def run(self) -> None:
@@ -155,7 +155,15 @@ class LeaseKeeper:
             entries = [entry for entry in item.entries if entry not in known_entries]
             return replace(state, revocations=state.revocations.append(*entries))
 
-        if is_signed_by_cluster(item.entries, item.signature, self._node.config.ca_path.read_text()):
+        authorities = self._node.config.ca_path.read_text()
+        # A retired key may be stolen, so it counts only while a restored cluster collects the lists.
+        if self._store.state.awaited_aggregator_ids is not None:
+            authorities += self._node.credentials.retired_certificates
+        if is_signed_by_cluster(item.entries, item.signature, authorities):
             await self._store.update_state(add_entries)
         else:
-            logger.warning("%s holds revocations that no coordinator of this cluster signed", node_id)
+            logger.warning(
+                "%s holds revocations that no current authority of this cluster signed; "
+                "review its revocations.json, and repeat them with `fedlap token revoke`",
+                node_id,
+            )

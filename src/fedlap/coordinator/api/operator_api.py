@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Callable, Iterator
-from typing import NoReturn
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 from msgspec.structs import replace
 
 from fedlap.coordinator.api.commands import apply_command
@@ -24,17 +23,17 @@ from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputEr
 from fedlap.protocol.log import LogSet
 from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.runtime.node import NodeContext
-from fedlap.runtime.tasks import run_all, run_until_first_exit
+from fedlap.runtime.tasks import run_all
 from fedlap.security.manifest_signatures import sign_manifest
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import validate_revocation
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.slow_response import respond_after
 from fedlap.transport.streams import read_limited
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
-_INTERIM_RESPONSE_INTERVAL_SECONDS = 4.0
 
 
 class OperatorApi:
@@ -184,8 +183,7 @@ class OperatorApi:
             self._revocations.announce_entry(entry),
             leader.leases.wait_for_acknowledgements(len(leader.store.state.revocations)),
         )
-        await run_until_first_exit(enforcement, _send_interim_responses(request))
-        return create_response()
+        return await respond_after(request, enforcement)
 
     async def _drain_aggregator(self, request: web.Request) -> web.Response:
         drain = await read_message(request, api.DrainRequest)
@@ -220,14 +218,6 @@ class OperatorApi:
         start = _parse_index("start", request.query.get("start", "0"))
         log = (await self._confirm_leader()).store.state.audit_log
         return create_response(AuditLogPage(log[start : start + _AUDIT_PAGE_LENGTH], len(log)))
-
-
-async def _send_interim_responses(request: web.Request) -> NoReturn:
-    """Keep the caller's read timeout from expiring. Python's http.client skips only status 100."""
-    while True:
-        await asyncio.sleep(_INTERIM_RESPONSE_INTERVAL_SECONDS)
-        if request.version >= HttpVersion11:
-            await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
 
 def _get_actor(request: web.Request) -> Actor:
