@@ -342,6 +342,29 @@ def test_leader_whose_grant_is_refused_hands_over_and_is_named():
     check_schedule(run_schedule, MASKED)
 
 
+@pytest.mark.parametrize("expected_code", ["grant_refused", "aggregator_cut_off"])
+def test_aggregator_with_an_outdated_grant_is_named_without_a_job(expected_code):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        host = cluster.list_hosts("aggregator")[0]
+        path = load_node_config(get_node_directory(cluster.directory, host.name)).key_holder_profile_path
+        profile = load_access_profile(path)
+        outdated_profiles = {
+            "grant_refused": replace(profile, token=profile.token[:-8] + "A" * 8),
+            "aggregator_cut_off": replace(profile, coordinator_urls=(f"https://{host.name}:1",)),
+        }
+        write_access_profile(path, outdated_profiles[expected_code])
+        await restart_host(cluster, host)
+        await asyncio.sleep(30)
+        assert await list_problems(cluster) == [(expected_code, host.name)]
+
+        write_access_profile(path, profile)
+        await restart_host(cluster, host)
+        assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule, MASKED)
+
+
 async def start_drain(cluster, hold_seconds=0):
     """Hold a round before its seal, and drain an aggregator with its updates. Return the command's lines."""
     await cluster.start()

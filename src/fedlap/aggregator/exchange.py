@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.disk_probe import DiskProbe
+from fedlap.aggregator.key_holder_probe import KeyHolderProbe
 from fedlap.aggregator.state import AggregatorState
 from fedlap.protocol.errors import FencedError, UnavailableError
 from fedlap.protocol.node_messages import (
@@ -32,7 +33,9 @@ class ExchangeService:
         check_ins: CheckInService,
         coordinators: CoordinatorClient,
         disk: DiskProbe,
+        key_holders: KeyHolderProbe,
     ) -> None:
+        self._key_holders = key_holders
         self._disk = disk
         self._state = state
         self._check_ins = check_ins
@@ -81,6 +84,8 @@ class ExchangeService:
                 self._state.get_status(message.cursors),
                 disk_problem=self._disk.problem or self._state.spool.find_damage_problem(),
                 coordinator_problem=self._coordinators.find_problem(),
+                grant_refusal=self._key_holders.grant_refusal,
+                key_holder_problem=self._key_holders.problem,
             )
             return create_response(
                 ExchangeReply(

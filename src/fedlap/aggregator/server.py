@@ -15,6 +15,7 @@ from fedlap.aggregator.download.cache import FileCache
 from fedlap.aggregator.download.revisions import RevisionBuilder
 from fedlap.aggregator.download.service import DownloadService
 from fedlap.aggregator.exchange import ExchangeService
+from fedlap.aggregator.key_holder_probe import KeyHolderProbe
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.seal.service import SealService
 from fedlap.aggregator.state import AggregatorState
@@ -55,7 +56,8 @@ async def _follow_lineage(directory: Path) -> None:
         downloads = DownloadService(state, cache, RevisionBuilder(cache, coordinators), metrics)
         check_ins = CheckInService(state)
         disk_probe = DiskProbe(node.config.data_directory)
-        exchanges = ExchangeService(state, check_ins, coordinators, disk_probe)
+        key_holder_probe = KeyHolderProbe(node.key_holders)
+        exchanges = ExchangeService(state, check_ins, coordinators, disk_probe, key_holder_probe)
         routes = [
             *check_ins.routes,
             *exchanges.routes,
@@ -79,6 +81,7 @@ async def _follow_lineage(directory: Path) -> None:
                 coordinators.register_continuously(address),
                 state.watch_round_tasks(),
                 disk_probe.run(),
+                key_holder_probe.run(),
                 state.revocations.save_continuously(),
                 limit_disk_continuously(
                     state, cache, node.config.data_directory, node.config.spool_limit_bytes

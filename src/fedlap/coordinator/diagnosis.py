@@ -60,6 +60,7 @@ def diagnose_cluster(
         problems.append(explain_restore_wait(leader.awaited_aggregator_ids))
     elif leader is not None and id_prefix == "coordinator":
         problems += find_aggregator_problems(leader.aggregators, leader.replica.node_id)
+        problems += _find_key_holder_access_problems(leader)
     if leader is not None and key_holders and not leader.grant_refusal:
         problems += find_replica_problems(key_holders, WORDINGS["key-holder"])
     # A cause that persists replaces the resignation that it led to.
@@ -88,9 +89,31 @@ def diagnose_cluster(
 def _find_grant_problems(statuses: Sequence[CoordinatorStatus]) -> Iterator[Problem]:
     for status in statuses:
         if status.grant_refusal:
-            node_id = status.replica.node_id
-            message = f"The key holders run, but refuse the grant of {node_id}: {status.grant_refusal}."
-            yield Problem("grant_refused", node_id, message, GRANT_FIX)
+            yield _explain_grant_refusal(status.replica.node_id, status.grant_refusal)
+
+
+def _find_key_holder_access_problems(leader: CoordinatorStatus) -> Iterator[Problem]:
+    """Name the aggregators that cannot use key holders which run."""
+    is_reachable = any(report.replica for report in leader.key_holders)
+    for health in leader.aggregators:
+        if health.is_draining:
+            continue
+        if health.grant_refusal:
+            yield _explain_grant_refusal(health.node_id, health.grant_refusal)
+        # An eviction and an overdue check already name this link.
+        elif health.key_holder_problem and is_reachable and health.is_live and not health.is_check_overdue:
+            yield Problem(
+                "aggregator_cut_off",
+                health.node_id,
+                f"The key holders answer the leader, but not {health.node_id}: {health.key_holder_problem}.",
+                "Check its routes to the key holders. If their addresses or keys have changed, "
+                "deploy its current directory and restart it.",
+            )
+
+
+def _explain_grant_refusal(node_id: str, refusal: str) -> Problem:
+    message = f"The key holders run, but refuse the grant of {node_id}: {refusal}."
+    return Problem("grant_refused", node_id, message, GRANT_FIX)
 
 
 def list_node_rows(report: ClusterReport) -> list[NodeRow]:

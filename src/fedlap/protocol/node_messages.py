@@ -87,6 +87,10 @@ class AggregatorStatus(Message, frozen=True):
     """The failure of a probe of its disk."""
     coordinator_problem: str | None = None
     """Why its own requests get through to no coordinator."""
+    grant_refusal: str | None = None
+    """The error with which most key holders refuse its token."""
+    key_holder_problem: str | None = None
+    """Why no key holder answers it."""
 
 
 class AddressNotice(Message, frozen=True):

@@ -207,6 +207,9 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     """Why its own requests get through to no coordinator."""
     has_other_history: bool = False
     """It ignores the leader, because it has followed one that a majority of the coordinators' disks lacks."""
+    grant_refusal: str | None = None
+    key_holder_problem: str | None = None
+    """Why no key holder answers it."""
 
 
 class Resignation(msgspec.Struct, frozen=True):

@@ -241,4 +241,6 @@ class AggregatorPool:
             disk_problem=aggregator.status.disk_problem if aggregator else None,
             coordinator_problem=aggregator.status.coordinator_problem if aggregator else None,
             has_other_history=node_id in self.other_history_ids,
+            grant_refusal=aggregator.status.grant_refusal if aggregator else None,
+            key_holder_problem=aggregator.status.key_holder_problem if aggregator else None,
         )
