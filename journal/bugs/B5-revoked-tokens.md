@@ -10,7 +10,7 @@ starting, recovering or full coordinator; after a restore. A revoked aggregator 
 - An aggregator admits clients only under a lease. It counts from a time that the aggregator reported itself, so a request that waited in the socket of a
   paused process extends nothing. The leader confirms its epoch before it grants one.
 - A revocation is pushed to the replicas and awaited from the aggregators. The API answers once the silent ones' leases, and the polls of unreached
-  replicas, have expired. At first it answered 200 after 4 s with a list of silent aggregators, which a plain HTTP caller took for success. Now `100 Continue` keeps short read timeouts from expiring.
+  replicas, have expired. At first it answered 200 after 4 s with a list of silent aggregators, which a plain HTTP caller took for success. Now [slow bytes](new-revocation-fails-in-fetch.md) keep short read timeouts from expiring.
   Shorter leases would have broken the promise that a leader change interrupts nothing.
 - Replicas read the revocations apart from the jobs' histories, and poll their peers on demand, at most once a second. Users, clients and aggregators need the answer of a
   recovered majority. This also serves key holders, and a follower that cannot write.

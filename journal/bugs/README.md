@@ -173,3 +173,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A test with real etcd members hung during its setup](new-process-test-waits-for-dead-replicas.md)
 - [After all current disks returned at once, status blamed the aggregators](new-returned-disks-are-ignored.md)
 - [Slow disks of the key holders failed every submission](new-slow-key-holders-fail-submission.md)
+- [Status missed an aggregator that the key holders refuse](new-aggregator-grant-not-in-status.md)
+- [The runbook left the key holders' tokens valid after a theft](new-key-holders-tokens-after-theft.md)
+- [Smaller faults of operators' commands and procedures](new-operator-procedures-and-messages.md)
+- [A revocation that waited failed in Node's fetch](new-revocation-fails-in-fetch.md)
+- [A certificate rotation before a restore dropped the later revocations](new-rotation-before-restore.md)
+- [A restarted aggregator had no health metrics if nothing was ever revoked](new-empty-revocation-list-not-stored.md)
+- [A plain round never closed if its clients shared only a draining aggregator](new-gathering-skips-draining-aggregator.md)

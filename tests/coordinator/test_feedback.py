@@ -47,3 +47,23 @@ def test_the_status_shows_refusals_as_plain_text_and_explains_unreleased_stripes
     assert format_status(status).endswith(" 25%")
     assert "privacy noise" not in format_status(status)
     assert "standard deviation of about 0.37" in format_status(replace(status, loss_error=0.371))
+
+
+def test_the_status_counts_clients_while_they_have_no_examples():
+    descriptor = create_job()[0]
+    feedback = FeedbackCollector(descriptor)
+    check_in = CheckIn("job", is_available=False, has_examples=False)
+    feedback.record_reports([ClientReport(client_id, check_in) for client_id in "abc"], (), 0)
+    feedback.record_reports([ClientReport("c", CheckIn("job", is_available=False))], (), 0)
+    status = JobStatus(
+        job_id="job",
+        spec=descriptor.spec,
+        phase="running",
+        reason_code="",
+        reason="",
+        submitted_unix_seconds=0.0,
+        descriptor_digest="",
+        latest_version=0,
+        client_refusals=feedback.summarise_refusals(),
+    )
+    assert "2 clients have no usable training examples" in format_status(status)

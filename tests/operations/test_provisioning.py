@@ -2,13 +2,16 @@
 
 import errno
 import fcntl
+import re
 import shutil
 import sqlite3
 import ssl
 import stat
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import jwt
 import pytest
@@ -503,3 +506,46 @@ async def test_replacement_of_a_single_key_holder_keeps_the_recorded_revocations
         for token in (credential, grant.coordinator_token):
             with pytest.raises(UnauthenticatedError, match="revoked"):
                 node.verifier.verify_token(token)
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "a.example"])
+def test_addresses_without_a_port_follow_the_base_port_of_init(tmp_path, run_command, host):
+    run_command("cluster", "init", "--coordinators", host, "--aggregators", host, "--base-port", 9000)
+    run_command("cluster", "add-aggregator", host)
+    run_command("cluster", "replace", "aggregator-1", "--address", host)
+    assert [peer.port for peer in load_topology(tmp_path).aggregators] == [9030, 9031]
+
+
+def test_rotation_of_the_key_holders_names_their_command(tmp_path):
+    provision_cluster(tmp_path)
+    message = changes.rotate_key(tmp_path / "key-holders", "identity", "add")
+    assert "enrol every client again" in message and "`fedlap key-holder rotate identity activate`" in message
+
+
+@pytest.mark.parametrize("offset", [0, 4096])
+def test_corrupt_registry_is_reported_with_a_remedy_that_works(tmp_path, run_command, offset):
+    provision_cluster(tmp_path)
+    holders = tmp_path / "key-holders"
+    run_command("token", "issue", "phone", "--output", tmp_path / "phone.toml")
+    with (holders / "enrolled.sqlite").open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\xff" * 3 * 4096)
+    for arguments in (("cluster", "renew"), ("token", "issue", "other")):
+        with pytest.raises(FedlapError, match=r"enrolled\.sqlite is corrupt.*move it away"):
+            run_command(*arguments)
+    (holders / "enrolled.sqlite").rename(tmp_path / "corrupt.sqlite")
+    run_command("key-holder", "enrol", tmp_path / "phone.toml", "--directory", holders)
+    run_command("cluster", "renew")
+    assert count_enrolments(holders) == 1
+
+
+@pytest.mark.parametrize("has_earlier_archive", [False, True])
+def test_documented_archive_of_the_cluster_directory_is_private(tmp_path, has_earlier_archive):
+    provision_cluster(tmp_path / "cluster")
+    archive_path = tmp_path / "cluster.tar.gz"
+    if has_earlier_archive:
+        archive_path.touch(0o644)
+    text = (Path(__file__).parents[2] / "docs/operations.md").read_text()
+    (script,) = [block for block in re.findall(r"```sh\n(.*?)```", text, re.DOTALL) if "tar -" in block]
+    subprocess.run(["sh", "-ec", script.replace("/backup/", "")], cwd=tmp_path, umask=0o022, check=True)
+    assert archive_path.stat().st_size and stat.S_IMODE(archive_path.stat().st_mode) == 0o600

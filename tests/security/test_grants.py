@@ -3,6 +3,7 @@
 import hashlib
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
@@ -126,3 +127,37 @@ def test_rotation_of_the_token_key_says_what_still_opens_the_key_holders(tmp_pat
     messages = [changes.rotate_key(cluster, "token", step) for step in ("add", "activate", "retire")]
 
     assert ("key-holder grant --replace" if is_granted else "key-holder rotate") in messages[-1]
+
+
+def read_theft_procedure(title):
+    runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
+    return runbook.partition(f"- **{title}")[2].partition("\n- **")[0]
+
+
+async def test_procedure_for_a_stolen_key_holder_ends_the_tokens_that_it_has_seen(tmp_path):
+    provision_cluster(tmp_path)
+    holders = tmp_path / "key-holders"
+    tokens = [
+        read_grant_token(tmp_path, "coordinator-1"),
+        load_access_profile(holders / "operator.toml").token,
+        ProfileIssuer(tmp_path).create_profile("device", "phone").privacy.credential,
+    ]
+    assert all([await is_token_accepted(tmp_path, token) for token in tokens])
+    for kind in re.findall(r"`(token|certificate|identity)`", read_theft_procedure("A key holder**")):
+        for step in ("add", "activate", "retire"):
+            changes.rotate_key(holders, kind, step)
+    assert not any([await is_token_accepted(tmp_path, token) for token in tokens])
+
+
+async def test_procedure_for_a_stolen_profile_of_the_key_holders_replaces_its_subject(tmp_path):
+    provision_cluster(tmp_path)
+    holders = tmp_path / "key-holders"
+    old_token = load_access_profile(holders / "operator.toml").token
+    for command in re.findall(r"`fedlap (token issue [^`]+)`", read_theft_procedure("A token of the key h")):
+        CliRunner().invoke(app, command.replace("HOLDERS", str(holders)).split(), catch_exceptions=False)
+    changes.renew_credentials(holders)
+    tokens = (old_token, load_access_profile(holders / "operator.toml").token)
+    assert [await is_token_accepted(tmp_path, token, ["subject:operator"]) for token in tokens] == [
+        False,
+        True,
+    ]

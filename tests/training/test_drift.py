@@ -95,6 +95,16 @@ def test_eval_measures_drift_from_version_0_or_not_at_all(directory, monkeypatch
     assert "--baseline" in run_evaluation("2")
 
 
+def test_eval_downloads_a_hub_name_without_an_owner(directory, monkeypatch):
+    monkeypatch.chdir(directory)
+    downloads = {"distilgpt2": directory / "0"}
+    monkeypatch.setattr("fedlap.model.checkpoint._download_files", lambda name, *_: downloads[name])
+
+    evaluations = json.loads(run_evaluation("distilgpt2", "0", "--json"))
+
+    assert evaluations["distilgpt2"]["loss"] == evaluations["0"]["loss"]
+
+
 def test_a_model_with_another_vocabulary_has_no_drift(directory, tmp_path):
     tokenizer = transformers.AutoTokenizer.from_pretrained(create_checkpoint(tmp_path))
     tokenizer.add_tokens(["order"])

@@ -109,6 +109,9 @@ def format_status(status: JobStatus) -> str:
         )
     lines += [f"Plan: {escape_text(reason)}" for reason in status.plan_reasons]
     for refusal in status.client_refusals:
+        if refusal.reason == "no_examples":
+            lines.append(f"{refusal.client_count} clients have no usable training examples.")
+            continue
         cause = (
             "cannot load the model" if refusal.reason == "load_error" else "refuse the job by their policy"
         )

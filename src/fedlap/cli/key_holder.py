@@ -24,15 +24,6 @@ app = typer.Typer(help="Run the key holders of secure aggregation, and enrol cli
 _DEFAULT_DIRECTORY = DEFAULT_CLUSTER_DIRECTORY / "key-holders"
 _DIRECTORY_HINT = "set --directory or FEDLAP_KEY_HOLDERS to the key holders' directory"
 _REDEPLOY_INSTRUCTION = "Copy each key holder's directory to its host and restart them one at a time."
-_NEXT_ROTATION_STEPS = {
-    ("identity", "add"): "Before the next step, enrol every client again.",
-    ("identity", "activate"): "Before the next step, let the jobs that exist now end, because it stops "
-    "them. If the old key was stolen, cancel them instead, queued ones too.",
-    ("identity", "retire"): "Then enrol every client again: clients trust the old key until then.",
-    ("certificate", "add"): "Before the next step, {grant_step}.",
-    ("certificate", "retire"): "Then {grant_step}: the cluster's nodes trust the old key until then.",
-    ("token", "activate"): "Before the next step, enrol every client again, and {grant_step}.",
-}
 DirectoryOption = Annotated[
     Path, typer.Option("--directory", envvar="FEDLAP_KEY_HOLDERS", help="The key holders' directory.")
 ]
@@ -233,10 +224,7 @@ def rotate_key(
     from fedlap.operations.key_holders import load_policy
 
     load_policy(directory)
-    changes.rotate_key(directory, kind, step)
-    typer.echo(_REDEPLOY_INSTRUCTION)
-    if next_step := _NEXT_ROTATION_STEPS.get((kind, step)):
-        typer.echo(next_step.format(grant_step=changes.describe_grant_step(directory)))
+    typer.echo(f"{_REDEPLOY_INSTRUCTION}\n{changes.rotate_key(directory, kind, step)}")
 
 
 @app.command("replace")

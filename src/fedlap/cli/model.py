@@ -98,11 +98,21 @@ def _format_evaluations(evaluations: dict[str, "Evaluation"], baseline: str | No
     )
 
 
-def _locate_model(model: str) -> Path:
-    """Download OWNER/NAME from the hub. No job id has a slash."""
+def _is_job_reference(model: str, profile: Path) -> bool:
+    """`job submit` chooses ids that start with "job-". A program can choose any other id without a slash."""
+    if "/" in model or Path(model).exists():
+        return False
+    if model.startswith("job-"):
+        return True
+    jobs = run_operator_call(profile, lambda client: client.list_jobs()).jobs if profile.exists() else ()
+    return any(job.job_id == model.partition("@")[0] for job in jobs)
+
+
+def _locate_model(model: str, profile: Path) -> Path:
+    """Return the directory of a local model or of a download from the hub, or a job reference as it is."""
     from fedlap.model.checkpoint import locate_checkpoint
 
-    return locate_checkpoint(model).directory if "/" in model else Path(model)
+    return Path(model) if _is_job_reference(model, profile) else locate_checkpoint(model).directory
 
 
 def _choose_baseline(directories: dict[str, Path]) -> str | None:
@@ -147,7 +157,7 @@ def evaluate_models(
     from fedlap.training.general_prompts import read_prompts
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
-    directories = {model: _locate_model(model) for model in (*models, baseline) if model is not None}
+    directories = {model: _locate_model(model, profile) for model in (*models, baseline) if model is not None}
     baseline = baseline or _choose_baseline(directories)
     with tempfile.TemporaryDirectory(prefix="fedlap-eval-") as scratch, open_progress_display() as display:
         if baseline is not None:

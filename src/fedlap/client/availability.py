@@ -13,5 +13,5 @@ class PolledAvailability:
     interval_seconds: float = 0.25
 
     async def wait_until(self, is_available: bool) -> None:
-        while self.is_available() != is_available:
+        while bool(self.is_available()) != is_available:
             await asyncio.sleep(self.interval_seconds)

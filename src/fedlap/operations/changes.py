@@ -36,6 +36,16 @@ from fedlap.security.authority import KeyKind, RotationStep
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key
 
+_KEY_HOLDER_ROTATION_STEPS = {
+    ("identity", "add"): "Before the next step, enrol every client again.",
+    ("identity", "activate"): "Before the next step, let the jobs that exist now end, because it stops "
+    "them. If the old key was stolen, cancel them instead, queued ones too.",
+    ("identity", "retire"): "Then enrol every client again: clients trust the old key until then.",
+    ("certificate", "add"): "Before the next step, {grant_step}.",
+    ("certificate", "retire"): "Then {grant_step}: the cluster's nodes trust the old key until then.",
+    ("token", "activate"): "Before the next step, enrol every client again, and {grant_step}.",
+}
+
 
 def create_cluster(
     directory: Path,
@@ -56,6 +66,7 @@ def create_cluster(
         coordinators=tuple(parse_peers("coordinator", coordinators, base_port)),
         aggregators=tuple(parse_peers("aggregator", aggregators, base_port)),
         public_url=public_url and parse_public_url(public_url),
+        base_port=None if base_port == DEFAULT_BASE_PORT else base_port,
     )
     options = policy_options or PolicyOptions()
     if (directory / KEY_HOLDER_DIRECTORY_NAME).exists() and not has_topology(directory):
@@ -78,7 +89,8 @@ def create_cluster(
 def add_aggregator(directory: Path, address: str) -> Path:
     """Add an aggregator and return its node directory."""
     topology = load_topology(directory)
-    peer = create_peer("aggregator", f"aggregator-{len(topology.aggregators) + 1}", address, topology.peers)
+    node_id = f"aggregator-{len(topology.aggregators) + 1}"
+    peer = create_peer("aggregator", node_id, address, topology.peers, topology.get_base_port())
     write_cluster(
         directory, replace(topology, aggregators=(*topology.aggregators, peer)), load_authority(directory)
     )
@@ -93,7 +105,8 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     old_peer = new_peer = topology.get_peer(node_id)
     role = topology.get_role(old_peer)
     if address is not None:
-        new_peer = create_peer(role, node_id, address, [peer for peer in topology.peers if peer != old_peer])
+        other_peers = [peer for peer in topology.peers if peer != old_peer]
+        new_peer = create_peer(role, node_id, address, other_peers, topology.base_port or DEFAULT_BASE_PORT)
         topology = topology.replace_peer(new_peer)
     validate_directory(directory, topology)
     token_id = authority.get_token_id(node_id)
@@ -212,9 +225,16 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     topology = load_topology(directory)
     authority = load_authority(directory).rotate_key(kind, step)
     write_cluster(directory, topology, authority)
+    next_step = authority.rings[kind].next_step
+    if topology.key_holder_policy is not None:
+        task = _KEY_HOLDER_ROTATION_STEPS.get((kind, step), "").format(
+            grant_step=describe_grant_step(directory)
+        )
+        if step == "retire":
+            return task or f"That completes the rotation of the {kind} key."
+        return f"{task} The next step is `fedlap key-holder rotate {kind} {next_step}`.".lstrip()
     if step == "retire":
         return _describe_remaining_trust(directory, kind)
-    next_step = authority.rings[kind].next_step
     prerequisite = {
         ("certificate", "activate"): f"{_describe_authority_update(topology)}. After that, ",
         ("token", "retire"): "give every client and operator a new token, and ",

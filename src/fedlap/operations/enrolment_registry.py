@@ -7,6 +7,8 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from fedlap.operations.os_errors import FileError
+from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
 from fedlap.security.tokens import TokenClaims
@@ -33,12 +35,23 @@ _EXPIRY_QUERY = """
 _EXPIRY_GROUP_FACTOR = 1.1
 
 
-def _open_registry(directory: Path) -> contextlib.closing[sqlite3.Connection]:
-    connection = sqlite3.connect(directory / _REGISTRY_FILE_NAME, timeout=_LOCK_TIMEOUT_SECONDS)
-    connection.execute("PRAGMA synchronous = EXTRA")  # Also syncs the journal's deletion, which commits.
-    for table in _TABLES:
-        connection.execute(f"CREATE TABLE IF NOT EXISTS {table} WITHOUT ROWID")
-    return contextlib.closing(connection)
+@contextlib.contextmanager
+def _open_registry(directory: Path) -> Iterator[sqlite3.Connection]:
+    path = directory / _REGISTRY_FILE_NAME
+    try:
+        with contextlib.closing(sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS)) as connection:
+            connection.execute("PRAGMA synchronous = EXTRA")  # Also syncs the journal's deletion, the commit.
+            for table in _TABLES:
+                connection.execute(f"CREATE TABLE IF NOT EXISTS {table} WITHOUT ROWID")
+            yield connection
+    except sqlite3.OperationalError as error:  # A lock's timeout, a permission, a full disk or an I/O error.
+        raise FileError(f"{path}: {error}") from error
+    except sqlite3.DatabaseError as error:
+        raise IntegrityError(
+            f"{path} is corrupt: {error}. Restore it from a backup of {directory}, or move it away. Then "
+            "repeat each `fedlap key-holder enrol` and `key-holder revoke` that it lacks; until then, "
+            "the default fleet_size omits new clients"
+        ) from error
 
 
 def load_enrolments(directory: Path) -> EnrolledCount:

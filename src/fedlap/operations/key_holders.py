@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host, parse_peers
+from fedlap.operations.addresses import DEFAULT_BASE_PORT, parse_peers
 from fedlap.operations.demo_policy import DemoTerm, find_demo_terms, refuse_demo_terms
 from fedlap.operations.enrolment_registry import count_enrolments
 from fedlap.operations.jobs import get_cluster_policy
@@ -76,9 +76,8 @@ def plan_key_holders(
 ) -> Topology:
     """Return key holders at `addresses`, a count or hosts. By default they share the coordinators' hosts."""
     other_peers = cluster.peers if cluster else ()
-    if base_port is None:  # Local clusters share a host, and only their base ports keep them apart.
-        is_loopback = cluster is not None and is_loopback_host(cluster.coordinators[0].host)
-        base_port = other_peers[0].port if is_loopback else DEFAULT_BASE_PORT
+    if base_port is None:
+        base_port = cluster.get_base_port() if cluster else DEFAULT_BASE_PORT
     if cluster and (addresses is None or addresses.isdecimal()):
         count = int(addresses or min(len(cluster.coordinators), 3))
         hosts = [
@@ -92,7 +91,8 @@ def plan_key_holders(
         raise InvalidInputError(_SEPARATION_ERROR)
     policy = options.apply_to(default_policy := DEMO_POLICY if is_demo else PrivacyPolicy())
     demo_terms = options.list_unstated_terms(find_demo_terms(default_policy), policy)
-    return replace(topology, key_holder_policy=policy, demo_terms=demo_terms)
+    stated_port = cluster.base_port if cluster else None
+    return replace(topology, key_holder_policy=policy, demo_terms=demo_terms, base_port=stated_port)
 
 
 def create_separate_key_holders(directory: Path, addresses: str, options: PolicyOptions) -> None:

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from fedlap.operations.addresses import is_loopback_host
+from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host
 from fedlap.operations.demo_policy import DemoTerm, find_demo_terms
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -24,6 +24,8 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """Set in the key holders' own directory, whose replicas, `coordinators`, are key holders."""
     demo_terms: tuple[DemoTerm, ...] | None = None
     """The policy's terms that nobody has stated, and that have loopback's default. None before 0.4.0."""
+    base_port: int | None = None
+    """For addresses without a port. None if it was not stated, and before 0.4.0."""
 
     def __post_init__(self) -> None:
         if self.key_holder_policy is not None and (len(self.coordinators) not in (1, 3) or self.aggregators):
@@ -42,6 +44,11 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     @property
     def is_loopback(self) -> bool:
         return self.public_url is None and all(is_loopback_host(peer.host) for peer in self.peers)
+
+    def get_base_port(self) -> int:
+        """Local clusters share a host, so by default their first coordinator's port separates them."""
+        first = self.coordinators[0]
+        return self.base_port or (first.port if is_loopback_host(first.host) else DEFAULT_BASE_PORT)
 
     def list_demo_terms(self) -> tuple[DemoTerm, ...]:
         """Without a record, every demo value of key holders on loopback counts as unstated."""

@@ -6,7 +6,6 @@ from statistics import median
 
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS, LossReportStore
 from fedlap.protocol.announcements import ClientReport
-from fedlap.protocol.device_messages import JobRefusal
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RefusalSummary
 
@@ -16,7 +15,8 @@ _MAX_REFUSAL_COUNT = 10_000
 class FeedbackCollector:
     def __init__(self, job: JobDescriptor) -> None:
         self._job = job
-        self._refusals: dict[str, JobRefusal] = {}
+        self._refusals: dict[str, tuple[str, str]] = {}
+        """The reason and the message, by client."""
         self._train_seconds: defaultdict[int, dict[str, float]] = defaultdict(dict)
         self.losses = LossReportStore(job)
 
@@ -28,8 +28,11 @@ class FeedbackCollector:
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
             self._refusals.pop(client_id, None)
-            if check_in.refusal is not None and len(self._refusals) < _MAX_REFUSAL_COUNT:
-                self._refusals[client_id] = check_in.refusal
+            if len(self._refusals) < _MAX_REFUSAL_COUNT:
+                if check_in.refusal is not None:
+                    self._refusals[client_id] = check_in.refusal.reason, check_in.refusal.message
+                elif not check_in.has_examples:
+                    self._refusals[client_id] = "no_examples", "the device has no usable training example"
             if report.is_invited or client_id in known_ids:
                 for loss in check_in.losses:
                     if version - REPORT_WINDOW_ROUNDS <= loss.round <= last_round:
@@ -49,7 +52,7 @@ class FeedbackCollector:
     def summarise_refusals(self) -> tuple[RefusalSummary, ...]:
         """Return each reason with its most common message, which one client cannot choose."""
         summaries = []
-        for reason, count in Counter(item.reason for item in self._refusals.values()).most_common():
-            messages = Counter(item.message for item in self._refusals.values() if item.reason == reason)
+        for reason, count in Counter(reason for reason, _ in self._refusals.values()).most_common():
+            messages = Counter(message for cause, message in self._refusals.values() if cause == reason)
             summaries.append(RefusalSummary(reason, count, messages.most_common(1)[0][0]))
         return tuple(summaries)
