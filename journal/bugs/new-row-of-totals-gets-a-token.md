@@ -4,8 +4,10 @@
 
 **Cause.** Both are valid client ids.
 
-**Fix.** A row that starts with such a label is refused by name if its id is that label or a number. It is not skipped, because a device could have that id.
+**Fix.** A row with such a label is refused by name if its id is that label or a number. It is not skipped, because a device could have that id.
 
-**Test.** Four cases of `invalid_list_of_devices_writes_no_profile` in `tests/operations/test_provisioning.py` wrote profiles without the fix.
+A first fix missed `Sum,1`, `1,Total` and `East Total,1`.
+
+**Test.** Seven cases of `invalid_list_of_devices_writes_no_profile` in `tests/operations/test_provisioning.py` wrote profiles without the fix.
 
 **Cost.** A device named `total` needs `token issue` with its name. Only English labels are known.

@@ -133,6 +133,13 @@ def test_earlier_cohorts_show_how_much_a_change_of_clients_explains(name, other_
     assert find_first_pause(history) == expected_round
 
 
+def test_a_replacement_that_flags_three_rounds_is_one_change():
+    summaries = list_summaries([2.0] * 30 + [3.1] * 12, counted_count=4)
+    flagged_rounds = {start + offset for start in (6, 16, 29) for offset in range(3)}
+    history = [replace(item, is_cohort_changing=item.round in flagged_rounds) for item in summaries]
+    assert find_first_pause(history) is None
+
+
 def test_a_change_to_two_clients_with_twice_the_constant_loss_does_not_pause_the_job():
     summaries = list_summaries([2.0] * 12 + [4.0] * 20, counted_count=2)
     assert (

@@ -67,6 +67,30 @@ async def test_replacements_with_higher_losses_do_not_pause_the_job(tmp_path):
     assert status.phase == "running"
 
 
+async def test_members_with_lower_losses_that_go_offline_do_not_pause_the_job(tmp_path):
+    leaving, staying = (
+        [ScriptedTrainer(lambda count, loss=loss: loss) for _ in range(2)] for loss in (0.9, 3.3)
+    )
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, staying):
+        async with run_clients(tmp_path, leaving, first_index=2):
+            spec = JobSpec(rounds=10_000, clients_per_round=4, local_steps=4, update_rms=0.01)
+            await submit_tiny_job(operator, tmp_path / "model", spec)
+            await wait_for_status(
+                operator,
+                "tiny",
+                lambda status: [item.counted_count for item in status.history[-8:]] == [4] * 8,
+            )
+
+        def has_outcome(status):
+            counts = [item.counted_count for item in status.history[-8:]]
+            return status.phase == "paused" or counts == [2] * 8
+
+        status = await wait_for_status(operator, "tiny", has_outcome)
+    assert status.phase == "running"
+    index = max(index for index, item in enumerate(status.history) if item.counted_count > 2)
+    assert status.history[index + 1].is_cohort_changing
+
+
 async def test_replacements_during_a_pause_do_not_pause_the_job_again(tmp_path):
     first, later = ([ScriptedTrainer(lambda count, loss=loss: loss) for _ in range(2)] for loss in (2.0, 3.3))
     async with run_servers(tmp_path) as operator:

@@ -17,7 +17,7 @@ _ID_COLUMN_NAME = re.compile(r"(client|device)[ _-]?id", re.IGNORECASE)
 # Beside other columns these could also be a row's number, a model or a telephone number.
 _ONLY_COLUMN_NAME = re.compile(r"(client|device|phone|subject)([ _-]?(id|name))?s?|ids?", re.IGNORECASE)
 _OTHER_COLUMN_NAME = re.compile(r"(owner|user|name|email|serial|imei|model)([ _-]?\w+)?s?", re.IGNORECASE)
-_TOTAL_LABEL = re.compile(r"(grand |sub)?totals?:?", re.IGNORECASE)
+_TOTAL_LABEL = re.compile(r"(\w+ )?((sub)?totals?|sum):?", re.IGNORECASE)
 _Rows = list[tuple[int, list[str]]]
 
 
@@ -40,10 +40,11 @@ def _is_comment(line: str) -> bool:
     return line.lstrip().startswith("#")
 
 
-def _refuse_totals(path: Path, number: int, first_cell: str, client_id: str) -> None:
+def _refuse_totals(path: Path, number: int, cells: list[str], client_id: str) -> None:
     """Refuse a row whose id could be the label or the number of a spreadsheet's row of totals."""
-    if _TOTAL_LABEL.fullmatch(first_cell) and (client_id == first_cell or client_id.isdigit()):
-        raise InvalidInputError(f"{path}, line {number}: {first_cell!r} could be a row of totals; delete it")
+    for label in filter(_TOTAL_LABEL.fullmatch, cells):
+        if client_id == label or client_id.isdigit():
+            raise InvalidInputError(f"{path}, line {number}: {label!r} could be a row of totals; delete it")
 
 
 def _find_id_column(path: Path, lines: list[str], start: int) -> tuple[int, str] | None:
@@ -71,7 +72,7 @@ def _read_table(path: Path, rows: _Rows, column: int) -> dict[int, str]:
             raise InvalidInputError(
                 f"{path}, line {number}: the row has {len(cells)} cells, but the header has {len(header)}"
             )
-        _refuse_totals(path, number, next(filter(None, cells)), cells[column])
+        _refuse_totals(path, number, cells, cells[column])
         ids[number] = cells[column]
     return ids
 
@@ -83,7 +84,7 @@ def _read_list(path: Path, lines: list[str]) -> dict[int, str]:
     if not ids:
         return {}
     for number, cell in ids.items():
-        _refuse_totals(path, number, cell, cell)
+        _refuse_totals(path, number, [cell], cell)
     (number, first), *others = ids.items()
     if _ONLY_COLUMN_NAME.fullmatch(first):
         return {number: cell for number, cell in others if cell != first}
