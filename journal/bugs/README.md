@@ -180,3 +180,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A certificate rotation before a restore dropped the later revocations](new-rotation-before-restore.md)
 - [A restarted aggregator had no health metrics if nothing was ever revoked](new-empty-revocation-list-not-stored.md)
 - [A plain round never closed if its clients shared only a draining aggregator](new-gathering-skips-draining-aggregator.md)
+- [`end-job` of a suspended key deleted a running job's key](new-end-job-deletes-live-key.md)
+- [Saturated links delayed a failover, or replaced every leader in turn](new-saturated-links-rotate-leaders.md)

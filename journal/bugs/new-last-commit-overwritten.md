@@ -19,6 +19,7 @@ followed no leader since. A snapshot that includes the memory of every replica h
 
 **The remedy was wrong too.** Status advised a restart on the current disks. Aggregators and clients have seen the snapshots' higher epochs, and then ignore the leader.
 The reason `other_branch` now advises a backup of the latest halted disk and its restore. With real processes, the printed steps gave a cluster that had all jobs and ran another.
+A model tester then found that with five replicas it could name a disk whose `committed.json` lagged, so the backup lacked versions. It now ranks by the known commit.
 
 **Failed attempts.**
 

@@ -119,6 +119,37 @@ def test_job_continues_if_leading_is_what_slows_a_disk():
     check_schedule(run_schedule, SHORT_ROUNDS)
 
 
+def saturate_links(hosts, bytes_per_second):
+    for host in hosts:
+        for link in (host.uplink, host.downlink):
+            link.set_rate(bytes_per_second)
+
+
+def test_job_continues_if_leading_is_what_saturates_a_link():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        saturate_links(cluster.list_hosts("coordinator"), 14_000)
+        await wait_for_more_versions(cluster, 2, 900.0)
+
+    check_schedule(run_schedule, Settings(rounds=40, train_seconds=2.0))
+
+
+def test_followers_that_time_out_alternately_replace_the_leader():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(2.0)
+        leader = cluster.find_leader()
+        for follower in (host for host in cluster.list_hosts("coordinator") if host is not leader):
+            assert cluster.find_leader() is leader
+            async with faults.cut(cluster, [leader], [follower]):
+                await asyncio.sleep(2.0)
+            await asyncio.sleep(1.0)
+        assert cluster.find_leader() not in (None, leader)
+
+    check_schedule(run_schedule, SHORT_ROUNDS)
+
+
 def limit_rate(cluster, sender_role, receiver_role, bytes_per_second):
     for sender in cluster.list_hosts(sender_role):
         for receiver in cluster.list_hosts(receiver_role):

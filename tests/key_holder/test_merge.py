@@ -1,5 +1,7 @@
 """What key holders charged in another history counts again after `key-holder merge`."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
 from fedlap.aggregation.budget import Origin
@@ -31,11 +33,11 @@ class LeaderClient:
         await self._holders.leader.add_revocation(Revocation(entry))
 
 
-def save_history(holders, directory):
+def save_history(holders, directory, lineage_id="saved"):
     store = BlobStore(directory / "blobs", is_durable=False)
     for data in holders.record.blobs.values():
         store.write_blob(data)
-    write_record(directory, Record(1, 1, (), holders.record.payload, lineage=Lineage("saved")))
+    write_record(directory, Record(1, 1, (), holders.record.payload, lineage=Lineage(lineage_id)))
 
 
 async def end_job(holders):
@@ -73,6 +75,38 @@ async def test_merge_of_a_copy_of_the_same_history_adds_nothing(tmp_path):
         state = holders.leader.store.state
         await merge_history(client, tmp_path)
         assert holders.leader.store.state == state
+
+
+@pytest.mark.parametrize("job_end", ["before_the_loss", "after_the_return", "never"])
+async def test_costs_that_return_through_another_history_count_once(tmp_path, job_end):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await spend_budgets(holders)
+        if job_end == "before_the_loss":
+            await end_job(holders)
+        save_history(holders, tmp_path / "survivor")
+        async with run_key_holders(POLICY, job_id="second", **SETTINGS) as interim:
+            await merge_history(LeaderClient(interim, "interim"), tmp_path / "survivor")
+            save_history(interim, tmp_path / "interim", "interim")
+        if job_end == "after_the_return":
+            await end_job(holders)
+        state = holders.leader.store.state
+        assert await merge_history(LeaderClient(holders, "saved"), tmp_path / "interim") == (1, 0)
+        assert holders.leader.store.state == state
+
+    async with run_key_holders(POLICY, job_id="third", **SETTINGS) as old_copy:
+        await merge_history(LeaderClient(old_copy, "saved"), tmp_path / "interim")
+        assert (await old_copy.leader.get_costs(api.CostRequest("job"))).quantiles
+
+
+async def test_revocations_are_merged_although_the_costs_must_wait(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await holders.leader.add_revocation(Revocation("subject:client-3"))
+        save_history(holders, tmp_path)
+        client = LeaderClient(holders, "saved")
+        client.add_revocation = AsyncMock()
+        with pytest.raises(ConflictError, match="would count twice"):
+            await merge_history(client, tmp_path)
+        client.add_revocation.assert_awaited_once_with("subject:client-3")
 
 
 async def test_command_reaches_the_leader_and_refuses_other_directories(deployment, tmp_path):

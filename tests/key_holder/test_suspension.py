@@ -13,7 +13,7 @@ from fedlap.key_holder.state import decode_state
 from fedlap.operations.backup import create_backup, restore_backup
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol import key_holder_messages as api
-from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.protocol.errors import ConflictError, NotFoundError, UnavailableError
 from fedlap.replication.state_files import read_record
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.storage.blobs import BlobStore
@@ -93,6 +93,27 @@ async def test_no_backup_has_a_recovery_key_and_a_command_deletes_the_ciphertext
     await deployment.run_command("end-job", "queued")
     await undo_restore(deployment, volume, {"running"})
     assert await deployment.run_command("jobs", "--suspended") == ""
+
+
+async def test_end_job_of_a_suspended_key_keeps_the_live_key_with_its_id(deployment, monkeypatch):
+    register_job = KeyHolderClient.register_job
+
+    async def lose_first_reply(client, descriptor_bytes):
+        await register_job(client, descriptor_bytes)
+        monkeypatch.setattr(KeyHolderClient, "register_job", register_job)
+        raise UnavailableError("the reply was lost")
+
+    monkeypatch.setattr(KeyHolderClient, "register_job", lose_first_reply)
+    async with deployment.run_coordinator():
+        await deployment.submit_job("running")
+        assert await deployment.run_command("jobs", "--suspended") == "running\n"
+        with pytest.raises(ConflictError, match="end-job --suspended"):
+            await deployment.run_command("end-job", "running")
+        await deployment.run_command("end-job", "running", "--suspended")
+        with pytest.raises(NotFoundError):
+            await deployment.run_command("end-job", "running", "--suspended")
+        assert await deployment.run_command("jobs", "--suspended") == ""
+        assert await deployment.run_command("jobs") == "running\n"
 
 
 async def suspend_job(holders):

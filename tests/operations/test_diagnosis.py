@@ -207,3 +207,19 @@ def test_a_round_that_awaits_some_clients_while_others_deliver_does_not_stop_a_r
     )
     report = diagnose_statuses(replace(create_status(1, "leader", [create_health(1)]), job=job))
     assert (len(report.notices), len(report.problems)) == (is_notice, not is_notice)
+
+
+def test_remedy_for_a_branch_names_the_replica_with_the_latest_commit():
+    statuses = [
+        CoordinatorStatus(
+            replica=replace(
+                create_status(number, "recovering").replica,
+                restore_conflict_ids=(f"coordinator-{number}",),
+                conflict_reason="other_branch",
+                committed_position=(1, committed_index),
+            )
+        )
+        for number, committed_index in ((1, 5), (2, 7), (3, 6))
+    ]
+    fixes = [item.fix for item in diagnose_statuses(*statuses).problems if item.code == "restore_conflict"]
+    assert len(fixes) == 3 and all("back up coordinator-2" in fix for fix in fixes)

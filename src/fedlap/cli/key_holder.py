@@ -183,14 +183,19 @@ def list_jobs(
 def end_job(
     job_id: Annotated[str, typer.Argument(help="A job that `key-holder jobs` lists.")],
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
+    is_suspended: Annotated[
+        bool, typer.Option("--suspended", help="Delete only the encrypted keys with this id.")
+    ] = False,
 ) -> None:
     """Delete the key and the seeds of a job whose cluster is gone. The job can never continue."""
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
 
     run_operator_call(
-        directory / OPERATOR_PROFILE_NAME, lambda client: client.delete_job_key(job_id), _DIRECTORY_HINT
+        directory / OPERATOR_PROFILE_NAME,
+        lambda client: client.delete_job_key(job_id, is_suspended=is_suspended),
+        _DIRECTORY_HINT,
     )
-    typer.echo(f"Deleted the key of {job_id}.")
+    typer.echo(f"Deleted the {'suspended ' * is_suspended}key of {job_id}.")
 
 
 @app.command("merge")

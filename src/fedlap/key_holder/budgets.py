@@ -116,11 +116,29 @@ class JobCosts(NamedTuple):
     """See JobBudgets.estimate_open_costs. They enter plans, and no verdict."""
 
 
+class CostSource(NamedTuple):
+    """The job of a link of the archive."""
+
+    digest: str
+    """Its descriptor's, or the `source_digest` of ForeignCosts."""
+    lineage_id: str | None = None
+    """Of the history that charged the costs, if they were merged."""
+
+
+async def read_link(blobs: BlobReader, link: IndexBlob[str]) -> tuple[JobCosts, CostSource | None]:
+    """A link from before release 0.4.0 has only the charged costs."""
+    charged_costs, *open_costs = [
+        decode_message(await blobs.read_blob(digest), dict[str, float]) for digest in link.blobs[:2]
+    ]
+    source = decode_message(await blobs.read_blob(link.blobs[2]), CostSource) if link.blobs[2:] else None
+    return JobCosts(charged_costs, open_costs[0] if open_costs else {}), source
+
+
 async def archive_costs(
-    blobs: ReplicaBlobs, head: str | None, account: str, costs: JobCosts
+    blobs: ReplicaBlobs, head: str | None, account: str, costs: JobCosts, source: CostSource
 ) -> tuple[str, tuple[str, ...]]:
     """Append the `costs` of a job that ends to the chain `head`. Return the new head, and its blobs."""
-    digests = tuple([await blobs.write_blob(encode_message(item)) for item in costs])
+    digests = tuple([await blobs.write_blob(encode_message(item)) for item in (*costs, source)])
     return await _extend_chain(blobs, head, account, *digests), digests
 
 
@@ -148,9 +166,8 @@ async def load_archived_costs(blobs: ReplicaBlobs, head: str | None, account: st
     totals = Counter[str](), Counter[str]()
     for link in await _read_chain(blobs, head, str):
         if account in (None, link.content):
-            # A link from before release 0.4.0 has no open_costs.
-            for total, digest in zip(totals, link.blobs, strict=False):
-                total.update(decode_message(await blobs.read_blob(digest), dict[str, float]))
+            for total, costs in zip(totals, (await read_link(blobs, link))[0], strict=True):
+                total.update(costs)
     return JobCosts(*totals)
 
 

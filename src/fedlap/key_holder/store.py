@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -13,11 +13,13 @@ from fedlap.aggregation.masked import MaskedScheme
 from fedlap.failpoints import reach_step
 from fedlap.key_holder.budgets import (
     CostLimit,
+    CostSource,
     JobBudgets,
     JobCosts,
     archive_costs,
     load_archived_costs,
     read_archive,
+    read_link,
     remove_archived_costs,
 )
 from fedlap.key_holder.ledger import CheckedEnvelope, RoundLedger, list_masks
@@ -108,7 +110,8 @@ class KeyHolderStore:
             cost_digests: tuple[str, ...] = ()
             if job.rounds and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
                 costs = await self._copy_costs(job)
-                head, cost_digests = await archive_costs(self._blobs, head, guarantee.account, costs)
+                source = CostSource(job.descriptor_digest or "")
+                head, cost_digests = await archive_costs(self._blobs, head, guarantee.account, costs, source)
             if is_suspension and job.descriptor_digest:
                 suspended_job = await encrypt_job(self._blobs, job, cost_digests)
                 state = state.put_suspended_job(job.descriptor_digest, suspended_job)
@@ -136,18 +139,31 @@ class KeyHolderStore:
         """Archive the costs, unless an earlier request did or both histories share that link."""
         state, digest = self.state, request.source_digest
         merged_id = compute_digest(f"{request.lineage_id} {digest}".encode())[:16]
-        is_shared = request.lineage_id == self._leadership.lineage.id and digest in await read_archive(
-            self._blobs, state.archived_costs
-        )
+        is_shared = request.lineage_id == self._leadership.lineage.id and await self._has_charged(request)
         if not is_shared and merged_id not in state.merged_ids:
             head, _ = await archive_costs(
                 self._blobs,
                 state.archived_costs,
                 request.account,
                 JobCosts(request.charged_costs, request.open_costs),
+                CostSource(digest, request.lineage_id),
             )
             state = replace(state, archived_costs=head, merged_ids=(*state.merged_ids, merged_id))
         await self.write_state(state)
+
+    async def _has_charged(self, request: api.ForeignCosts) -> bool:
+        """Return whether `request` is a link of the archive, or returns the earlier costs of an own job."""
+        links, digest = await read_archive(self._blobs, self.state.archived_costs), request.source_digest
+        if digest in links or not request.is_relayed:
+            return digest in links
+        own_costs: Mapping[str, float] = {}
+        if job := self.state.find_job(digest):
+            own_costs = (await self._load_budgets(job)).costs
+        for link in links.values():
+            costs, source = await read_link(self._blobs, link)
+            if source == CostSource(digest):
+                own_costs = costs.charged_costs
+        return all(cost <= own_costs.get(subject, 0.0) for subject, cost in request.charged_costs.items())
 
     async def list_client_costs(self, account: str | None) -> list[JobCosts]:
         """Return the costs in the jobs of `account`, or with None in all. No later call changes them."""

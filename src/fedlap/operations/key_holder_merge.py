@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 from math import inf
 from pathlib import Path
 
-from fedlap.key_holder.budgets import JobBudgets, read_archive
+from fedlap.key_holder.budgets import JobBudgets, read_archive, read_link
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
 from fedlap.operations.operator_client import OperatorClient
@@ -37,18 +37,20 @@ async def merge_history(client: OperatorClient, data_directory: Path) -> tuple[i
     if not isinstance(json.loads(record.payload).get("jobs"), dict):
         raise InvalidInputError(f"{data_directory} is not the data directory of a key holder")
     state = decode_state(record.payload)
+    revocations = await LogLoader(blobs.read_blob).load_log(state.revocation_log, str)
+    # Revocations come first, because the costs may have to wait for the end of a job.
+    for entry in revocations:
+        await client.add_revocation(entry)
     for key in await client.list_job_keys():
         if key.descriptor_digest and state.find_job(key.descriptor_digest):
             raise ConflictError(
-                f"both histories have job {key.job_id}, so its costs would count twice. If {data_directory} "
-                "is not the current data of a key holder, merge it once that job has ended"
+                f"merged {len(revocations)} revocations, but no costs: both histories have job {key.job_id}, "
+                f"so its costs would count twice. If {data_directory} is not the current data of a key "
+                "holder, merge it again once that job has ended"
             )
     job_costs = [item async for item in _read_costs(record.lineage.id, state, blobs)]
-    revocations = await LogLoader(blobs.read_blob).load_log(state.revocation_log, str)
     for costs in job_costs:
         await client.merge_costs(costs)
-    for entry in revocations:
-        await client.add_revocation(entry)
     return len(job_costs), len(revocations)
 
 
@@ -56,8 +58,14 @@ async def _read_costs(
     lineage_id: str, state: KeyHolderState, blobs: _StoredBlobs
 ) -> AsyncIterator[ForeignCosts]:
     for digest, link in (await read_archive(blobs, state.archived_costs)).items():
-        costs = [decode_message(await blobs.read_blob(item), dict[str, float]) for item in link.blobs]
-        yield ForeignCosts(lineage_id, digest, link.content, *costs)
+        costs, source = await read_link(blobs, link)
+        charged_costs, open_costs = map(dict, costs)
+        if source is None or source.lineage_id is None:
+            yield ForeignCosts(lineage_id, digest, link.content, charged_costs, open_costs)
+        else:
+            yield ForeignCosts(
+                source.lineage_id, source.digest, link.content, charged_costs, open_costs, is_relayed=True
+            )
     for job in state.jobs.values():
         if job.rounds and job.descriptor_digest:
             descriptor = decode_message(await blobs.read_blob(job.descriptor_digest), JobDescriptor)

@@ -18,7 +18,13 @@ from fedlap.protocol.accountability import (
     AuditLogPage,
     SignatureReply,
 )
-from fedlap.protocol.errors import NotFoundError, TokenRefusedError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import (
+    ConflictError,
+    NotFoundError,
+    TokenRefusedError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit
@@ -127,15 +133,23 @@ class OperatorClient:
             "POST", key_api.KEY_LIST_PATH, key_api.KeyListRequest(), key_api.KeyList
         )
 
-    async def delete_job_key(self, job_id: str) -> None:
-        """The profile must be that of the key holders. No round of the job can be released afterwards."""
+    async def delete_job_key(self, job_id: str, *, is_suspended: bool = False) -> None:
+        """The profile must be that of the key holders. No round of the job can be released afterwards.
+
+        With `is_suspended`, a key that is in use under the same `job_id` is kept.
+        """
         key_list = await self.get_key_list()
-        keys = tuple(key.envelope_key for key in key_list.keys if key.job_id == job_id) or tuple(
-            key.envelope_key for key in key_list.suspended_keys if key.job_id == job_id
-        )
-        if not keys:
+        live_keys = [key.envelope_key for key in key_list.keys if key.job_id == job_id and not is_suspended]
+        suspended_keys = [key.envelope_key for key in key_list.suspended_keys if key.job_id == job_id]
+        if live_keys and suspended_keys:
+            raise ConflictError(
+                f"job {job_id!r} has a suspended key, and another one that a running job may need. "
+                "Delete the suspended one with `end-job --suspended`; `end-job` then deletes the other"
+            )
+        if not (keys := (*live_keys, *suspended_keys)):
             raise NotFoundError(
-                f"the key holders have no key of job {job_id!r}; see `fedlap key-holder jobs`"
+                f"the key holders have no {'suspended ' * is_suspended}key of job {job_id!r}; "
+                f"see `fedlap key-holder jobs{' --suspended' * is_suspended}`"
             )
         await self._call_leader("POST", key_api.END_PATH, key_api.EndRequest(keys))
 

@@ -120,6 +120,8 @@ class ForeignCosts(Message, frozen=True):
     charged_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]]
     open_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]] = msgspec.field(default_factory=dict)
     """Both are by subject, as in JobCosts."""
+    is_relayed: bool = False
+    """The merged directory had itself merged them, possibly from the receiver."""
 
 
 class KeyRequest(Message, frozen=True):

@@ -253,6 +253,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     restore_conflict_ids: tuple[str, ...] = ()
     """Replicas that halt this one's recovery: their data may be the latest, but belongs to no majority."""
     conflict_reason: ConflictReason | None = None
+    committed_position: tuple[int, int] = (0, 0)
+    """The epoch and index of the latest record that the replica knows to be committed."""
     lineage_id: str = ""
     disk_error: str | None = None
     """The error of the latest write, unless a later one succeeded."""

@@ -22,7 +22,14 @@ from fedlap.replication.messages import (
     Request,
     Term,
 )
-from fedlap.replication.quorum import Broadcaster, DeferralRule, Replies, open_broadcaster, try_request
+from fedlap.replication.quorum import (
+    REQUEST_TIMEOUT_SECONDS,
+    Broadcaster,
+    DeferralRule,
+    Replies,
+    open_broadcaster,
+    try_request,
+)
 from fedlap.replication.replica import Replica
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_all, run_until_first_exit
@@ -201,9 +208,8 @@ class Leadership:
             self._end_epoch("the replica stopped")
 
     def list_unresponsive_peers(self) -> tuple[str, ...]:
-        return tuple(
-            peer_id for peer_id, count in self._silent_counts.items() if count > MAX_SILENT_HEARTBEATS
-        )
+        max_count = MAX_SILENT_HEARTBEATS * self._replica.lateness.timeout_factor
+        return tuple(peer_id for peer_id, count in self._silent_counts.items() if count > max_count)
 
     async def _take_over(self) -> None:
         request = Prepare(self.epoch, self.lineage.id)
@@ -303,7 +309,8 @@ class Leadership:
         while True:
             sent_count = self._confirmation_count
             heartbeat = Heartbeat(self.epoch, self.lineage.id, self.timeout_seconds, self._committed_index)
-            reply = await try_request(self._replica.network, peer_id, heartbeat)
+            timeout_seconds = REQUEST_TIMEOUT_SECONDS * self._replica.lateness.timeout_factor
+            reply = await try_request(self._replica.network, peer_id, heartbeat, timeout_seconds)
             if reply is not None and reply.is_recovered:
                 self._silent_counts[peer_id] = 0
                 self._heartbeat_replies[peer_id] = reply
@@ -345,7 +352,10 @@ class Leadership:
             is_skewed = self.followers.is_clock_outvoted(working_replies, self._required_peer_count + 1)
             skewed_count = skewed_count + 1 if is_skewed else 0
             unreachable_count = unreachable_count + 1 if is_unreachable else 0
-            if unreachable_count > MAX_UNREACHABLE_HEARTBEATS:
+            max_seconds = self.extend_timeout(
+                "unreachable_from_followers", MAX_UNREACHABLE_HEARTBEATS * HEARTBEAT_SECONDS
+            )
+            if unreachable_count > round(max_seconds / HEARTBEAT_SECONDS):
                 await self.resign(
                     Resignation("unreachable_from_followers", "the followers could not download from it")
                 )

@@ -155,6 +155,8 @@ class ReplicaState(Message, frozen=True):
     has_followed_leader: bool = False
     """Since its start, the process has led or followed an epoch whose takeover was committed."""
     has_disk_error: bool = False
+    suspects_leader: bool = False
+    """The leader of `leader_epoch` has recently exceeded the replica's timeout."""
 
 
 class EtcdGeneration(Message, frozen=True):

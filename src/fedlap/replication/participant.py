@@ -107,6 +107,7 @@ class Participant:
             resignation=self._get_recent_resignation(),
             restore_conflict_ids=replica.conflict.holder_ids if replica.conflict else (),
             conflict_reason=replica.conflict.reason if replica.conflict else None,
+            committed_position=replica.known_commit.position,
             lineage_id=replica.record.lineage.id,
             disk_error=replica.write_error or replica.probe_error,
             peer_lag_seconds=leadership.followers.measure_lags() if leadership else {},
@@ -147,6 +148,7 @@ class Participant:
             await asyncio.sleep(LINK_PROBE_SECONDS if replica.unreachable_epoch is None else TICK_SECONDS)
             epoch, leader_id = replica.leader_epoch, self._get_remote_leader_id()
             timeout_seconds = max(LINK_PROBE_SECONDS, replica.leader_timeout_seconds)
+            timeout_seconds *= replica.lateness.timeout_factor
             has_failed = leader_id is not None and not await try_request(
                 replica.network, leader_id, Query(), timeout_seconds
             )
@@ -177,7 +179,7 @@ class Participant:
 
     async def _watch_leader(self) -> None:
         """Forget a leader that is silent, whose port refuses connections, or whose process restarted."""
-        silent_count = 0
+        silent_count, late_epoch, lateness = 0, None, self.replica.lateness
         while True:
             heartbeat_count, epoch = self.replica.heartbeat_count, self.replica.leader_epoch
             leader_id = self._get_remote_leader_id()
@@ -186,9 +188,16 @@ class Participant:
             timeout_tick_count = max(
                 LEADER_TIMEOUT_TICK_COUNT, self.replica.leader_timeout_seconds / TICK_SECONDS
             )
+            if heartbeat_count != self.replica.heartbeat_count:
+                if late_epoch is not None and late_epoch == self.replica.leader_epoch:
+                    lateness.record_late_heartbeat()
+                late_epoch = None
+            elif epoch is not None and silent_count >= timeout_tick_count:
+                late_epoch = epoch
             if epoch is None or leader_id is None or heartbeat_count != self.replica.heartbeat_count:
                 silent_count = 0
-            elif silent_count >= timeout_tick_count:
+            elif silent_count >= lateness.timeout_factor * timeout_tick_count:
+                lateness.record_timeout()
                 self._mark_leader_failed(
                     leader_id, epoch, f"no heartbeat for {silent_count * TICK_SECONDS:.1f} s"
                 )
@@ -238,7 +247,7 @@ class Participant:
             return [
                 reply
                 for reply in replies.values()
-                if reply.lineage_id == lineage.id and reply.leader_epoch is None
+                if reply.lineage_id == lineage.id and (reply.leader_epoch is None or reply.suspects_leader)
             ]
 
         def is_lineage_abandoned(replies: Replies) -> bool:

@@ -6,11 +6,13 @@ from contextlib import asynccontextmanager, suppress
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Network
-from fedlap.replication.messages import ReplicaState, Request
+from fedlap.replication.messages import Query, ReplicaState, Request
 from fedlap.runtime.signals import ChangeSignal
 
 REQUEST_TIMEOUT_SECONDS = 3.0
 """Ends one attempt only. The receiver's downloads and writes continue, and the retry joins them."""
+MAX_REQUEST_TIMEOUT_SECONDS = 48.0
+"""A retry sends a record from its start, so the timeout doubles while the peer answers short requests."""
 REPEAT_SECONDS = 0.1
 BACKGROUND_REPEAT_SECONDS = 0.5
 
@@ -73,6 +75,8 @@ class Broadcaster:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._changes = ChangeSignal()
+        self._timeouts: dict[str, float] = {}
+        """By peer, if longer than REQUEST_TIMEOUT_SECONDS."""
         self.poll: Poll | None = None
 
     async def collect_replies(
@@ -108,7 +112,7 @@ class Broadcaster:
     async def _send_poll(self, peer_id: str, poll: Poll) -> None:
         """Send the request once, then wait until another attempt is due."""
         sent_time = poll.time
-        reply = await try_request(self._network, peer_id, poll.request)
+        reply = await self._try_request(peer_id, poll.request)
         if reply is not None:
             poll.add_reply(peer_id, reply, sent_time)
             self._changes.notify()
@@ -116,6 +120,17 @@ class Broadcaster:
             async with asyncio.timeout(REPEAT_SECONDS if poll.is_open else BACKGROUND_REPEAT_SECONDS):
                 while self.poll is poll and not (reply is not None and poll.is_confirmation_due(peer_id)):
                     await self._changes.wait_for_change()
+
+    async def _try_request(self, peer_id: str, request: Request) -> ReplicaState | None:
+        loop = asyncio.get_running_loop()
+        start_time, timeout_seconds = loop.time(), self._timeouts.pop(peer_id, REQUEST_TIMEOUT_SECONDS)
+        reply = await try_request(self._network, peer_id, request, timeout_seconds)
+        next_seconds = min(2 * (loop.time() - start_time), MAX_REQUEST_TIMEOUT_SECONDS)
+        if next_seconds > REQUEST_TIMEOUT_SECONDS and (
+            reply or await try_request(self._network, peer_id, Query())
+        ):
+            self._timeouts[peer_id] = next_seconds
+        return reply
 
 
 @asynccontextmanager

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Disk, Membership, Network
+from fedlap.replication.lateness import LatenessWatch
 from fedlap.replication.lineage import Conflict, lacks_commit
 from fedlap.replication.messages import (
     EMPTY_RECORD,
@@ -73,6 +74,7 @@ class Replica:
         """The epoch whose leader did not answer this replica's latest request."""
         self.heartbeat_count = 0
         self.leader_timeout_seconds = 0.0
+        self.lateness = LatenessWatch()
         self._incoming_blobs: set[str] = set()
         self._incoming_links: dict[str, Links] = {}
         """Index blobs that are not in `live_blobs` yet. A retry of a long catch-up resumes from them."""
@@ -163,6 +165,7 @@ class Replica:
             max(self._recent_stalls),
             self.has_followed_leader,
             bool(self.probe_error or self.write_error),
+            self.lateness.is_leader_suspected(),
         )
 
     def _require_lineage(self, lineage_id: str) -> None:
@@ -231,6 +234,7 @@ class Replica:
                 self.fetcher.failed_peer_ids.clear()
             self.leader_epoch, self.successor_id = epoch, None
             self.heartbeat_count += 1
+            self.lateness.record_leader(epoch)
 
     def clear_leader_epoch(self, epoch: int) -> None:
         if self.leader_epoch == epoch:

@@ -142,9 +142,11 @@ def find_clock_problems(reports: Sequence[ReplicaReport]) -> Iterator[Problem]:
 
 
 def _explain_branch(node_id: str, replicas: Sequence[ReplicaStatus], wording: Wording) -> tuple[str, str]:
-    """Return the message and the fix, which names the halted replica with the latest record."""
+    """Return the message and the fix, which names the halted replica whose backup has the latest commit."""
     halted = [each for each in replicas if each.conflict_reason == "other_branch"]
-    latest_id = max(halted, key=lambda each: (each.record_epoch, each.record_index)).node_id
+    latest_id = max(
+        halted, key=lambda each: (each.committed_position, each.record_epoch, each.record_index)
+    ).node_id
     return (
         f"{node_id} is halted and keeps a commit that other {wording.noun}s lack. Either it or they have run "
         "on old copies of their disks.",
