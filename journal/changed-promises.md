@@ -54,7 +54,7 @@ The code is unchanged: [0.3.0 never kept the old statement](bugs/D12-wrong-docum
 | Logs are JSON lines | A blocked log drops those beyond 10,000 | [The same](bugs/C6-slow-taken-for-dead.md) |
 | Without a leader only check-ins get 503, and a viewer gets metrics | Uploads and downloads get it too, and metrics shrink to the node's health | [Revoked tokens](bugs/B5-revoked-tokens.md) |
 | A client may send 200 requests a second | A long reply counts as several | [One client's load](bugs/C9-one-client-sets-the-pace.md) |
-| Restoring one coordinator suffices, also into a new cluster | The backup's aggregators must start too, so a new cluster needs as many | [Restores](bugs/new-restore-before-aggregators.md) |
+| Restoring one coordinator suffices, also into a new cluster | The backup's aggregators must start too. A new cluster needs fewer only if the restore runs inside its cluster directory | [Restores](bugs/new-restore-before-aggregators.md) |
 | A restored cluster continues at higher positions | It begins a lineage, which a client must follow | [Epochs](bugs/A2-highest-epoch-taken-for-current.md) |
 | A job's key is deleted at its end | After a restore it stays encrypted, until the former data directories are deleted | [Suspension](bugs/new-copy-deletes-live-keys.md) |
 | An invited client gets the final version | For an hour into the next job. Later, `--stop-after-job` gives an error | [The job's end](bugs/C11-client-misses-job-end.md) |

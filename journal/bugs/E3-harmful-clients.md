@@ -35,3 +35,5 @@ that they are in range, such as Prio3, from a reviewed library for Python and Ja
 **A wrong guess.** The first runs assumed a multiplier of 1.66, which is another job's, and made few sums look useless.
 
 **Test.** `test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job` in `tests/aggregation/test_masked.py` is expected to fail at epsilon 8, and passes without noise.
+
+**Cost.** None, since nothing is shipped.

@@ -9,4 +9,6 @@ so it is revised when they are measured.
 
 **Tests.** `test_failover.py` permits no missing deadline. `test_a_new_leader_has_deadlines_after_one_inherited_report_which_does_not_set_them`
 shows the case in virtual time, and failed before the fix. The strict `test_failover.py` depends on the order of reports: without the fix it
-passed 8 runs and failed one under load, whose cause was not examined. With the fix it passed 12 of 12. The fleet model shows no cost.
+passed 8 runs and failed one under load, whose cause was not examined. With the fix it passed 12 of 12.
+
+**Cost.** The fleet model shows none.

@@ -12,3 +12,5 @@ One of two aggregators had its ext4 data directory frozen with `fsfreeze`, under
 
 A blocked loop is a paused node to the others. Where only threads block, the clients' uploads stall and move, but
 `cluster status` does not name that disk. After the thaw, the job continued and no process had exited.
+
+**Cost.** None, since nothing changed.

@@ -35,5 +35,14 @@ and a new invariant requires a majority for whatever any disk has saved as commi
 
 **Cost.** Each write takes one more round trip and one more durable file write. With key holders' fsyncs of 1.1 s, the deterministic simulation reaches version 5 after 139 to 151 s in six runs,
 against 129 to 169 s in four before. On such a disk, a hang is noticed up to 4.5 s later.
-On a very busy machine, with a load average of 50 to 70, the median write without a blob took 55 ms instead of 11 ms with three replicas, and 53 ms instead of 40 ms with five. Each figure is one run.
+`python -m benchmarks.replication commit` ran on 4d3e2e4 and 5106614 alternately, three times each, on an idle machine with 32 cores. Cells are each run's median in ms:
+
+| Write | 4d3e2e4 | 5106614 |
+|---|---|---|
+| Three replicas, no blob | 4.9, 6.1, 7.7 | 9.8, 15, 14 |
+| Three replicas, 7 MB of blobs | 49, 51, 48 | 58, 61, 59 |
+| Five replicas, no blob | 9.1, 9.8, 8.4 | 19, 19, 22 |
+| Five replicas, 7 MB of blobs | 78, 79, 87 | 92, 89, 94 |
+
+The disk became slower during the runs: one durable write took 0.7 ms in the first and 2.7 ms in the last.
 A record grows by about 60 bytes with each start of the whole cluster. `Term` has an optional field.
