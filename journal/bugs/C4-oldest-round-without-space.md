@@ -19,7 +19,9 @@ Three more ways to the same stall were found by reading:
 Not chosen: halving the stripes so that two rounds fit, which costs every round quality. A reserve alone is no guarantee, because the share of
 a dead aggregator arrives too. Dropping alone would renew the incarnation in most rounds of a job that the spools limit.
 
-**Limit.** Clients do not encode an update again. If the remaining aggregators cannot hold `min_updates` of those already encoded, the job waits and says so.
+**Limit.** Clients do not encode an update again. If the remaining aggregators cannot hold `min_updates` of those already encoded, the job waits and says so. It continues once one returns or gets more space.
+`a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stripes` shows that, and is expected to fail. No fix was attempted: a second, narrower encoding of one round
+changes the client's protocol, and needs its own privacy analysis.
 
 **Tests.** `tests/aggregator/test_capacity.py` and `tests/coordinator/test_aggregator_disks.py`. On 4d3e2e4 the later round was admitted, the oldest
 was refused until the timeout, and the limits exceeded disks of 1 to 22 blocks.

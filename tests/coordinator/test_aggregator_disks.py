@@ -1,18 +1,24 @@
 """Jobs whose aggregators have damaged or full disks."""
 
+import asyncio
 import contextlib
 import re
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
+
 from fedlap import failpoints
+from fedlap.aggregation import create_scheme
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.diagnosis import diagnose_cluster
+from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.node_messages import AggregatorStatus, RoundProgress
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
+from tests.coordinator.test_budget_planning import load_descriptor
 from tests.support.disk_faults import flip_bit
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
@@ -59,6 +65,40 @@ async def test_job_status_names_the_spools_that_hold_no_update(tmp_path):
     ]
     assert "aggregator-1: its spool holds 0 updates" in status.reason
     assert "the 100 bytes that spool_limit_bytes allows" in status.reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients do not encode an update again")
+async def test_a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stripes(tmp_path, monkeypatch):
+    spec = JobSpec(rounds=1, clients_per_round=4, min_updates=4, local_steps=4)
+    async with run_servers(tmp_path / "probe") as operator:
+        await submit_tiny_job(operator, tmp_path / "model", spec, parameter_count=2**16)
+        job = await load_descriptor(operator, tmp_path, "tiny")
+    spool_limit_bytes = 3 * create_scheme(job, "0" * 64).compute_update_size(
+        job.count_parameters(1), job.masking.max_stripes
+    )
+    stripe_count = count_storable_stripes(job, 1, 4, [spool_limit_bytes])
+    if not (stripe_count and stripe_count > job.masking.min_stripes):
+        pytest.fail("one spool must hold 4 updates with fewer stripes")
+    node_tasks = {}
+
+    async def stop_aggregator(step, round_number):
+        if step == "seal.frozen" and (task := node_tasks.pop("aggregator-2", None)):
+            task.cancel()
+            await asyncio.wait([task])
+
+    def record_task(node_id):
+        node_tasks[node_id] = asyncio.current_task()
+
+    monkeypatch.setattr(failpoints, "_handler", stop_aggregator)
+    async with (
+        run_servers(tmp_path, record_task, spool_limit_bytes=spool_limit_bytes) as operator,
+        run_clients(tmp_path, [TinyTrainer(step_seconds=0.01) for _ in range(4)]),
+    ):
+        await submit_tiny_job(operator, tmp_path / "model", spec, parameter_count=2**16)
+        status = await wait_for_status(
+            operator, "tiny", lambda status: status.reason_code in ("aggregators_full", "finished")
+        )
+    assert status.reason_code == "finished"
 
 
 def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_that_needs_it():

@@ -2,25 +2,31 @@
 
 import asyncio
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.job_plan import plan_job
+from fedlap.coordinator.aggregators.census import ClientCensus
 from fedlap.coordinator.server import run_coordinator
+from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
+from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
+from tests.coordinator.jobs import create_job, create_summary
 from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
@@ -176,6 +182,41 @@ async def test_a_job_spends_nothing_until_enough_clients_have_checked_in(tmp_pat
             assert "fleet_size = 2," in status.reason
             async with run_clients(tmp_path, [TinyTrainer() for _ in range(6)], first_index=2):
                 await wait_for_phase(operator, "first", "finished")
+
+
+def test_the_count_of_present_clients_omits_revoked_ones_and_outlasts_a_leader_for_a_week():
+    census, job = ClientCensus(), create_job()[1]
+    census.record_reports([SimpleNamespace(client_id=key, check_in=CheckIn()) for key in "abcd"], 0.0)
+    assert census.count_valid_clients(ServiceState(), 0.0) == 4
+    state = ServiceState(revocations=Log(["subject:a", "token:b", "subject:unknown"]))
+    assert census.count_valid_clients(state, 0.0) == 3
+    history = Log([replace(create_summary(1), committed_unix_seconds=0.0)])
+    state = replace(state, jobs=(replace(job, present_count=10, history=history),))
+    assert [census.count_valid_clients(state, days * 86_400) for days in (6, 8)] == [8, 3]
+
+
+async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch):
+    checked_in_ids, record_reports = set(), ClientCensus.record_reports
+
+    def record_ids(census, reports, now):
+        record_reports(census, reports, now)
+        checked_in_ids.update(report.client_id for report in reports)
+
+    def has_outcome(status):
+        return "none is spent yet" in status.reason or status.latest_version > 0
+
+    monkeypatch.setattr(ClientCensus, "record_reports", record_ids)
+    async with run_servers(tmp_path) as operator:
+        for index in range(8, 32):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        async with run_clients(tmp_path, [TinyTrainer() for _ in range(6)], first_index=2):
+            await wait_until(lambda: len(checked_in_ids) == 6, 120)
+        for client_id in list(checked_in_ids):
+            await operator.add_revocation(f"subject:{client_id}")
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=12), "first")
+            status = await wait_for_status(operator, "first", has_outcome)
+    assert "the 2 clients that have checked in" in status.reason
 
 
 async def test_a_job_with_the_id_of_a_lost_job_is_planned_from_the_costs_of_that_job(tmp_path, monkeypatch):

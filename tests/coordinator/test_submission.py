@@ -1,6 +1,7 @@
 """A submission has no effect before its checks, and is safe to repeat."""
 
 import asyncio
+import contextlib
 import shutil
 import signal
 import time
@@ -20,6 +21,7 @@ from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor, JobSpec
+from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import OPERATOR_BLOB_PATH, JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.replication.storage import garbage
@@ -27,6 +29,7 @@ from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.coordinator.jobs import create_job, create_summary
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.trainer import TinyTrainer, create_tiny_model, submit_tiny_job
 
@@ -161,6 +164,28 @@ async def test_a_model_that_would_fill_the_disk_is_refused_before_it_is_stored(t
         with pytest.raises(ConflictError, match="does not fit"):
             await stage_bytes(operator, tmp_path, b"blob")
         assert (await operator.submit_job(JobSubmission("stored", SPEC, model))).phase == "queued"
+
+
+@pytest.mark.parametrize(("free_mebibytes", "is_refused"), [(500, False), (900, True), (1000, False)])
+async def test_a_model_may_not_take_the_space_of_the_current_jobs_later_patches(
+    tmp_path, monkeypatch, free_mebibytes, is_refused
+):
+    """The job needs about 893 MiB. A disk of 500 MiB is too small with or without the model."""
+    descriptor, job = create_job(rounds=100)
+    summary = replace(create_summary(1), patch_size_bytes=10 * 2**20)
+    job = replace(job, phase="running", history=Log([summary]))
+
+    async def load_descriptors(jobs):
+        return [(job, descriptor)]
+
+    usage = shutil.disk_usage(tmp_path)._replace(free=free_mebibytes * 2**20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    disk_space = DiskSpace(
+        SimpleNamespace(config=SimpleNamespace(node_id="coordinator-1", coordinators=["coordinator-1"])),
+        SimpleNamespace(store=BlobStore(tmp_path), load_descriptors=load_descriptors),
+    )
+    with pytest.raises(ConflictError, match="does not fit") if is_refused else contextlib.nullcontext():
+        await disk_space.require_local_space(service_state.ServiceState(), 10 * 2**20)
 
 
 @pytest.mark.parametrize(

@@ -165,7 +165,7 @@ def _choose_noise(
     if job.spec.fleet_size is not None:
         return _plan_noise(job, budget, 1.0, 0.0)
     required_share = max(job.min_updates, reply.policy.min_sum_size) / job.spec.clients_per_round
-    present_share = max(reply.costs.present_count / fleet_size, 1 - _MAX_ABSENT_SHARE)
+    present_share = min(max(reply.costs.present_count / fleet_size, 1 - _MAX_ABSENT_SHARE), 1.0)
     min_margin = _MIN_UPDATES_MARGIN / USABLE_BUDGET_SHARE * required_share / present_share
     plans = [_plan_noise(job, budget, 1.0, min_margin)]
     max_absent_count = min(int(_MAX_ABSENT_SHARE * fleet_size), max(fleet_size - job.max_cohort_size, 0))

@@ -108,7 +108,10 @@ class JobRunner:
         reports = [report for report in reports if report.check_in.job_id in (None, self.job_id)]
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
-        invitations.supply.present_count = self._pool.census.present_count
+        if not self.scheduler.open_rounds:
+            invitations.supply.present_count = self._pool.census.count_valid_clients(
+                self._store.state, get_time()
+            )
         invited_ids = invitations.record_reports(reports, get_time())
         # A new leader's first announcement must have deadlines, or clients would plan without them.
         is_takeover = self.scheduler.plan is None and any(report.is_inherited for report in reports)

@@ -3,6 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Iterable
 
+from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 
@@ -23,10 +24,31 @@ class ClientCensus:
         """By client, oldest first."""
         self._unable_ids: set[str] = set()
         """They were unable to train a job, and have loaded no model since."""
+        self._revocation_count = 0
+        self._revoked_ids: set[str] = set()
+        """The subjects among the first _revocation_count revocations."""
 
     @property
     def present_count(self) -> int:
         return len(self._check_in_times) - len(self._unable_ids)
+
+    def count_valid_clients(self, state: ServiceState, unix_seconds: float) -> int:
+        """Return the unrevoked clients that have checked in, with this leader or at a recent commit.
+
+        A stored count has no ids, so every revoked subject reduces it.
+        """
+        for entry in state.revocations[self._revocation_count :]:
+            kind, _, subject = entry.partition(":")
+            if kind == "subject":
+                self._revoked_ids.add(subject)
+        self._revocation_count = len(state.revocations)
+        revoked_count = len((self._check_in_times.keys() & self._revoked_ids) - self._unable_ids)
+        stored_counts = [
+            job.present_count - len(self._revoked_ids)
+            for job in state.jobs
+            if job.history and job.history[-1].committed_unix_seconds > unix_seconds - _RETENTION_SECONDS
+        ]
+        return max([self.present_count - revoked_count, *stored_counts])
 
     def record_reports(self, reports: Iterable[ClientReport], now: float) -> None:
         times = self._check_in_times

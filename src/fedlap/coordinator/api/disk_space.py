@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from aiohttp import web
 
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import ServiceState
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol.encoding import Count, Digest, Message
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.job import JobDescriptor
@@ -20,7 +20,7 @@ from fedlap.transport.server import create_response, read_message
 SPACE_PATH = "/node/v1/disk-space"  # POST SpaceRequest -> SpaceReply
 
 MIN_RESERVE_BYTES = 4 * 2**20
-# The current job's next patches, each counted as a whole block.
+# The current job's next patches, each counted as a whole block. Later ones count like its latest ones.
 _RESERVED_PATCH_COUNT = 16
 _MASTER_BYTES_PER_PARAMETER = 4
 _PEER_TIMEOUT_SECONDS = 2.0
@@ -44,6 +44,14 @@ def estimate_working_bytes(job: JobDescriptor, stored_master_blocks: Mapping[int
     )
     parameter_count = master_parameter_count + 2 * max(block.parameter_count for block in blocks)
     return parameter_count * _MASTER_BYTES_PER_PARAMETER * job.stripe_count // STRIPE_COUNT
+
+
+def estimate_patch_bytes(job: JobRecord, max_block_size_bytes: int, round_count: int) -> int:
+    """Return the size of the patches of the next `round_count` rounds of `job`."""
+    round_count = min(round_count, job.spec.rounds - job.latest_version)
+    next_count = min(round_count, _RESERVED_PATCH_COUNT)
+    sizes = [item.patch_size_bytes for item in job.history[-_RESERVED_PATCH_COUNT:]]
+    return next_count * max_block_size_bytes + (round_count - next_count) * sum(sizes) // max(len(sizes), 1)
 
 
 def find_space_shortage(
@@ -91,17 +99,29 @@ class DiskSpace:
                 )
 
         await asyncio.gather(*(ask_peer(peer.node_id, peer.url) for peer in config.other_coordinators))
-        self._require_space(replies, max(await self._compute_reserve(state), estimate_working_bytes(job, {})))
+        await self._require_space(replies, state, estimate_working_bytes(job, {}))
 
     async def require_local_space(self, state: ServiceState, size_bytes: int) -> None:
         """Raise ConflictError unless this coordinator can write `size_bytes`."""
         reply = SpaceReply(await asyncio.to_thread(self._measure_free_bytes), size_bytes)
-        self._require_space({self._node.config.node_id: reply}, await self._compute_reserve(state))
+        await self._require_space({self._node.config.node_id: reply}, state, 0)
 
     async def is_disk_full(self, state: ServiceState) -> bool:
-        return await asyncio.to_thread(self._measure_free_bytes) < await self._compute_reserve(state)
+        reserve_bytes = await self._compute_reserve(state, _RESERVED_PATCH_COUNT)
+        return await asyncio.to_thread(self._measure_free_bytes) < reserve_bytes
 
-    def _require_space(self, replies: Mapping[str, SpaceReply], reserve_bytes: int) -> None:
+    async def _require_space(
+        self, replies: Mapping[str, SpaceReply], state: ServiceState, working_bytes: int
+    ) -> None:
+        """A disk with space for all patches of the current job must keep it, and any other for the next."""
+        next_bytes = await self._compute_reserve(state, _RESERVED_PATCH_COUNT)
+        self._require_reserve(replies, max(next_bytes, working_bytes))
+        total_bytes = await self._compute_reserve(state)
+        self._require_reserve(
+            {key: reply for key, reply in replies.items() if reply.free_bytes >= total_bytes}, total_bytes
+        )
+
+    def _require_reserve(self, replies: Mapping[str, SpaceReply], reserve_bytes: int) -> None:
         config = self._node.config
         if node_id := find_space_shortage(replies, config.node_id, len(config.coordinators), reserve_bytes):
             reply = replies[node_id]
@@ -111,14 +131,14 @@ class DiskSpace:
                 f"{reserve_bytes / 2**20:,.0f} MiB for rounds; see 'A disk fills up' in the runbook"
             )
 
-    async def _compute_reserve(self, state: ServiceState) -> int:
+    async def _compute_reserve(self, state: ServiceState, max_round_count: int | None = None) -> int:
         """One job runs at a time, so the largest need of an unended job suffices."""
         sizes = [MIN_RESERVE_BYTES]
         for job, descriptor in await self._blobs.load_descriptors(
             job for job in state.jobs if not job.has_ended
         ):
-            patch_count = min(job.spec.rounds - job.latest_version, _RESERVED_PATCH_COUNT)
-            patch_bytes = patch_count * max(block.size_bytes for block in descriptor.layout.blocks)
+            max_block_size_bytes = max(block.size_bytes for block in descriptor.layout.blocks)
+            patch_bytes = estimate_patch_bytes(job, max_block_size_bytes, max_round_count or job.spec.rounds)
             sizes.append(
                 estimate_working_bytes(descriptor, job.masters) + patch_bytes * (job.phase != "queued")
             )

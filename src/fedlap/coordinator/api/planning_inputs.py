@@ -6,6 +6,7 @@ import math
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, predict_costs
+from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
 
@@ -31,5 +32,6 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     earlier_count = max((job.present_count for job in leader.store.state.jobs), default=0)
     present_count = leader.pool.census.present_count
     absent_count = count_absent_clients(recorded, reply.enrolled_count, earlier_count, present_count)
-    costs = replace(costs, absent_count=absent_count, present_count=max(earlier_count, present_count))
+    valid_count = leader.pool.census.count_valid_clients(leader.store.state, get_time())
+    costs = replace(costs, absent_count=absent_count, present_count=valid_count)
     return replace(reply, costs=costs)
