@@ -130,3 +130,27 @@ def test_revocation_of_the_caller_s_subject_outlasts_the_lease_of_a_silent_aggre
         assert not await cluster.run_as_operator(is_admitted(cluster, "operator"))
 
     assert not run_simulation(run_schedule).checker.violations
+
+
+@pytest.mark.parametrize("delay_seconds", [5.5, 30])
+def test_revocation_that_waits_moves_on_from_a_leader_that_falls_silent(delay_seconds):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        await cluster.kill_host(cluster.list_hosts("aggregator")[0])
+        # A new leader awaits the longest lease that its predecessor may have granted.
+        async with faults.kill(cluster, cluster.find_leader()):
+            assert await cluster.wait_until(cluster.find_leader, 20)
+
+        async def revoke_subject():
+            profile = create_access_profile(cluster.directory, "operator", "operator")
+            async with asyncio.timeout(150), OperatorClient(profile) as operator:
+                await operator.add_revocation("subject:former")
+
+        revocation = cluster.run_as_operator(revoke_subject())
+        await asyncio.sleep(delay_seconds)
+        assert not revocation.done()
+        async with faults.pause(cluster, cluster.find_leader()):
+            await revocation
+
+    assert not run_simulation(run_schedule).checker.violations

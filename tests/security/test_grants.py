@@ -14,6 +14,7 @@ from fedlap.operations.key_holders import PolicyOptions, connect_key_holders, cr
 from fedlap.operations.provisioning import ProfileIssuer, get_node_directory, load_authority
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.runtime.node import open_node
+from fedlap.security.certificates import create_certificate_authority, issue_certificate
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.toml_files import write_toml_file
 from fedlap.transport.config import load_access_profile
@@ -161,3 +162,16 @@ async def test_procedure_for_a_stolen_profile_of_the_key_holders_replaces_its_su
         False,
         True,
     ]
+
+
+@pytest.mark.parametrize("node_id", ["aggregator-1", "key-holder-1"])
+def test_rotation_of_the_certificate_names_the_supplied_keys_that_it_keeps(tmp_path, node_id):
+    provision_cluster(tmp_path)
+    node_directory, authority = get_node_directory(tmp_path, node_id), create_certificate_authority()
+    directory, steps = node_directory.parents[1], ("add", "activate", "retire")
+    assert "key.pem" not in [changes.rotate_key(directory, "certificate", step) for step in steps][-1]
+    certificate = issue_certificate(authority, node_id, ["localhost"], is_client=False)
+    (node_directory / "certificate.pem").write_text(certificate.public)
+    (node_directory / "key.pem").write_text(certificate.private)
+    messages = [changes.rotate_key(directory, "certificate", step) for step in steps]
+    assert f"key.pem of {node_id}, which you supplied" in messages[-1]

@@ -36,6 +36,11 @@ from fedlap.security.authority import KeyKind, RotationStep
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key
 
+_EXTERNAL_KEY_STEPS = (
+    "which you supplied and no rotation replaces. Nodes check no certificate revocation, so give each node "
+    "with a certificate of that authority a new key from a new one, delete the old authority wherever you "
+    "appended it to a ca.pem, and renew. Then distribute ca.pem as after a rotation."
+)
 _KEY_HOLDER_ROTATION_STEPS = {
     ("identity", "add"): "Before the next step, enrol every client again.",
     ("identity", "activate"): "Before the next step, let the jobs that exist now end, because it stops "
@@ -149,12 +154,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
             "have them run `fedlap key-holder grant --replace`, which prints the further steps."
         )
     if has_external_certificate(load_node_config(node_directory), authority):
-        steps.append(
-            "If the old machine was stolen, it has this node's key.pem, which you supplied and no rotation "
-            "replaces. Nodes check no certificate revocation, so give each node with a certificate of that "
-            "authority a new key from a new one, delete the old authority wherever you appended it to a "
-            "ca.pem, and renew. Then distribute ca.pem as after a rotation."
-        )
+        steps.append(f"If the old machine was stolen, it has this node's key.pem, {_EXTERNAL_KEY_STEPS}")
     return [f"Make sure that the old {node_id} is stopped and cannot start again.", *steps]
 
 
@@ -226,15 +226,23 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     authority = load_authority(directory).rotate_key(kind, step)
     write_cluster(directory, topology, authority)
     next_step = authority.rings[kind].next_step
+    warning = ""
+    if (kind, step) == ("certificate", "retire"):
+        configs = [load_node_config(get_node_directory(directory, peer.node_id)) for peer in topology.peers]
+        if node_ids := [config.node_id for config in configs if has_external_certificate(config, authority)]:
+            warning = (
+                f" If this directory was stolen, it has the key.pem of {', '.join(node_ids)}, "
+                f"{_EXTERNAL_KEY_STEPS}"
+            )
     if topology.key_holder_policy is not None:
         task = _KEY_HOLDER_ROTATION_STEPS.get((kind, step), "").format(
             grant_step=describe_grant_step(directory)
         )
         if step == "retire":
-            return task or f"That completes the rotation of the {kind} key."
+            return (task or f"That completes the rotation of the {kind} key.") + warning
         return f"{task} The next step is `fedlap key-holder rotate {kind} {next_step}`.".lstrip()
     if step == "retire":
-        return _describe_remaining_trust(directory, kind)
+        return _describe_remaining_trust(directory, kind) + warning
     prerequisite = {
         ("certificate", "activate"): f"{_describe_authority_update(topology)}. After that, ",
         ("token", "retire"): "give every client and operator a new token, and ",

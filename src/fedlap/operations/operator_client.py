@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import secrets
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -106,8 +108,19 @@ class OperatorClient:
         A node's token id covers its earlier generations.
         """
         validate_revocation(entry)
+        long_wait_count = 0
+
+        async def post_entry(covered_entry: str, url: str) -> None:
+            nonlocal long_wait_count
+            start_time = time.monotonic()
+            try:
+                await self._send_request("POST", url + api.REVOCATIONS_PATH, api.Revocation(covered_entry))
+            finally:
+                # Only a leader that awaits a lease holds a request this long, so `retry_seconds` start anew.
+                long_wait_count += time.monotonic() - start_time > 2 * _CALL_TIMEOUT_SECONDS
+
         for covered_entry in list_covered_entries(entry):
-            await self._call_leader("POST", api.REVOCATIONS_PATH, api.Revocation(covered_entry))
+            await self._run_on_leader(functools.partial(post_entry, covered_entry), lambda: long_wait_count)
 
     async def get_policy(self, account: str | None = None) -> PolicyReply:
         """Return the policy of the cluster's key holders, and what clients have spent in `account`."""
@@ -239,15 +252,20 @@ class OperatorClient:
         self, method: str, path: str, message: object, reply_type: type[ResultT] | Any = None
     ) -> ResultT:
         return await self._run_on_leader(
-            lambda url: self.http.request_json(
-                method,
-                url + path,
-                message,
-                reply_type,
-                timeout_seconds=_REPLY_TIMEOUT_SECONDS,
-                connect_timeout_seconds=_CALL_TIMEOUT_SECONDS,
-                read_timeout_seconds=_CALL_TIMEOUT_SECONDS,
-            )
+            lambda url: self._send_request(method, url + path, message, reply_type)
+        )
+
+    async def _send_request(
+        self, method: str, url: str, message: object, reply_type: type[ResultT] | Any = None
+    ) -> ResultT:
+        return await self.http.request_json(
+            method,
+            url,
+            message,
+            reply_type,
+            timeout_seconds=_REPLY_TIMEOUT_SECONDS,
+            connect_timeout_seconds=_CALL_TIMEOUT_SECONDS,
+            read_timeout_seconds=_CALL_TIMEOUT_SECONDS,
         )
 
     async def _run_on_leader(
