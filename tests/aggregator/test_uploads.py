@@ -226,6 +226,16 @@ async def test_ticket_of_release_0_3_0_serves_only_one_client(leader):
     assert [item.client_id for item in (await leader.freeze_round(1)).contributions] == ["client"]
 
 
+async def test_update_of_round_1_is_refused_for_another_client_in_round_2_under_a_0_3_0_ticket(leader):
+    await leader.assign_clients(["client", "other"], leader.urls[0])
+    terms = UpdateTerms(round=0, base_digest=leader.get_base_digest(2))
+    encoder = leader.scheme.create_encoder(UpdateMetadata(terms=terms, width=4, step_count=1, weight=1), b"s")
+    payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 1e-4, np.float32)))
+    assert (await leader.send_upload("client", 1, payload)).status == "received"
+    with pytest.raises(ForbiddenError, match="another client has sent"):
+        await leader.send_upload("other", 2, payload, headers={TICKET_HEADER: f"3/{leader.job.job_id}/2"})
+
+
 @pytest.mark.parametrize("offset", ["-1", "x", "9" * 30])
 async def test_malformed_offset_is_refused(leader, offset):
     with pytest.raises(InvalidInputError):

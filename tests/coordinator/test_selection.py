@@ -99,3 +99,9 @@ def test_equal_bytes_count_for_two_clients_only_if_their_tickets_name_them(anony
     ]
     replies = [replace(reply, anonymous_ids=frozenset(anonymous_ids)) for reply in replies]
     assert "".join(item.client_id for item in select_contributions(PLAIN_JOB, replies)) == expected_ids
+
+
+def test_an_update_that_counted_for_another_client_in_the_round_with_the_same_base_is_omitted():
+    first, second, third = map(create_contribution, "abc")
+    counted = [replace(first, client_id="d")]
+    assert select_contributions(PLAIN_JOB, [create_reply(first, second, third)], counted) == [second, third]

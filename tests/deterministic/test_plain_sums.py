@@ -77,3 +77,53 @@ def test_round_waits_and_says_why_while_its_clients_share_no_aggregator(lacked_c
     settings = Settings(rounds=5, client_count=2, clients_per_round=2, aggregator_count=2)
     assert not run_simulation(run_schedule, settings=settings).checker.violations
     assert lacked_counts and 1 not in lacked_counts
+
+
+@pytest.mark.parametrize("have_members_left", [False, True])
+@pytest.mark.parametrize("added_index", [0, 1])
+def test_round_whose_updates_cannot_be_gathered_admits_another_client(
+    lacked_counts, have_members_left, added_index
+):
+    async def run_schedule(cluster):
+        await cluster.start()
+        clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
+        await cluster.kill_host(clients[2])
+        cluster.cut_links(clients[:1], aggregators[:1])
+        cluster.cut_links(clients[1:2], aggregators[1:])
+        cluster.cut_links(clients[2:], [aggregators[added_index]])
+        _, resumed = await cluster.wait_for_step("seal.frozen", 1)
+        for client in clients[:2] if have_members_left else ():
+            await cluster.kill_host(client)
+        resumed.set()
+        clients[2].start_process()
+        await cluster.wait_for_version(1)
+
+    settings = Settings(rounds=1, client_count=3, clients_per_round=2, aggregator_count=2)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+    assert lacked_counts and 1 not in lacked_counts
+
+
+def test_updates_are_gathered_at_a_draining_aggregator_if_no_other_is_shared(lacked_counts):
+    async def run_schedule(cluster):
+        await cluster.start()
+        clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
+        await cluster.run_as_operator(cluster.operator.drain_aggregator(aggregators[1].name))
+        cluster.cut_links(clients[:1], aggregators[:1])
+        await cluster.wait_for_version(3)
+
+    settings = Settings(rounds=3, client_count=2, clients_per_round=2, aggregator_count=2)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+    assert lacked_counts and 1 not in lacked_counts
+
+
+def test_client_that_reaches_only_a_draining_aggregator_joins_round_1():
+    async def run_schedule(cluster):
+        await cluster.start()
+        clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
+        for aggregator in aggregators[::2]:
+            await cluster.run_as_operator(cluster.operator.drain_aggregator(aggregator.name))
+        cluster.cut_links(clients[1:], aggregators[1:])
+        await cluster.wait_for_version(1)
+
+    settings = Settings(rounds=1, client_count=2, clients_per_round=2)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations

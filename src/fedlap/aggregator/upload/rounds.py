@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import itertools
 import logging
 import math
 import time
@@ -298,7 +299,8 @@ class OpenRound:
                 "base",
                 f"this update was sent for another round than {self.number}; name the round in its header",
             )
-        if ticket.is_anonymous and any(item.digest == digest for item in self.contributions.values()):
+        others = itertools.chain(self.contributions.values(), self.same_base_contributions.values())
+        if ticket.is_anonymous and any(item.digest == digest for item in others):
             raise ForbiddenError("another client has sent this update, and the ticket names no client")
 
     def _drop_damaged_uploads(self) -> None:

@@ -39,6 +39,8 @@ class CheckIns:
         self._coordinator_urls = coordinator_urls
         self._url = random.choice(coordinator_urls)
         self._failed_urls: tuple[str, ...] = ()
+        self._avoided_urls: set[str] = set()
+        """The servers that have failed since one last answered that is not a draining aggregator."""
         self._refusals: tuple[Exception, ...] = ()
         """The errors of _failed_urls that a retry with the same token would not change."""
         self._backoff: Backoff | None = None
@@ -86,7 +88,10 @@ class CheckIns:
         self.position = self.reply.position or self.position
         self._failed_urls, self._refusals, self._backoff, self._timeout_factor = (), (), None, 1.0
         # A client without an open connection chooses again, so that a restarted aggregator gets its share.
+        if not any(item.url == self._url and item.is_draining for item in self.reply.aggregators):
+            self._avoided_urls.clear()
         urls = [item.url for item in self.reply.aggregators if not item.is_draining]
+        urls = [url for url in urls if url not in self._avoided_urls]
         if urls and not (self.reply.is_invited and self._url in urls):
             self._url = random.choice(urls)
         return self.reply
@@ -116,6 +121,7 @@ class CheckIns:
             # A server that a whole cohort connects to is slow, and each retry costs it a handshake.
             self._timeout_factor = min(1.5 * self._timeout_factor, _MAX_TIMEOUT_SECONDS)
         self._failed_urls += (self._url,)
+        self._avoided_urls.add(self._url)
         if not isinstance(error, UnavailableError | NotFoundError):
             self._refusals += (error,)
         coordinator_urls = random.sample(self._coordinator_urls, len(self._coordinator_urls))

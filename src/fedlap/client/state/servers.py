@@ -43,8 +43,9 @@ class ServerDirectory:
             self._aggregators = {aggregator.url: aggregator for aggregator in ranked}
 
     def choose_aggregator(self, now: float) -> AggregatorAddress | None:
-        accepting_urls = [url for url, item in self._aggregators.items() if not item.is_draining]
-        url = self._choose_url(accepting_urls or list(self._aggregators), now)
+        """Return a draining aggregator only if all others have failed recently."""
+        urls = sorted(self._aggregators, key=lambda url: self._aggregators[url].is_draining)
+        url = self._choose_url(urls, now)
         return self._aggregators[url] if url else None
 
     def choose_download_url(self, now: float) -> str | None:

@@ -11,7 +11,7 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 import numpy as np
 
@@ -95,7 +95,8 @@ class Sealer:
                 self._monitor.report_seal_failure(error.node_id, label.round, start_time, str(error))
             await attempt.unfreeze_round()
             uncounted_ids = error.uncounted_ids if isinstance(error, SelectionError) else frozenset()
-            return SealFailed(str(error), self._get_job(chain).sealed_round is not None, uncounted_ids)
+            has_durable_sums = self._get_job(chain).sealed_round is not None
+            return SealFailed(str(error), has_durable_sums, uncounted_ids, isinstance(error, ExposureError))
 
     async def _seal_plain_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
         selection, _ = await self._select_updates(chain, attempt)
@@ -130,8 +131,8 @@ class Sealer:
         await reach_step("seal.frozen")
         try:
             selection = select_contributions(job, replies.values(), counted)
-        except ExposureError:
-            await attempt.redirect_clients(self._plan_redirections(chain, replies))
+        except ExposureError as error:
+            await attempt.redirect_clients(self._plan_redirections(chain, replies, error.uncounted_ids))
             raise
         contributors = encode_contributors(chain, selection)
         await attempt.send_selection(compute_digest(contributors), assign_contributions(selection, replies))
@@ -139,7 +140,7 @@ class Sealer:
         return selection, contributors
 
     def _plan_redirections(
-        self, chain: ManifestChain, replies: Mapping[str, FreezeReply]
+        self, chain: ManifestChain, replies: Mapping[str, FreezeReply], uncounted_ids: Set[str]
     ) -> dict[str, Redirection]:
         job, now, timeout_seconds = self._get_job(chain), time.monotonic(), self._pool.timeout_seconds
         round_key = job.job_id, chain.latest_version + 1
@@ -147,10 +148,15 @@ class Sealer:
             # One more update avoids that a second aggregator reads one.
             delivered_ids = {item.client_id for reply in replies.values() for item in reply.contributions}
             is_complete = all(delivered_ids.issuperset(cohort.client_ids) for cohort in job.cohorts[:1])
-            self._gathering = Gathering(*round_key, now if is_complete else now + timeout_seconds)
+            due_time = now if is_complete else now + timeout_seconds
+            self._gathering = Gathering(*round_key, chain.descriptor.min_updates, due_time)
+        held_ids = {
+            node_id: {item.client_id for item in reply.contributions} - uncounted_ids
+            for node_id, reply in replies.items()
+        }
         is_uploading = self._pool.get_progress(*round_key).active_upload_count > 0
         return self._gathering.plan_redirections(
-            replies, self._pool.draining_ids, is_uploading, now, timeout_seconds
+            held_ids, self._pool.draining_ids, is_uploading, now, timeout_seconds
         )
 
     async def _read_contributions(self, digest: str) -> Sequence[Contribution]:

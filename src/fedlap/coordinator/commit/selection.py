@@ -19,11 +19,11 @@ class SelectionError(ConflictError):
 class ExposureError(SelectionError):
     """The round needs every update, and its version would show one of them to an aggregator."""
 
-    def __init__(self) -> None:
+    def __init__(self, uncounted_ids: Set[str]) -> None:
         super().__init__(
             "an aggregator could compute the only update that it lacks, so the round needs one more update, "
-            "or all of them at one aggregator that each of their clients reaches",
-            frozenset(),
+            "or min_updates of them at one aggregator; start another client, or repair the clients' links",
+            uncounted_ids,
         )
 
 
@@ -35,18 +35,26 @@ def select_contributions(
     `counted` are those of an earlier round with the same base. Raises SelectionError if they do not suffice.
     """
     offered = [contribution for reply in replies for contribution in reply.contributions]
-    selection = _keep_best(set(offered).difference(counted), lambda contribution: contribution.client_id)
+    counted_digests = {item.digest for item in counted}
+    selection = _keep_best(
+        (item for item in offered if item.digest not in counted_digests), lambda item: item.client_id
+    )
     if job.masking is not None:
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
         selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
         selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
     else:
-        selection = _omit_exposed_updates(_omit_copies(selection, replies), replies, job.min_updates)
+        selection = _omit_copies(selection, replies)
+    uncounted_ids = {item.client_id for item in offered} - {item.client_id for item in selection}
     if len(selection) < job.min_updates:
         raise SelectionError(
             f"{len(selection)} of {len(offered)} updates count, fewer than min_updates = {job.min_updates}",
-            {item.client_id for item in offered} - {item.client_id for item in selection},
+            uncounted_ids,
         )
+    if job.masking is None:
+        selection = _omit_exposed_updates(selection, replies)
+        if len(selection) < job.min_updates:
+            raise ExposureError(uncounted_ids)
     return sorted(selection, key=lambda contribution: contribution.client_id)
 
 
@@ -76,18 +84,15 @@ def _omit_copies(selection: list[Contribution], replies: Collection[FreezeReply]
 
 
 def _omit_exposed_updates(
-    selection: list[Contribution], replies: Collection[FreezeReply], min_updates: int
+    selection: list[Contribution], replies: Collection[FreezeReply]
 ) -> list[Contribution]:
-    """A version would show an aggregator the only update that it lacks. Omit that, or raise ExposureError."""
+    """Return the largest subset of `selection` of which no aggregator lacks exactly one update."""
     held_sets = [set(reply.contributions) for reply in replies]
-    while len(selection) >= min_updates:
+    while True:
         lacked_lists = ([item for item in selection if item not in held] for held in held_sets)
         if (exposed := next((lacked[0] for lacked in lacked_lists if len(lacked) == 1), None)) is None:
-            break
-        if len(selection) == min_updates:
-            raise ExposureError
+            return selection
         selection = [item for item in selection if item != exposed]
-    return selection
 
 
 def _rank_contribution(item: Contribution) -> tuple[int, int, int, str, str]:

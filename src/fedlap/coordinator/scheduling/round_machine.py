@@ -10,6 +10,8 @@
                 the attempt fails afterwards                               sealed
     sealed      at once: the commit needs no client and no aggregator      sealing
 
+A plain round whose version would expose an update admits clients as below min_updates, between its seals.
+
 journal/round-machine.md has the alternatives and the measurements.
 """
 
@@ -90,6 +92,8 @@ class SealFailed:
     has_durable_sums: bool = False
     uncounted_ids: Set[str] = frozenset()
     """Clients whose delivered update no selection can hold."""
+    is_exposing: bool = False
+    """The other updates reach min_updates, but their version would show one of them to an aggregator."""
 
 
 Event = (
@@ -161,17 +165,22 @@ class RoundMachine:
 
     def list_replaceable_ids(self, now: float) -> list[str]:
         """Return the members that have had their time and hold up the round, the inactive ones first."""
-        if self._count_updates() >= self._job.min_updates:
+        if self._count_updates() >= self._count_required_updates():
             return []
+        delivered_ids = self.progress.delivered_ids
 
         def is_replaceable(client_id: str) -> bool:
-            if client_id in self.progress.delivered_ids:
+            # The cohort of an exposing round may be full. The update of a replaced member still counts.
+            if client_id in delivered_ids and (client_id in self._uncounted_ids or not self._is_exposing):
                 return client_id in self._uncounted_ids
             if client_id in self._clients.withdrawn_ids and (self.phase == "extended" or self.plan is None):
                 return True
             return now > self._timeouts.get_expiry_time(client_id, self._oldest_since, self._period_seconds)
 
-        return sorted(filter(is_replaceable, self.client_ids), key=self._clients.active_ids.__contains__)
+        return sorted(
+            filter(is_replaceable, self.client_ids),
+            key=lambda key: (key in self._clients.active_ids, self._is_exposing and key in delivered_ids),
+        )
 
     def handle_event(self, event: Event, now: float) -> None:
         match event:
@@ -221,6 +230,9 @@ class RoundMachine:
 
     def decide_action(self, now: float) -> Action:
         """Make the transition that is due. Only the oldest open round is decided."""
+        if self._is_exposing and self.phase != "sealing" and self._count_updates() >= self._job.min_updates:
+            # Each seal advances the gathering of the updates at one aggregator.
+            return self._decide_shortage(now) if now < self._retry_at else self._start_seal(now)
         if self.phase == "sealing" or now < self._retry_at:
             return "wait"
         if self.phase == "sealed":
@@ -261,7 +273,9 @@ class RoundMachine:
             self._oldest_since = self._viable_at = now
             self._extended_at = None if self._extended_at is None else now
         is_due = self.deadline is not None and now >= self.deadline
-        if self.phase == "extended" or is_due:
+        if self._count_updates() >= min_updates:
+            self._reason = self._describe_seal()
+        elif self.phase == "extended" or is_due:
             self._wait("below_min_updates", f"it needs min_updates = {min_updates}, and admits other clients")
         else:
             self._wait_for_deadline(now)
@@ -277,7 +291,8 @@ class RoundMachine:
         # Uploads in progress do not count, because that of a client which lost its network stays open.
         viable_ids = self.progress.delivered_ids | (self._clients.active_ids & set(self.client_ids))
         viable_count = len(viable_ids - self._uncounted_ids - set(self.list_replaceable_ids(now)))
-        if viable_count >= min_updates and self._count_extensions(now) < _CONSTANT_EXTENSIONS:
+        is_viable = viable_count >= self._count_required_updates()
+        if is_viable and self._count_extensions(now) < _CONSTANT_EXTENSIONS:
             self._viable_at = now
         return "refill" if now >= self._viable_at + stall_timeout_seconds else "wait"
 
@@ -314,6 +329,13 @@ class RoundMachine:
             start_time + _GRACE_FACTOR * expected_share * period_seconds, max(*limits, self.deadline or 0.0)
         )
 
+    @property
+    def _is_exposing(self) -> bool:
+        return self._failure is not None and self._failure.is_exposing
+
+    def _count_required_updates(self) -> int:
+        return max(self._job.min_updates, self._count_updates() + 1 if self._is_exposing else 0)
+
     def _count_updates(self) -> int:
         return len(self.progress.delivered_ids) - len(self._uncounted_ids & self.progress.delivered_ids)
 
@@ -335,14 +357,13 @@ class RoundMachine:
         self.phase = "sealing"
         if self.attempt_times[1] > now:
             self.attempt_times = (self.get_end_time(now), now)
-        self._reason = (
-            Reason("sealing", f"round {self.number} is being sealed and committed")
-            if self._failure is None
-            else Reason(
-                "seal_failed", f"the seal of round {self.number} is repeated: {self._failure.message}"
-            )
-        )
+        self._reason = self._describe_seal()
         return "seal"
+
+    def _describe_seal(self) -> Reason:
+        if self._failure is None:
+            return Reason("sealing", f"round {self.number} is being sealed and committed")
+        return Reason("seal_failed", f"the seal of round {self.number} is repeated: {self._failure.message}")
 
     def _wait_for_deadline(self, now: float) -> Action:
         if self.deadline is None:
