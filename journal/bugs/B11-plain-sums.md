@@ -15,7 +15,7 @@ aggregator computed the eighth from the version. A lead said that a leader could
 
 **A round of exactly `min_updates`** could not omit the update, and showed it when a client's upload went elsewhere than planned. Such a seal now fails. The round waits a stall timeout
 for its other members, and then has its clients send their updates to one aggregator. Each aggregator is tried in turn, with growing pauses, because a client may reach only one.
-A first attempt dropped the other aggregators' updates at once. A tester's script showed that this lost the update of a client that had left, so copies now stay until one aggregator has all.
+A first attempt dropped the other aggregators' updates at once. A tester's script showed that this lost the update of a client that had left, so copies now stay until one aggregator has `min_updates`.
 
 **What no fix can do.** The version is the exact mean, so an aggregator that has read all updates but one learns the last. With no further client, the round can only stay open or
 let one aggregator receive them all, as the weights could have done at first. Gathering thus keeps the rule that only a receiver reads an update, but a second aggregator

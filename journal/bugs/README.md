@@ -184,3 +184,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Saturated links delayed a failover, or replaced every leader in turn](new-saturated-links-rotate-leaders.md)
 - [`token revoke` hung for 10 minutes if the leader fell silent while it waited](new-revocation-hangs-on-silent-leader.md)
 - [The steps for a stolen directory kept the keys of the operator's own certificates](new-stolen-directory-keeps-own-certificates.md)
+- [A plain round that gathered its updates admitted no other client](new-gathered-round-admits-no-client.md)

@@ -6,6 +6,9 @@
 
 **Fix.** It tries the draining ones after the others.
 
-**Tests.** `tests/coordinator/test_gathering.py` fails without the fix. The original script passes.
+**The same mistake elsewhere.** The Python client never uploaded to a draining aggregator while another was listed, contrary to the protocol. It also left one after
+every check-in for an aggregator that it could not reach, so the leader took it for absent; a random schedule of the simulation found that. It now uses a draining one when the others have failed.
 
-**Cost.** Such a round can send updates to a draining aggregator, and so delay its drain.
+**Tests.** Two tests of draining aggregators in `tests/deterministic/test_plain_sums.py` fail without the client's fixes. `tests/coordinator/test_gathering.py` fails without the fix. The original script passes.
+
+**Cost.** Such a round can send updates to a draining aggregator, and so can a client after failures elsewhere.

@@ -14,6 +14,9 @@ equal data send equal bytes at 16 bits.
 stored before the upgrade. So only the ambiguous case is refused: a client's bytes that it has sent for the other round of that base (`invalid`, `base`), and another
 client's bytes under a ticket without a client (403). An aggregator sees only its own uploads, so the leader's selection omits both too. A ledger stays with its directory, because it belongs to the data.
 
+A model tester of access then changed both the client and the round, which neither check covered. Equal bytes in two rounds name no round, so the selection now omits them
+whatever the client, and the 403 covers the other round. Each has a test with `another_client` in its name, which failed before; the script passes.
+
 **Tests.** `tests/aggregator/test_uploads.py`: `ticket_of_another_member_of_the_cohort_is_refused`, `plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base`, and the two for
 0.3.0's formats. Without the fix both uploads are `received`. `tests/coordinator/test_selection.py` covers two aggregators. Both original scripts pass.
 
