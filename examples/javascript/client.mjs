@@ -17,6 +17,7 @@ import { encodeUpdate } from "./update.mjs";
 import { Upload } from "./upload.mjs";
 
 const MAX_DESCRIPTOR_BYTES = 2 ** 26;
+const EXPIRED_MESSAGE = "the credential has expired: the key holders must renew it";
 const MAX_BACKOFF_SECONDS = 10;
 const MAX_SEAL_HOLD_SECONDS = 25;
 
@@ -152,7 +153,9 @@ export class Client extends EventEmitter {
       this.#position = reply.position;
     }
     const isDeferred = request.budget && (reply.is_invited || reply.is_refusal_deferred);
-    if (request.refusal && !isDeferred) throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
+    if (request.refusal && !isDeferred && request.refusal.message !== EXPIRED_MESSAGE) {
+      throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
+    }
     await this.#applyReply(reply);
     const isChainBehind = this.#job && reply.job?.latest_version > this.#job.chain.latestVersion;
     if (!reply.is_invited && !isChainBehind) await this.#sleepSeconds(reply.retry_after_seconds ?? 0);
@@ -165,7 +168,9 @@ export class Client extends EventEmitter {
     const openRounds = (reply.assignments ?? []).filter((item) => !job?.trainedRounds.has(item.round));
     const isDue = !reply.job || (openRounds.length && !openRounds.some((item) => job?.budget?.canAfford(item.round)));
     const isSpent = job?.budget?.isExhausted && !job.uploads.size && (isDue || job.budget.isRefused);
-    const message = job?.violation ?? (isSpent ? "the privacy budget is spent" : null);
+    const isExpired =
+      job?.budget && !reply.job?.is_finished && this.#credentialStatus.isUnusable(this.#privacy.credential);
+    const message = job?.violation ?? (isSpent ? "the privacy budget is spent" : isExpired ? EXPIRED_MESSAGE : null);
     return {
       // The aggregator defers the refusal while a round that the client has paid for is open.
       ...(message && { is_available: false, refusal: { reason: "policy", message } }),
@@ -174,7 +179,7 @@ export class Client extends EventEmitter {
       pending_bytes: job?.model.computePendingBytes(),
       is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished),
       contributed_rounds: job?.contributedRounds.size,
-      budget,
+      budget: message === EXPIRED_MESSAGE ? undefined : budget, // A report would defer the refusal.
       pace: job?.pace,
       state_tag: reply.state_tag,
       wait_seconds: (reply.next_announcement_seconds ?? this.#stallSeconds) + this.#stallSeconds / 4,
@@ -231,7 +236,7 @@ export class Client extends EventEmitter {
         Number.isInteger(round) && !job.trainedRounds.has(round) && (job.budget?.canAfford(round) ?? true);
       const isRefused = job.budget && this.#credentialStatus.isUnusable(this.#privacy.credential);
       const assignment = isRefused ? undefined : reply.assignments?.find(canTrain);
-      if (isRefused) this.emit("retry", new Error("the credential has expired: the key holders must renew it"));
+      if (isRefused) this.emit("retry", new Error(EXPIRED_MESSAGE));
       const isBehind = job.model.version < job.chain.latestVersion;
       if (assignment) return this.#trainRound(job, assignment);
       if (isBehind && (reply.is_invited || reply.job.is_finished)) {

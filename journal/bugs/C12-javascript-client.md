@@ -16,4 +16,6 @@
 **Tests.** `tests/javascript/faults.test.mjs`, and `running_client_follows_a_stricter_policy` in `test_example_client.py`. Each fails with the earlier client. The 403 and the
 resending after an `envelope` refusal have no test of their own; the tester's script for the 403 passes, like the three original ones and that for the drain.
 
+A client whose expired credential was refused also reports that refusal at its check-ins, so that the job's status shows it (`client_reports_an_expired_credential_until_it_is_renewed`).
+
 **Cost.** One synced write for each new position, and a new format of the ledger.

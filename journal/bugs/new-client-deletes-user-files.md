@@ -5,6 +5,7 @@
 **Cause.** The store took every file under those names for its own.
 
 **Fix.** It deletes only its two download files, and its links to blobs or copies of them. If `assets/` has another entry, which a job's assets could read, the links go to `.fedlap/assets/`.
+A copy could be the user's own, so it is deleted only if `.fedlap/assets-are-links` shows that the client has used `assets/`.
 A `job.json`, `record.json` or `training.json` whose first JSON value lacks the client's keys is refused, and so is a chat file at the history's path.
 
 The first fix took all invalid JSON for a corrupt record, so a second model tester lost JSON Lines chats in `training.json`. Invalid JSON is now refused in a directory without `lock`.

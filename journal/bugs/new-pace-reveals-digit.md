@@ -14,6 +14,7 @@ The cache's limit has no test.
 **The original script** passes. In two runs the largest excesses were 3 to 12 ms with the digit, and 4 to 14 ms without it.
 
 **What is left.** The trainer's thread still shares the interpreter lock with the event loop, and the pace includes the real time of the corrections before a round.
-What an operator can read from many delays of milliseconds, or from the times of garbage collections, was not measured.
+What an operator can read from many delays of milliseconds, or from the times of garbage collections, was not measured. An `xfail` test shows the corrections' delay.
+No fix was tried: the times of the uploads show delays of the same event loop, so only a trainer in its own process would close the channel.
 
 **Cost.** A private job omits the windows beyond 512 for each 16 replies, and the client logs that. The cache holds at most 4,096 examples. Not timed.

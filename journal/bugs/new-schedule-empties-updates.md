@@ -16,7 +16,8 @@ a deadline could shorten a round below one step; and a round that had closed bef
 - The probe's start depends on the chats, because the last real call may still run. So its result is read at a round's end, after a timeout that covers every smaller slowdown, and
   takes effect when the probe would have ended behind the longest step at the new speed. Neither time depends on its real start.
 - That bound needs calls that end. `set_cancel_event` ends a wait for the template, and suspends the child process, so a template can neither delay nor slow the probe.
-  For a trainer without that method the library does not wait for a probe that has not started. If such a trainer hangs while its device changes speed, the missing change shows.
+  For a trainer without that method the library does not wait for a probe that has not started. If such a trainer hangs while its device changes speed, the missing change shows (an `xfail` test).
+  No fix exists: the trainer has one thread, so no probe runs during the hang, and a schedule that never changes gives zeros for ever after a slowdown.
 - A round that the probe shows to have been too short, or that had no scheduled step, is not charged, and is trained again.
 - A round lasts at least as long as the longest call, and the client skips a round whose deadline is shorter.
 
@@ -24,6 +25,7 @@ a deadline could shorten a round below one step; and a round that had closed bef
 And a probe that took longer than its slot, like one that times eight steps, could fill the round.
 
 - A round is skipped without a charge if the probe's duration and its longest step exceed it. If a probe of one typical step would not help, the schedule follows; otherwise the next round has no probe.
+- The probe's slot is the duration of a second call during the load, which takes one typical step longer for it.
 - With `set_cancel_event` the probe is read at the end of its own round. It can be unfinished then only if the round was too short, so the wait shows nothing else.
 - Without that method the probe is still read after its timeout, so a few short rounds after a slowdown are charged (an `xfail` test). Before the timeout, an unfinished probe may be behind a call that the data prolongs, and a skip or a wait would show that.
 
@@ -40,4 +42,3 @@ A constantly slow client sent 1 to 4 steps in all 12 updates with two loops. Wit
 
 **Cost.** In a private job, a crash can lose the latest rounds of the training history, and a slowed device runs fewer steps. The probe adds one typical step to a round of about 26, by calculation, and every eighth
 takes a longest step from the real ones. The round during which a device slows down can still be zeros. A device that needs longer for 1.5 steps of `max_length` than the deadline allows no longer contributes, even with short chats.
-A trainer whose probe always fills a round needs two attempts per update.

@@ -66,3 +66,13 @@ async def test_invalid_json_is_refused_in_a_new_directory_and_kept_in_a_used_one
         await store.save_record(await store.load_record())
 
     assert [path.read_text() for path in tmp_path.glob("record.json.unreadable-*")] == ['[{"user": 1},]']
+
+
+def test_user_copy_of_an_asset_is_not_replaced_with_a_link(tmp_path):
+    (path := tmp_path / "assets" / ASSET_FILE_NAME).parent.mkdir()
+    path.write_bytes(ASSET_CONTENT)
+    with DiskStore(tmp_path) as store:
+        for _ in range(2):
+            store.link_assets(create_tiny_model(store.blobs).layout.assets)
+
+    assert not path.is_symlink() and path.read_bytes() == ASSET_CONTENT

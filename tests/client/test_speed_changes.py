@@ -16,7 +16,7 @@ from fedlap.client import events
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.state import operations as ops
-from fedlap.client.state.pacing import StepProgress
+from fedlap.client.state.pacing import Pacer, StepProgress
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -143,6 +143,44 @@ async def test_round_that_a_long_probe_fills_is_skipped_and_repeated_without_a_p
         result, _ = await train_round()
 
     assert len(end_times) == 1 and result.step_count > 0
+
+
+async def test_round_reserves_the_time_of_a_measurement_that_is_always_long(tmp_path):
+    trainer = LongStepTrainer()
+    trainer.longest_seconds, trainer.probe_seconds = 0.5, 1.5
+    async with load_learner(tmp_path, trainer) as (_, train_round):
+        assert all([(await train_round())[0].step_count for _ in range(2)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe runs behind a call that hangs")
+async def test_change_of_speed_does_not_show_that_a_trainer_without_set_cancel_event_hangs(tmp_path):
+    durations, release = [], threading.Event()
+    for is_hanging in (False, True):
+        trainer = LongStepTrainer()
+        trainer.longest_seconds = 0.2
+        if is_hanging:
+            trainer.train_step = lambda: release.wait(60)
+        async with load_learner(tmp_path / str(is_hanging), trainer) as (_, train_round):
+            await train_round()
+            trainer.longest_seconds = 0.8
+            end_times = [(await train_round())[1] for _ in range(4)][-1]
+            durations.append(end_times[-1] - end_times[0])
+            release.set()
+        release.clear()
+
+    assert durations[0] == pytest.approx(durations[1], abs=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pace starts at a measured time")
+def test_delay_of_a_correction_is_not_in_the_pace():
+    job, paces = MaskedJob().descriptor, []
+    for start_time in (1.0, 1.01):
+        pacer = Pacer(job, create_scheme(job, "0" * 64))
+        pacer.record_round_start(0.0)
+        pacer.record_round_end(1, StepProgress(1, start_time, 1.0, start_time + 1, is_scheduled=True), 3.0)
+        paces.append(pacer.finished_pace.train_seconds)
+
+    assert paces[0] == pytest.approx(paces[1])
 
 
 async def test_model_is_unloaded_within_the_scheduled_time(tmp_path, monkeypatch):

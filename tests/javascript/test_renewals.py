@@ -62,6 +62,26 @@ async def test_restarted_client_is_not_charged_for_a_credential_that_has_expired
             await wait_for_line("finished at version 5")
 
 
+async def test_client_reports_an_expired_credential_until_it_is_renewed(tmp_path):
+    profile_path = tmp_path / "first.toml"
+    async with (
+        run_cluster(tmp_path / "cluster", 1, 1) as cluster,
+        start_script(MAIN_SCRIPT, cluster.directory, "second"),
+    ):
+        profile = cluster.create_profile("device", "first")
+        privacy = replace(profile.privacy, credential=jwt.encode({"sub": "first", "exp": 1}, None, "none"))
+        write_access_profile(profile_path, replace(profile, privacy=privacy))
+        spec = JobSpec(rounds=5, clients_per_round=2, privacy_epsilon=8.0, fleet_size=2)
+        await submit_tiny_job(cluster.operator, tmp_path / "model", spec)
+        async with start_client(profile_path) as wait_for_line:
+            await wait_for_line("refuse the envelope")
+            async with asyncio.timeout(60):
+                while "credential has expired" not in str(await cluster.operator.get_job("tiny")):
+                    await asyncio.sleep(0.1)
+            write_access_profile(profile_path, profile)
+            await wait_for_line("finished at version 5")
+
+
 async def test_client_keeps_its_enrolment_while_the_file_is_empty(tmp_path):
     profile_path, enrolment_path = tmp_path / "first.toml", tmp_path / "enrolment.toml"
     async with (

@@ -179,13 +179,14 @@ class TrainerLearner:
             lambda: ModelCheck(self._trainer.read_block, self._fingerprints).check_all_blocks()
         )
         steps = measure_steps()
+        probe_seconds = timeit.timeit(measure_steps, number=1)  # The first call may take longer than a probe.
         return FixedSchedule(
             thread=self._trainer_thread,
             local_steps=self._job.spec.local_steps,
             measure_steps=measure_steps,
             set_cancel_event=getattr(self._trainer, "set_cancel_event", None),
             steps=steps,
-            probe_seconds=steps.step_seconds,
+            probe_seconds=max(probe_seconds, steps.step_seconds),
             write_seconds=write_seconds,
             encoding_seconds=encoding_seconds,
             collection_seconds=timeit.timeit(gc.collect, number=1),

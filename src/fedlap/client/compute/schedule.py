@@ -182,7 +182,10 @@ class FixedSchedule:
             return False
         factor = self._compute_round_seconds(steps) / self._compute_round_seconds(self.steps)
         spare_seconds = available_seconds - steps.longest_step_seconds - 2 * self.write_seconds
-        probe_seconds = min(probe.duration_seconds, steps.step_seconds)
+        speed_factor = steps.step_seconds / self.steps.step_seconds if self.steps.step_seconds else 1.0
+        probe_seconds = min(
+            probe.duration_seconds, max(steps.step_seconds, speed_factor * self.probe_seconds)
+        )
         is_too_short = probe.duration_seconds > spare_seconds
         is_within_limits = 1 / _MAX_SPEEDUP_FACTOR <= factor <= _MAX_SLOWDOWN_FACTOR
         has_changed = not is_within_limits or probe_seconds > spare_seconds
@@ -191,7 +194,6 @@ class FixedSchedule:
         self._probe, self._should_omit_probe = None, is_too_short and not has_changed
         if has_changed:
             logger.info("the device's speed has changed, so a round now takes %.2f times as long", factor)
-            speed_factor = steps.step_seconds / self.steps.step_seconds if self.steps.step_seconds else 1.0
             self.write_seconds *= speed_factor
             self.encoding_seconds *= speed_factor
             self.steps, self.probe_seconds = steps, probe_seconds

@@ -51,11 +51,18 @@ def _decode_first_value(data: bytes) -> object:
 
 def clear_asset_directory(directory: Path, blobs: BlobStore) -> Path:
     """Return a directory for the links to assets. It has no user's file, which the assets could read."""
-    for asset_directory in (directory / "assets", directory / ".fedlap" / "assets"):
-        paths = list(asset_directory.glob("*"))
+    marker_path = directory / ".fedlap" / "assets-are-links"
+    for asset_directory in (directory / "assets", marker_path.with_name("assets")):
+        is_shared, paths = asset_directory.parent == directory, list(asset_directory.glob("*"))
+        # Without the marker, a file with an asset's content may be the user's own copy.
+        if is_shared and not marker_path.exists() and not all(path.is_symlink() for path in paths):
+            continue
         if not asset_directory.is_file() and all(_is_asset_link(path, blobs) for path in paths):
             for path in paths:
                 path.unlink()
+            if is_shared:
+                marker_path.parent.mkdir(exist_ok=True)
+                marker_path.touch()
             return asset_directory
     raise _create_conflict_error(asset_directory)
 
