@@ -185,3 +185,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`token revoke` hung for 10 minutes if the leader fell silent while it waited](new-revocation-hangs-on-silent-leader.md)
 - [The steps for a stolen directory kept the keys of the operator's own certificates](new-stolen-directory-keeps-own-certificates.md)
 - [A plain round that gathered its updates admitted no other client](new-gathered-round-admits-no-client.md)
+- [The plan and round 1 counted different clients, and revoked ones](new-present-clients-miscounted.md)

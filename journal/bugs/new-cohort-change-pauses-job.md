@@ -11,8 +11,13 @@ The latest cohort's own losses always have it. A summary also compares its cohor
 A first fix used the margin `1.3 / sqrt(clients)`, which the best and the worst of many small cohorts exceed. It also forgot the previous cohort at a pause or a failover, so
 clients that were replaced during a pause paused the job again. A new job runner now starts from the recorded cohort.
 
-A model tester of that fix found two more pauses. One replacement flags three rounds, so two counted as the five changes; up to six consecutive flags are now one change. And members that went offline stayed assigned, so no change was
-seen; other contributors now count as one too. `a_replacement_that_flags_three_rounds_is_one_change` and `members_with_lower_losses_that_go_offline_do_not_pause_the_job` fail without that. The table below was measured before it.
+A model tester of that fix found two more false pauses:
+
+- Members that went offline stayed assigned if nobody replaced them, which was no change. Now a member that misses two rounds in a row is one, and so is its return. One missed round is not, so that stragglers do not widen the margin.
+- A planned replacement flags three rounds, and each counted towards the five changes. Flags now count only if they are three rounds apart, so a cohort that changes in every round gets the plain margin back after about 15 rounds, not 5.
+
+`members_with_lower_losses_that_go_offline` and `a_replacement_that_flags_three_rounds` pause without these fixes. A change counts at its last flagged round: counted at its first, it excused itself as the fifth
+(`the_change_that_raises_the_loss`). Both of the tester's scripts pass. The table below was measured before.
 
 **No rule can separate the two cases.** New clients whose losses are twice as high, and a model whose loss doubles just when they join, give the same reports: no client measures
 both versions. So a finished job's reason names a rise that only this margin excused.
@@ -31,4 +36,4 @@ The assumed sigma is the simulated one, so fleets that differ more will pause mo
 **Tests.** The three on changes of clients in `tests/coordinator/test_divergence.py`, and the two on replacements in `test_reported_losses.py`. The one with a pause failed in two of three
 runs before its fix; it needs the first clients to leave no update. One case required a pause for the very history that the expected failure required to pass. It now has a rise to 7.5 instead of 4.
 
-**Cost.** A real rise that coincides with one of the first changes, or is spread over them, must be larger: see the third row. So must one in a small cohort whose members often miss a round.
+**Cost.** A real rise that coincides with one of the first changes, or is spread over them, must be larger: see the third row.

@@ -140,6 +140,13 @@ def test_a_replacement_that_flags_three_rounds_is_one_change():
     assert find_first_pause(history) is None
 
 
+def test_the_change_that_raises_the_loss_is_not_the_fifth_with_similar_losses():
+    summaries = list_summaries([2.0] * 30 + [3.1] * 12, counted_count=4)
+    flagged_rounds = {start + offset for start in (4, 10, 16, 22, 29) for offset in range(3)}
+    history = [replace(item, is_cohort_changing=item.round in flagged_rounds) for item in summaries]
+    assert find_first_pause(history) is None
+
+
 def test_a_change_to_two_clients_with_twice_the_constant_loss_does_not_pause_the_job():
     summaries = list_summaries([2.0] * 12 + [4.0] * 20, counted_count=2)
     assert (

@@ -88,7 +88,7 @@ async def test_members_with_lower_losses_that_go_offline_do_not_pause_the_job(tm
         status = await wait_for_status(operator, "tiny", has_outcome)
     assert status.phase == "running"
     index = max(index for index, item in enumerate(status.history) if item.counted_count > 2)
-    assert status.history[index + 1].is_cohort_changing
+    assert any(item.is_cohort_changing for item in status.history[index + 1 : index + 3])
 
 
 async def test_replacements_during_a_pause_do_not_pause_the_job_again(tmp_path):

@@ -15,6 +15,7 @@ from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.step_times import compute_step_seconds
+from fedlap.coordinator.feedback.cohort_changes import CohortTracker
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
@@ -57,9 +58,7 @@ class JobRunner:
         self._find_outage = find_outage
         self._progress_count = -1
         self._last_step_seconds: dict[str, float] = {}
-        # After a pause or a failover, the oldest open round's recorded cohort stands for the previous one.
-        self._last_client_ids = set(self.job.cohorts[0].client_ids) if self.job.cohorts else None
-        self._last_counted_ids: set[str] | None = None
+        self._cohort_tracker = CohortTracker(self.job)
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self._divergence_reason = find_divergence(self.job)
         self.feedback = FeedbackCollector(chain.descriptor)
@@ -242,14 +241,9 @@ class JobRunner:
 
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
-        client_ids = set(open_round.client_ids)
-        counted_ids = {item.client_id for item in version.contributions}
-        # Replacements also change a cohort, between two commits. A member that is offline stays assigned.
-        is_changing = (
-            self._last_client_ids not in (None, client_ids)
-            or self._last_counted_ids not in (None, counted_ids)
-            or any(item.counted_count != len(counted_ids) for item in self.job.history[-1:])
-            or any(set(item.client_ids) != client_ids for item in change.cohorts)
+        contributor_ids = {item.client_id for item in version.contributions}
+        is_changing = self._cohort_tracker.record_round(
+            open_round.client_ids, contributor_ids, change.cohorts
         )
         summaries = self.feedback.losses.merge_into_summaries(
             (*self._list_recent_summaries(), replace(summary, is_cohort_changing=is_changing)),
@@ -268,7 +262,6 @@ class JobRunner:
             return transitions.record_version(job, version.manifest_digest, version.change, summaries)
 
         await self._store.update_job(self.job_id, record_commit)
-        self._last_client_ids, self._last_counted_ids = client_ids, counted_ids
         self._last_step_seconds = compute_step_seconds(*open_round.attempt_times, step_times)
         self.chain.append_manifest(version.manifest_bytes)
         self.feedback.discard_reports(open_round.number)

@@ -110,7 +110,7 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     was_paused: bool = False
     """The job was paused while the round was open, so the time since the previous commit is no period."""
     is_cohort_changing: bool = False
-    """The previous round has other clients or contributors, or the next planned cohort has other clients."""
+    """The previous round has other active clients, or the next planned cohort has other clients."""
 
 
 class RefusalSummary(msgspec.Struct, frozen=True):

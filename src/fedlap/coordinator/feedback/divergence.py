@@ -6,6 +6,7 @@ from statistics import fmean
 
 import numpy as np
 
+from fedlap.coordinator.feedback.cohort_changes import list_change_rounds
 from fedlap.coordinator.feedback.loss_curve import (
     LATEST_COUNT,
     LossCurve,
@@ -26,8 +27,6 @@ HELD_OUT_MARGIN_SHARE = 0.5
 _COHORT_LOG_DIFFERENCE = 1.3
 # After this many changes, cohorts differ by at most this multiple of the largest step so far.
 _MIN_CHANGE_COUNT, _MAX_STEP_MULTIPLE = 5, 4
-# One replacement flags consecutive rounds, from its plan to its first updates. A longer run has several.
-_MAX_ROUNDS_PER_CHANGE = 6
 _POOLED_COUNT = 10
 _MIN_HIGH_ROUNDS, _HIGH_WINDOW_ROUNDS = 7, 10
 # Release 0.3.0 recorded this training loss for a round in which all clients diverged.
@@ -65,20 +64,10 @@ def _estimate_cohort_share(summaries: Sequence[RoundSummary]) -> float:
     return math.expm1(_COHORT_LOG_DIFFERENCE / math.sqrt(max(cohort_size - 1, 1)))
 
 
-def _list_change_rounds(summaries: Sequence[RoundSummary]) -> list[int]:
-    """Return the first flagged round of each change of the cohort."""
-    flagged_rounds = {item.round for item in summaries if item.is_cohort_changing}
-    rounds: list[int] = []
-    for number in sorted(flagged_rounds):
-        if number - 1 not in flagged_rounds or number >= rounds[-1] + _MAX_ROUNDS_PER_CHANGE:
-            rounds.append(number)
-    return rounds
-
-
 def _limit_cohort_share(share: float, curve: LossCurve, summaries: Sequence[RoundSummary]) -> float:
     """Return `share`, or less if the cohorts before the latest values of `curve` had similar losses."""
     losses, versions = curve.losses[:-LATEST_COUNT], curve.versions[:-LATEST_COUNT]
-    cohort_indices = np.searchsorted(_list_change_rounds(summaries), versions)
+    cohort_indices = np.searchsorted(list_change_rounds(summaries), versions)
     if np.count_nonzero(np.diff(cohort_indices)) < _MIN_CHANGE_COUNT or losses.min() <= 0:
         return share
     max_step = np.abs(np.diff(np.log(losses))).max()

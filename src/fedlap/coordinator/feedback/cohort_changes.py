@@ -1,0 +1,48 @@
+"""Detects the rounds whose losses come from other clients than those of their neighbours. No I/O."""
+
+from collections.abc import Sequence, Set
+
+from fedlap.coordinator.state.service_state import Cohort, JobRecord
+from fedlap.protocol.operator_messages import RoundSummary
+
+# One planned replacement sets is_cohort_changing at its planning, in the next round, and in its first.
+_MAX_FLAGS_PER_CHANGE = 3
+
+
+def list_change_rounds(summaries: Sequence[RoundSummary]) -> list[int]:
+    """Return the last flagged round of each change that is certainly distinct from the next one."""
+    rounds: list[int] = []
+    for item in reversed(summaries):
+        if item.is_cohort_changing and (not rounds or item.round <= rounds[-1] - _MAX_FLAGS_PER_CHANGE):
+            rounds.append(item.round)
+    return rounds[::-1]
+
+
+class CohortTracker:
+    """A member is absent once it has missed two rounds in a row. One missed round cannot pause a job."""
+
+    def __init__(self, job: JobRecord) -> None:
+        # After a pause or a failover, the oldest open round's recorded cohort stands for the previous one.
+        self._member_ids = set(job.cohorts[0].client_ids) if job.cohorts else None
+        self._inherited_count = job.history[-1].counted_count if job.history else None
+        """The previous round's contributors, while only their number is known."""
+        self._missing_ids: set[str] = set()
+        self._absent_ids: set[str] = set()
+
+    def record_round(
+        self, client_ids: Sequence[str], contributor_ids: Set[str], next_cohorts: Sequence[Cohort]
+    ) -> bool:
+        """Return is_cohort_changing for the round with the cohort `client_ids`."""
+        member_ids = set(client_ids)
+        missing_ids = member_ids - contributor_ids
+        absent_ids = missing_ids & self._missing_ids
+        is_changing = (
+            # Replacements also change a cohort, between two commits.
+            self._member_ids not in (None, member_ids)
+            or any(set(item.client_ids) != member_ids for item in next_cohorts)
+            or absent_ids != self._absent_ids
+            or self._inherited_count not in (None, len(contributor_ids))
+        )
+        self._member_ids, self._missing_ids, self._absent_ids = member_ids, missing_ids, absent_ids
+        self._inherited_count = None
+        return is_changing
