@@ -1,5 +1,6 @@
 """A reader that meets a damaged blob has it replaced from a peer."""
 
+import asyncio
 import errno
 import os
 
@@ -7,7 +8,9 @@ import pytest
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.blobs import ReplicaBlobs
+from fedlap.replication.network import HttpNetwork
 from tests.replication.test_service import find_leader, run_services
+from tests.support.cluster import wait_until
 from tests.support.disk_faults import flip_bit, make_unreadable
 
 DATA = os.urandom(10_000)
@@ -40,3 +43,38 @@ async def test_leader_resigns_after_a_read_error_that_no_repair_removes(leader, 
     with pytest.raises(UnavailableError, match="cannot read from its disk"):
         await ReplicaBlobs(service).read_blob("0" * 64)
     await leadership.wait_until_lost()
+
+
+async def test_replica_recovers_beside_a_lost_blob_and_an_unreachable_peer(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", "")
+    download_blob = HttpNetwork.download_blob
+    async with run_services(tmp_path, 5) as services:
+        leader, leadership = await find_leader(services)
+        await leadership.write(b"state", [digest := leader.blobs.write_blob(DATA)])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+        restarted, unreachable, *_ = (service for service in services if service is not leader)
+
+        async def download_or_fail(network, peer_id, digest):
+            if peer_id == unreachable.get_status().node_id:
+                raise UnavailableError(f"{peer_id} is unreachable")
+            await download_blob(network, peer_id, digest)
+
+        monkeypatch.setattr(HttpNetwork, "download_blob", download_or_fail)
+        for service in services:
+            service.blobs.delete_blob(digest)
+        await wait_until(lambda: all(service.get_status().missing_blob_count for service in services))
+        committed, store_promise = asyncio.Event(), restarted._replica.store_promise
+
+        # The first recovery fails after the next commit, so the second one must copy a later record.
+        async def fail_after_commit(epoch):
+            await committed.wait()
+            monkeypatch.setattr(restarted._replica, "store_promise", store_promise)
+            raise UnavailableError("the recovery is repeated")
+
+        monkeypatch.setattr(restarted._replica, "store_promise", fail_after_commit)
+        await restarted._replica.restart_recovery("a restart")
+        await leadership.write(b"next", [digest])
+        committed.set()
+
+        await wait_until(lambda: restarted.get_status().role == "follower", 60)
+        assert restarted.get_payload() == b"next"

@@ -287,7 +287,10 @@ class Replica:
             raise UnavailableError(f"{self.membership.own_id} holds another history")
         incarnation = self._incarnation
         # The backfill fetches the blobs that this disk has lost, which can need an unreachable peer.
-        deferred_blobs = set() if is_recovery else set(self.missing_blobs)
+        # Recovery leaves it only those that a majority lacks too.
+        deferred_blobs = self.missing_blobs & (
+            self.fetcher.denied_blobs if is_recovery else self.missing_blobs
+        )
         change = await self._plan_change(record, source_id, deferred_blobs)
         self._incoming_blobs = change.added
         if change.added:

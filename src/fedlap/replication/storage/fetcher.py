@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 class BlobFetcher:
     def __init__(self, membership: Membership, disk: Disk, network: Network) -> None:
         self._peer_ids = membership.peer_ids
+        self._majority_count = membership.majority_count
         self._disk = disk
         self._network = network
         # Keyed by source too, so that downloads from a paused leader do not delay those from its successor.
@@ -30,6 +31,8 @@ class BlobFetcher:
         self.fetched_count = 0
         self.failed_peer_ids: set[str] = set()
         """Peers that were unreachable at the latest attempt to download from them."""
+        self.denied_blobs: set[str] = set()
+        """Blobs that a majority of the replicas reported absent, while the download from another failed."""
 
     async def fetch_blobs(self, digests: Collection[str], source_id: str) -> set[str]:
         """Download `digests`, from `source_id` if possible. Return those that every peer reports absent.
@@ -65,6 +68,7 @@ class BlobFetcher:
 
     async def _download_blob(self, digest: str, source_id: str) -> bool:
         failure: Exception | None = None
+        denial_count = 0
         async with self._semaphores[source_id]:
             if not await self._disk.find_missing_blobs([digest]):
                 return True
@@ -72,7 +76,7 @@ class BlobFetcher:
                 try:
                     await self._network.download_blob(peer_id, digest)
                 except NotFoundError:
-                    continue
+                    denial_count += 1
                 except UnavailableError as error:
                     self.failed_peer_ids.add(peer_id)
                     failure = error
@@ -81,8 +85,11 @@ class BlobFetcher:
                     await try_request(self._network, peer_id, VerifyBlob(digest))
                 else:
                     self.failed_peer_ids.discard(peer_id)
+                    self.denied_blobs.discard(digest)
                     self.fetched_count += 1
                     return True
         if failure is not None:
+            if denial_count >= self._majority_count:
+                self.denied_blobs.add(digest)
             raise UnavailableError(f"no reachable coordinator has an intact copy of blob {digest}: {failure}")
         return False
