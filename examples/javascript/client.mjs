@@ -137,7 +137,9 @@ export class Client extends EventEmitter {
       if (isBehind) [this.#job, reply.job] = [null, null]; // A restore has ended the job.
       this.#failures.clear();
       const urls = (reply.aggregators ?? []).filter((item) => !item.is_draining).map((item) => item.url);
-      if (urls.length && !urls.includes(this.#checkInUrl)) this.#checkInUrl = urls[randomInt(urls.length)];
+      // A draining aggregator may be the only one that this client reaches.
+      const isListed = reply.aggregators?.some((item) => item.url === this.#checkInUrl);
+      if (urls.length && !isListed) this.#checkInUrl = urls[randomInt(urls.length)];
     } catch (error) {
       const urls = [...this.#aggregators.map((item) => item.url), ...this.#coordinatorUrls];
       if (error.leaderUrl) this.#failures.clear(); // That server has accepted the token.

@@ -106,6 +106,18 @@ test("a draining aggregator gets an update only after the others have failed", O
   assert.equal((await sendUpdate()).nodeId, "draining");
 });
 
+test("check-ins stay at a draining aggregator that answers", OPTIONS, async (context) => {
+  const aggregators = [];
+  const requestCounts = { draining: 0, dead: 0 };
+  const drainingUrl = await startServer(context, () =>
+    ++requestCounts.draining < 4 ? [200, { aggregators }] : FATAL_ERROR,
+  );
+  const deadUrl = await startServer(context, () => [503, { message: `failure ${++requestCounts.dead}` }]);
+  aggregators.push({ node_id: "dead", url: deadUrl }, { node_id: "draining", url: drainingUrl, is_draining: true });
+  await assert.rejects(createClient([drainingUrl]).runJob(), /end of the test/);
+  assert.deepEqual(requestCounts, { draining: 4, dead: 0 });
+});
+
 test("an update whose verdict is pending is asked for again", OPTIONS, async (context) => {
   const pending = { status: "received", incarnation: "1", retry_after_seconds: 1 };
   const aggregators = [{ node_id: "a", url: await startServer(context, () => [200, pending]) }];
