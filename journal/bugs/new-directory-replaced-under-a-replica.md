@@ -10,11 +10,12 @@ said "No problems". Undoing a restore by moving the former `data` directories ba
 **Rejected.** Refusing only to repair a record of another lineage: the next commit would overwrite it, and so would an older snapshot's replica in the same lineage. Paths below `/proc/self/fd` would close the microseconds between
 the check and a write's `open`, but every message and etcd would get them. A write that has opened its temporary file fails at the rename.
 
-Files that are copied into a running replica's directory are still taken for damage. Their source remains.
+A second tester moved the content instead, as on a mount point. The replica now also compares the inode of `lock`, which moves with it. A move across file systems
+is noticed only when that file arrives, after the blobs. Files that are copied into a running replica's directory are still taken for damage. Their source remains.
 
-**Test.** `tests/replication/test_replaced_directory.py`: without the fix, the records were overwritten and the blob deleted in all four cases. Both of the tester's scripts pass.
+**Test.** `tests/replication/test_replaced_directory.py`: without the fix, the records were overwritten and the blob deleted in all cases. The testers' scripts pass.
 
-**Cost.** One `stat` per write of a state file.
+**Cost.** Two `stat` calls per write of a state file.
 
 **An emptied directory,** which the same tester tried, is still the replica's own. It got its record back, but never its blobs, because only a start created `blobs/`. The scrubber now does.
 `running_replica_refills_its_emptied_data_directory` in `tests/replication/test_service.py` times out without that, and the script passes.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from pathlib import Path
 
 import pytest
 
@@ -20,10 +21,17 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
+def move_content(source, destination):
+    destination.mkdir(exist_ok=True)
+    for path in sorted(source.iterdir()):
+        path.rename(destination / path.name)
+
+
+@pytest.mark.parametrize("move_data", [Path.rename, move_content])
 @pytest.mark.parametrize("is_writing", [False, True])
 @pytest.mark.parametrize("replica_count", [1, 3])
 async def test_replicas_exit_and_leave_the_new_directories_unchanged(
-    tmp_path, monkeypatch, replica_count, is_writing
+    tmp_path, monkeypatch, replica_count, is_writing, move_data
 ):
     monkeypatch.setenv("PATH", "")
     for module in (garbage, scrub):
@@ -58,9 +66,14 @@ async def test_replicas_exit_and_leave_the_new_directories_unchanged(
         await wait_until(lambda: all(service.get_payload() == b"empty" for service in services))
         for service in services:
             await service._replica.save_commit()
-        for directory in directories:
-            directory.rename(directory.with_name("empty"))
-            directory.with_name("real").rename(directory)
+        async with contextlib.AsyncExitStack() as locks:
+            # A write in progress would race with the moves of single files.
+            for service in services:
+                await locks.enter_async_context(service._replica._lock)
+                await locks.enter_async_context(service._replica.commit_lock)
+            for directory in directories:
+                move_data(directory, directory.with_name("empty"))
+                move_data(directory.with_name("real"), directory)
         if is_writing:
             with contextlib.suppress(LeadershipLostError):
                 await leadership.write(b"later", [])

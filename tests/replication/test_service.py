@@ -323,6 +323,7 @@ async def test_record_of_a_killed_process_is_made_durable_before_it_is_acknowled
         state_files.write_record(tmp_path, record)
     assert tmp_path.stat().st_ino not in synced_inodes
 
+    (tmp_path / "lock").touch()
     assert await FileDisk(tmp_path, blobs, has_peers=True).read_state() == (0, record)
 
     assert tmp_path.stat().st_ino in synced_inodes

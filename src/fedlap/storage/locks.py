@@ -10,6 +10,8 @@ from typing import IO
 from fedlap.protocol.errors import ConflictError
 from fedlap.storage.durable import create_directory_durably
 
+LOCK_FILE_NAME = "lock"
+
 
 @contextlib.contextmanager
 def wait_for_directory_lock(directory: Path) -> Iterator[None]:
@@ -25,7 +27,7 @@ def wait_for_directory_lock(directory: Path) -> Iterator[None]:
 def lock_directory(directory: Path, conflict_message: str) -> IO[str]:
     """Return a file that holds the lock until it is closed. Raise ConflictError if the lock is held."""
     create_directory_durably(directory)
-    lock_file = (directory / "lock").open("a")
+    lock_file = (directory / LOCK_FILE_NAME).open("a")
     try:
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

@@ -20,6 +20,7 @@ from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import create_directory_durably, sync_directory
+from fedlap.storage.locks import LOCK_FILE_NAME
 
 ResultT = TypeVar("ResultT")
 _Arguments = TypeVarTuple("_Arguments")
@@ -50,8 +51,9 @@ class FileDisk:
         """Blobs of an earlier process that this one has not hashed. It hashed the others while writing."""
         self._verification_lock = threading.Lock()
         self._directory = data_directory
-        # The node's open lock file keeps the inode from being reused.
+        # The node's open lock file keeps both inodes from being reused.
         self._directory_status = data_directory.stat()
+        self._lock_status = (data_directory / LOCK_FILE_NAME).stat()
         self._blobs = blobs
         self._has_peers = has_peers
         self._role = role
@@ -61,9 +63,18 @@ class FileDisk:
     def require_own_directory(self) -> None:
         """Raise OSError if a mount or a rename has put other data at the path. Call it before each change."""
         with suppress(FileNotFoundError):
-            if os.path.samestat(self._directory.stat(), self._directory_status):
+            if (
+                os.path.samestat(self._directory.stat(), self._directory_status)
+                and not self._has_other_lock()
+            ):
                 return
         raise _ReplacedDirectoryError(errno.ESTALE, f"{self._directory} was replaced while the node ran")
+
+    def _has_other_lock(self) -> bool:
+        """The lock file moves with a directory's content. An emptied directory has none, and is repaired."""
+        with suppress(FileNotFoundError):
+            return not os.path.samestat((self._directory / LOCK_FILE_NAME).stat(), self._lock_status)
+        return False
 
     async def watch_directory(self) -> None:
         """Raise ConflictError once the directory is replaced, since only a start compares lineages."""
