@@ -13,6 +13,7 @@ leader invites and keeps only those that can pay.
 The leader converts each reported budget to affordable rounds, and sums them. A budget that ends before the job counts 80%, since its rest can be left with too few clients for a round.
 A client that has checked in but never loaded the model counts as the mean of those that tried, less two standard errors. While that estimate blocks round 1, the leader invites more of them, so a poor sample cannot block it for good.
 Afterwards the supply per remaining round limits the cohort. It includes the clients that will arrive at the recent rate, because phones are online for part of the day, and a new leader has seen only few.
+Those that had checked in before a pause or a failover return only once, and set no rate. The open rounds' unpaid assignments are subtracted, and the first cohorts are limited too.
 
 ## The margin
 

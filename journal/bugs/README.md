@@ -186,3 +186,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [The steps for a stolen directory kept the keys of the operator's own certificates](new-stolen-directory-keeps-own-certificates.md)
 - [A plain round that gathered its updates admitted no other client](new-gathered-round-admits-no-client.md)
 - [The plan and round 1 counted different clients, and revoked ones](new-present-clients-miscounted.md)
+- [The budgets' cohort limit was lifted at each restart, and came too late for a short job](new-cohort-limit-lifted.md)

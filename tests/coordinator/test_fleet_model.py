@@ -4,9 +4,11 @@ import random
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.fleet_model.__main__ import run_model
 from benchmarks.fleet_model.service import Assumptions, Service
+from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
 
 
@@ -115,6 +117,48 @@ def test_a_default_fleet_that_is_online_a_third_of_the_time_starts_and_finishes(
     assert service.run_job().start_time < max_start_seconds
     assert service.job.phase == "finished"
     assert min(item.counted_count for item in list(service.job.history)[2:]) >= 27
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_failovers_do_not_lift_the_cohort_limit_of_a_fleet_that_barely_pays_for_its_job(seed):
+    random.seed(1)
+    scenario = Scenario(
+        rounds=60,
+        seed=seed,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=200, clients_per_round=20, train_seconds=12.0),
+        faults=tuple(
+            Fault(target="leader", action="kill", round=number, phase="upload") for number in (5, 25)
+        ),
+        job={"fleet_size": None},
+    )
+    service = Service(scenario, Assumptions())
+    service.job = replace(service.job, present_count=44)
+    for client in list(service.clients.values())[44:]:
+        client.stop_process(1e9)
+    service.run_job()
+    assert len(service.figures.faults) == 2
+    assert service.job.phase == "finished"
+    assert max(item.assigned_count for item in service.job.history[8:20]) < 16
+
+
+@pytest.mark.parametrize("affordable_count", [4, 5])
+def test_a_short_job_whose_clients_have_spent_part_of_their_budgets_finishes(affordable_count):
+    random.seed(1)
+    scenario = Scenario(
+        rounds=6,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=12, clients_per_round=10, train_seconds=12.0),
+        job={"fleet_size": None},
+    )
+    service = Service(scenario, Assumptions())
+    costs = [
+        compute_round_cost(service.descriptor, ((1, index),), index + 1) for index in range(affordable_count)
+    ]
+    for client in service.clients.values():
+        client.budget = replace(client.budget, remaining_cost=1.001 * sum(costs))
+    service.run_job()
+    assert service.job.phase == "finished"
 
 
 def test_blocks_of_unequal_cost_lose_neither_time_nor_steps():

@@ -8,10 +8,12 @@ import bisect
 import itertools
 import math
 from collections import Counter
+from collections.abc import Sequence
 
 from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.aggregation.budget import USABLE_BUDGET_SHARE
 from fedlap.coordinator.aggregators.census import is_unable_to_train
+from fedlap.coordinator.state.service_state import Cohort
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import BudgetReport
@@ -29,8 +31,10 @@ def _sum_updates(client_counts: Counter[int], round_count: int, exponent: int = 
 
 
 class BudgetSupply:
-    def __init__(self, job: JobDescriptor) -> None:
+    def __init__(self, job: JobDescriptor, inherited_count: int = 0) -> None:
+        """`inherited_count` clients had checked in before a pause or a failover."""
         self._job = job
+        self._inherited_count = inherited_count
         numbers = range(1, job.spec.rounds + 1) if job.guarantee else ()
         costs = (compute_round_cost(job, ((1, number - 1),), number) for number in numbers)
         self._stay_costs = list(itertools.accumulate(costs, initial=0.0))
@@ -45,6 +49,7 @@ class BudgetSupply:
         self._initial_counts: dict[str, int] = {}
         """By measured client, its highest entry in _affordable_counts."""
         self._initial_client_counts: Counter[int] = Counter()
+        self._last_charged_rounds: dict[str, int] = {}
         self._failed_ids: set[str] = set()
         self._known_counts: list[int] = []
         """The clients that had checked in when each round was opened."""
@@ -71,6 +76,7 @@ class BudgetSupply:
             self.record_load_failure(client_id)
         elif (budget := check_in.budget) and (check_in.pending_bytes is not None or check_in.refusal):
             self._failed_ids.discard(client_id)
+            self._last_charged_rounds[client_id] = max((last for _, last in budget.charged_rounds), default=0)
             self._set_affordable_count(client_id, self._count_affordable_rounds(budget))
         elif client_id not in self._affordable_counts:
             self.unmeasured_ids.add(client_id)
@@ -92,7 +98,9 @@ class BudgetSupply:
         if job.spec.fleet_size is not None:
             return None
         client_count = max(self.known_count, self.present_count)
-        update_count = self._estimate_update_count(job.spec.rounds, client_count, loading_count)
+        update_count = self._estimate_update_count(
+            self._client_counts, job.spec.rounds, client_count, loading_count
+        )
         if update_count >= (required_count := job.spec.rounds * job.min_updates):
             return None
         able_count = round(client_count * self.able_share)
@@ -103,17 +111,28 @@ class BudgetSupply:
             f"{max(able_count, job.spec.clients_per_round)}, or with the number that will take part"
         )
 
-    def compute_cohort_limit(self, round_count: int) -> float:
-        """Return the cohort size at which the budgets last for the job's last `round_count` rounds."""
-        # The prediction of arrivals needs two rounds.
-        if len(self._known_counts) < 2 or round_count == 0:
+    def compute_cohort_limit(self, round_count: int, open_cohorts: Sequence[Cohort] = ()) -> float:
+        """Return the cohort size at which the budgets last for `round_count` rounds after the open ones."""
+        if round_count == 0:
             return math.inf
+        unpaid_counts = Counter(
+            client_id
+            for cohort in open_cohorts
+            for client_id in cohort.client_ids
+            if self._last_charged_rounds.get(client_id, math.inf) < cohort.round
+        )
+        client_counts = self._client_counts.copy()
+        for client_id, unpaid_count in unpaid_counts.items():
+            client_counts[self._affordable_counts[client_id]] -= 1
+            client_counts[max(self._affordable_counts[client_id] - unpaid_count, 0)] += 1
         client_count = self.known_count + self._predict_arrivals(round_count)
-        return self._estimate_update_count(round_count, client_count) / round_count
+        return self._estimate_update_count(client_counts, round_count, client_count) / round_count
 
-    def _estimate_update_count(self, round_count: int, client_count: float, loading_count: int = 0) -> float:
+    def _estimate_update_count(
+        self, client_counts: Counter[int], round_count: int, client_count: float, loading_count: int = 0
+    ) -> float:
         """Return infinity while each measured client that can load the model can pay for all rounds."""
-        short_count = sum(count for key, count in self._client_counts.items() if key < round_count)
+        short_count = sum(count for key, count in client_counts.items() if key < round_count)
         if short_count == len(self._failed_ids):
             return math.inf
         unmeasured_count = client_count - len(self._affordable_counts) - loading_count
@@ -124,16 +143,24 @@ class BudgetSupply:
         )
         error = math.sqrt(max(mean_square - mean**2, 0.0) / sample_count)
         mean_count = max(mean - _DEVIATION_COUNT * error, 0.0)
-        return _sum_updates(self._client_counts, round_count) + unmeasured_count * mean_count
+        return _sum_updates(client_counts, round_count) + unmeasured_count * mean_count
 
     def _predict_arrivals(self, round_count: int) -> float:
         """Extrapolate the later half of this leader's rounds: phones are online for a part of the day."""
-        guarantee, counts = self._job.guarantee, self._known_counts
-        if guarantee is None or len(counts) < 2:
+        if (guarantee := self._job.guarantee) is None:
             return 0.0
-        window_rounds = len(counts) // 2
-        rate = (counts[-1] - counts[-1 - window_rounds]) / window_rounds
-        return min(rate * round_count, max(guarantee.fleet_size - self.known_count, 0))
+        max_count = max(guarantee.fleet_size - self.known_count, 0)
+        returning_count = max(self._inherited_count - self.known_count, 0)
+        if len(self._known_counts) < 2:  # No rate is known yet.
+            return min(returning_count, max_count) if self._inherited_count else max_count
+        window_rounds = len(self._known_counts) // 2
+        first_count, last_count = self._known_counts[-1 - window_rounds], self._known_counts[-1]
+        # The clients that an earlier scheduler knew return only once, so only further ones are a trend.
+        new_count = max(last_count, self._inherited_count) - max(first_count, self._inherited_count)
+        window_count = round_count / window_rounds
+        return min(
+            (last_count - first_count) * window_count, returning_count + new_count * window_count, max_count
+        )
 
     def _count_affordable_rounds(self, budget: BudgetReport) -> int:
         """Assume consecutive rounds, which cost most."""

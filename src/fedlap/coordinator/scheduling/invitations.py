@@ -66,7 +66,7 @@ class Invitations:
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
         self.budget = CatchUpBudget(job)
-        self.supply = BudgetSupply(job)
+        self.supply = BudgetSupply(job, record.present_count)
         self._sample_count = 0
         """Further invitations that only measure the supply."""
         self.is_budget_limited = False

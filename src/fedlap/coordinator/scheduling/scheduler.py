@@ -151,7 +151,7 @@ class Scheduler:
         delivered_ids = {key for item in self.open_rounds for key in item.progress.delivered_ids}
         self.invitations.apply_record(job, released_ids, bool(new_cohorts), delivered_ids)
         if new_cohorts:
-            self._limit_cohort_size(new_cohorts[-1].round)
+            self._limit_cohort_size(job.cohorts)
         self.refresh_plans(now, is_forced=True)
 
     def list_reasons(self) -> tuple[str, ...]:
@@ -162,16 +162,21 @@ class Scheduler:
             reasons += (f"the privacy budgets of the clients limit the cohort to {self._cohort_limit}",)
         return reasons
 
-    def _limit_cohort_size(self, newest_round: int) -> None:
+    def _compute_cohort_limit(self, open_cohorts: Sequence[Cohort]) -> int:
         job = self.descriptor
-        limit = self.invitations.supply.compute_cohort_limit(job.spec.rounds - newest_round)
+        round_count = job.spec.rounds - max((cohort.round for cohort in open_cohorts), default=0)
+        limit = self.invitations.supply.compute_cohort_limit(round_count, open_cohorts)
         min_size = compute_min_cohort_size(job, self.estimator.delivery_share)
-        self._cohort_limit = max(int(min(limit, job.max_cohort_size)), min_size)
+        return max(int(min(limit, job.max_cohort_size)), min_size)
+
+    def _limit_cohort_size(self, open_cohorts: Sequence[Cohort]) -> None:
+        self._cohort_limit = self._compute_cohort_limit(open_cohorts)
         if self.plan is not None:
             self.invitations.limit_cohort_size(self.plan.cohort_size, self._cohort_limit)
 
     def _plan_first_cohorts(self, now: float) -> CohortChange:
         job, client_ids = self.descriptor, self.invitations.choose_first_cohort(now)
+        client_ids = client_ids and client_ids[: self._compute_cohort_limit(())]
         numbers = range(1, min(job.open_round_count, job.spec.rounds) + 1)
         return CohortChange(tuple(Cohort(number, client_ids) for number in numbers if client_ids))
 
