@@ -135,6 +135,18 @@ def test_job_continues_if_leading_is_what_saturates_a_link():
     check_schedule(run_schedule, Settings(rounds=40, train_seconds=2.0))
 
 
+def test_leader_resigns_if_its_link_turns_slow_during_a_commit():
+    async def run_schedule(cluster):
+        await cluster.start()
+        leader, resumed = await cluster.wait_for_step("commit.locally_durable", 2)
+        async with faults.slow_link(cluster, leader):
+            resumed.set()
+            assert await cluster.wait_until(lambda: cluster.find_leader() not in (None, leader), 30.0)
+            await cluster.wait_for_version(3, 60.0)
+
+    check_schedule(run_schedule, Settings(rounds=5, parameter_count=2**18))
+
+
 def test_followers_that_time_out_alternately_replace_the_leader():
     async def run_schedule(cluster):
         await cluster.start_servers()

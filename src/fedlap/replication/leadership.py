@@ -89,6 +89,8 @@ class Leadership:
         self.resignation: Resignation | None = None
         self.successor_id: str | None = None
         self.followers = FollowerWatch()
+        self.replicating_since: float | None = None
+        """The loop's time since which the current write has waited for the followers."""
         self._replica = replica
         self._broadcaster = broadcaster
         self._observe_commit = observe_commit
@@ -129,7 +131,9 @@ class Leadership:
                 added_bytes = await self._replica.measure_added_blobs(record)
                 await self._store_locally(record, self._replica.membership.own_id)
                 await reach_step("commit.locally_durable")
+                self.replicating_since = asyncio.get_running_loop().time()
                 await self._store_on_majority(record, self._create_deferral_rule(added_bytes))
+                self.replicating_since = None
                 await reach_step("commit.majority_durable")
             except BaseException as error:
                 if isinstance(error, OSError):

@@ -36,6 +36,7 @@ _CHECK_SAMPLE_BYTES_PER_UPDATE = 512
 _CONNECTION_TIMEOUT_SECONDS = 1.0
 _SILENCE_SHARE = 1 / 3
 _POLL_SECONDS = 0.25
+_SLOW_REPLICATION_TIMEOUTS = 2
 # An aggregator's nth eviction or failed readmission in a row lasts 2^(n-1) - 1 stall timeouts, up to this.
 _MAX_READMISSION_TIMEOUTS = 63
 _SEAL_FAILURE_TIMEOUTS = 7
@@ -60,6 +61,7 @@ class LinkMonitor:
             self._watch_aggregators(),
             self._watch_key_holders(),
             self._watch_silence(),
+            self._watch_replication(),
             self._readmit_aggregators(),
         )
 
@@ -135,6 +137,20 @@ class LinkMonitor:
                         pool.registry.register_aggregator(registration)
                 if urls := {item.node_id: item.url for item in pool.registry.list_addresses()}:
                     await self._run_probe(ProbeRequest(urls, 0, timeout_seconds), {}, {})
+
+    async def _watch_replication(self) -> None:
+        """While followers copy a commit's blobs, no seal request would reveal a slow link of the leader."""
+        pool, loop = self._pool, asyncio.get_running_loop()
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            start_time, members = self._leadership.replicating_since, pool.live
+            max_seconds = _SLOW_REPLICATION_TIMEOUTS * pool.timeout_seconds
+            if members and start_time is not None and loop.time() > start_time + max_seconds:
+                size_bytes = int(_compute_seal_sample_size(members) / len(members))
+                await self._run_probe(
+                    ProbeRequest(_get_urls(members), size_bytes, pool.timeout_seconds), {}, {}
+                )
+                await asyncio.sleep(max_seconds)
 
     async def _readmit_aggregators(self) -> None:
         pool = self._pool
