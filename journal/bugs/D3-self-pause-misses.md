@@ -69,6 +69,9 @@ The tests of pooled rounds and of the final reason in `test_loss_histograms.py`,
 
 **Original scripts.** All three pass, as do `diverged_majority_not_paused --overlap` and `pause_hides_divergence`.
 
+**A pooled majority was relative to the job's mean cohort,** which a model tester saw by reading. So 35% of a cohort that had tripled paused the job, and 80% of one that had shrunk did not. Each round now has its own count.
+Both cases of `a_pooled_majority_is_relative_to_each_rounds_own_cohort` fail without that.
+
 **Cost.** One more check-in for a divergence and, in a plain job, at the end of a tenure, or every round without overlap. On a busy machine the check of a private job takes 2.6 ms per commit at 300 rounds and 19 ms at 10,000,
 against 0.08 ms in 4d3e2e4. A finished job's verdict is cached. A noisy loss adds about 100 bytes to its summary. With the new split, an evaluation round's training loss has 1.6 times the error, and below
 about 150 clients it usually has no value. Jobs without `held_out_share` keep their encoding.

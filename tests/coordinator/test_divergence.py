@@ -12,7 +12,12 @@ from fedlap.aggregation.loss_decoding import decode_losses, estimate_loss_error
 from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
 from fedlap.aggregation.noise import generate_noise
 from fedlap.aggregation.range_check import compute_max_statistics_norm
-from fedlap.aggregation.statistics import compute_statistics_deviation, count_losses, encode_losses
+from fedlap.aggregation.statistics import (
+    NOISY_KNOTS,
+    compute_statistics_deviation,
+    count_losses,
+    encode_losses,
+)
 from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.feedback.final_verdict import describe_finished_job
 from fedlap.coordinator.feedback.losses import LossReportStore
@@ -145,6 +150,25 @@ def test_the_change_that_raises_the_loss_is_not_the_fifth_with_similar_losses():
     flagged_rounds = {start + offset for start in (4, 10, 16, 22, 29) for offset in range(3)}
     history = [replace(item, is_cohort_changing=item.round in flagged_rounds) for item in summaries]
     assert find_first_pause(history) is None
+
+
+@pytest.mark.parametrize(
+    ("first_count", "latest_count", "diverged_share", "is_paused"),
+    [(40, 120, 0.35, False), (120, 40, 0.8, True)],
+    ids=["the cohort grows", "the cohort shrinks"],
+)
+def test_a_pooled_majority_is_relative_to_each_rounds_own_cohort(
+    first_count, latest_count, diverged_share, is_paused
+):
+    def create_noisy_summary(number, count, share):
+        bins = [0.0] * (NOISY_KNOTS.size + 1)
+        bins[1], bins[-1] = (1 - share) * count, share * count
+        detail = LossDetail(bins=tuple(bins), bin_error=5.0)
+        return create_summary(number, counted_count=count, train_loss=None, train_detail=detail)
+
+    history = [create_noisy_summary(number, first_count, 0.0) for number in range(1, 61)]
+    history += [create_noisy_summary(number, latest_count, diverged_share) for number in range(61, 71)]
+    assert (find_divergence(create_record(history, loss_error=1.0)) is not None) == is_paused
 
 
 def test_a_change_to_two_clients_with_twice_the_constant_loss_does_not_pause_the_job():

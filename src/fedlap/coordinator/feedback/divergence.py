@@ -164,7 +164,7 @@ def _find_pooled_divergence(
         return None
     update_count = fmean(item.counted_count for item in summaries)
     train_details = [item.train_detail for item in summaries]
-    if has_pooled_diverged_majority(train_details, update_count):
+    if has_pooled_diverged_majority(summaries):
         return "most clients reported a diverging loss in the latest rounds"
     held_out_details = [item[2] for item in list_held_out_losses(history)[accepted_version:]]
     for name, details, share in (

@@ -15,6 +15,7 @@ from fedlap.aggregation.loss_histogram import MAX_OUTLIER_SHARE
 from fedlap.aggregation.statistics import NOISY_KNOTS
 from fedlap.coordinator.feedback.loss_curve import LATEST_COUNT, SCATTER_WEIGHT, estimate_deviation
 from fedlap.protocol.losses import LossDetail
+from fedlap.protocol.operator_messages import RoundSummary
 
 _WINDOW_LENGTHS = np.array([1, 2, 3, 4, 6, 8, 11, 16, 23, 32, 45, 64, 90, 128, 181, 256])
 # Thresholds of significance, in standard errors.
@@ -76,12 +77,15 @@ def _list_noisy_details(details: Sequence[LossDetail]) -> list[LossDetail]:
     return [] if any(item.max_shift for item in noisy_details[-LATEST_COUNT:]) else noisy_details
 
 
-def has_pooled_diverged_majority(details: Sequence[LossDetail], update_count: float) -> bool:
-    """Return whether over half of `update_count` losses have significantly often not been finite."""
-    if len(details := _list_noisy_details(details)) < LATEST_COUNT:
+def has_pooled_diverged_majority(summaries: Sequence[RoundSummary]) -> bool:
+    """Return whether over half of a round's training losses have significantly often not been finite."""
+    if len(details := _list_noisy_details([item.train_detail for item in summaries])) < LATEST_COUNT:
         return False
-    bins, errors = _Windows.create(details[::-1]).pool_prefixes()
-    scores = (bins[:, -1] - update_count / 2) / errors
+    rounds = _Windows.create(details[::-1])
+    update_counts = np.array([item.counted_count for item in summaries[::-1] if item.train_detail.bin_error])
+    excess_counts = rounds.bins[:, -1:] - update_counts[: rounds.errors.size, None] / 2
+    bins, errors = rounds._replace(bins=excess_counts).pool_prefixes()
+    scores = bins[:, 0] / errors
     is_contradicted = np.minimum.accumulate(scores) < -_CONTRADICTION_ERRORS
     return bool(((scores > _BIN_ERRORS) & ~is_contradicted)[LATEST_COUNT - 1 :].any())
 
