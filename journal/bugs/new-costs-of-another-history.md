@@ -12,7 +12,7 @@ repetition adds nothing, and links that both archives of one lineage share are s
 
 **Two later bugs,** found by a model tester of durability. A merge back doubled every cost, because a merged link forgot its source. Each link now has a third blob that names it. Relayed costs are
 skipped if the receiver has that link, or has charged every client at least as much in that job. With three branches of one lineage, that may skip the smaller costs of a third one.
-And a merge that had to wait for a job's end also withheld the revocations, which now go first. Both have tests that failed without the fix, and their scripts pass.
+And a merge that had to wait for a job's end also withheld the revocations, which now go first. A link's id omits its predecessor, which an undone suspension changes. All have tests that failed without the fix, and their scripts pass.
 
 **Tests.** `tests/key_holder/test_merge.py`. The command is new, so they cannot run on the earlier code.
 

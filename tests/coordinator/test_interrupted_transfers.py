@@ -113,3 +113,21 @@ async def test_replica_resumes_a_download_after_an_outage_until_it_expires(tmp_p
         with pytest.raises(UnavailableError):
             await network.download_blob("coordinator-2", digest)
         await wait_until(lambda: not list(store.directory.iterdir()))
+
+
+async def test_partial_download_is_deleted_once_another_peer_has_sent_the_blob(tmp_path, monkeypatch):
+    async def append_or_fail(client, url, writer, **options):
+        is_down = url.startswith(network._replication_urls["coordinator-2"] + "/")
+        writer.write(CONTENT[writer.size_bytes : 400 if is_down else None])
+        if is_down:
+            raise UnavailableError("the link is down")
+
+    provision_cluster(tmp_path, 3)
+    monkeypatch.setattr(HttpClient, "append_download", append_or_fail)
+    store, digest = BlobStore(tmp_path / "blobs"), compute_digest(CONTENT)
+    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
+        network = HttpNetwork(node, store)
+        with pytest.raises(UnavailableError):
+            await network.download_blob("coordinator-2", digest)
+        await network.download_blob("coordinator-3", digest)
+        assert [path.name for path in store.directory.iterdir()] == [digest]

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from fedlap.aggregation.budget import Origin
+from fedlap.key_holder.budgets import read_archive
 from fedlap.operations.key_holder_merge import merge_history
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
@@ -14,6 +15,7 @@ from fedlap.replication.state_files import write_record
 from fedlap.storage.blobs import BlobStore
 from tests.key_holder.service import run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS, check_clients, spend_budgets
+from tests.key_holder.test_suspension import suspend_job
 
 
 class LeaderClient:
@@ -96,6 +98,23 @@ async def test_costs_that_return_through_another_history_count_once(tmp_path, jo
     async with run_key_holders(POLICY, job_id="third", **SETTINGS) as old_copy:
         await merge_history(LeaderClient(old_copy, "saved"), tmp_path / "interim")
         assert (await old_copy.leader.get_costs(api.CostRequest("job"))).quantiles
+
+
+async def test_undone_suspension_keeps_the_identity_of_later_costs(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        client = LeaderClient(holders, "saved")
+        await spend_budgets(holders)
+        claim = await suspend_job(holders)
+        await holders.start_job("second", **SETTINGS)
+        await spend_budgets(holders)
+        await end_job(holders)
+        links = await read_archive(holders.record, holders.leader.store.state.archived_costs)
+        await holders.leader.list_keys(claim)
+
+        state = holders.leader.store.state
+        await client.merge_costs(api.ForeignCosts("saved", list(links)[-1], "second", {"client-0": 1.0}))
+
+        assert holders.leader.store.state == state
 
 
 async def test_revocations_are_merged_although_the_costs_must_wait(tmp_path):

@@ -13,7 +13,7 @@ import msgspec
 
 from fedlap.aggregation.accounting import add_round, compute_round_cost
 from fedlap.aggregation.fleet_costs import summarise_costs
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import RecordedCosts
 from fedlap.protocol.log import IndexBlob, LogSet
@@ -155,10 +155,16 @@ async def remove_archived_costs(
 
 
 async def read_archive(blobs: BlobReader, head: str | None) -> dict[str, IndexBlob[str]]:
-    """Return the links of the chain `head` by digest."""
+    """Return the links of the chain `head` by an id, which for those with a source omits their predecessor.
+
+    remove_archived_costs changes that predecessor.
+    """
     links = await _read_chain(blobs, head, str)
     digests = [*(link.indexes[0] for link in links[1:]), head or ""]
-    return dict(zip(digests, links, strict=False))
+    return {
+        compute_digest(encode_message(link.blobs)) if link.blobs[2:] else digest: link
+        for digest, link in zip(digests, links, strict=False)
+    }
 
 
 async def load_archived_costs(blobs: ReplicaBlobs, head: str | None, account: str | None) -> JobCosts:

@@ -115,7 +115,7 @@ class ForeignCosts(Message, frozen=True):
 
     lineage_id: Annotated[str, msgspec.Meta(max_length=64)]
     source_digest: Digest
-    """Of the job's link in that history's archive, or of its descriptor if it had not ended."""
+    """The id of the job's link in that history's archive, or its descriptor's digest if it had not ended."""
     account: Annotated[str, msgspec.Meta(max_length=64)]
     charged_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]]
     open_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]] = msgspec.field(default_factory=dict)

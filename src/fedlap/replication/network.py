@@ -114,9 +114,15 @@ class HttpNetwork:
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
         url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)
-        async with self.partial_blobs.open_writer(f"{peer_id} {digest}") as writer:
-            await self._copy_blob(url, writer)
-            await asyncio.to_thread(writer.finish, digest)
+        try:
+            async with self.partial_blobs.open_writer(f"{peer_id} {digest}") as writer:
+                await self._copy_blob(url, writer)
+                await asyncio.to_thread(writer.finish, digest)
+        finally:
+            # A part may hold mask seeds, so it must not outlive the blob.
+            if await asyncio.to_thread(self.partial_blobs.store.has_blob, digest):
+                for other_id in self.urls:
+                    self.partial_blobs.discard_writer(f"{other_id} {digest}")
 
     async def _copy_blob(self, url: str, writer: BlobWriter) -> None:
         """Resume after every stall or reset, until an attempt makes no progress."""

@@ -38,16 +38,16 @@ class PartialBlobs:
             if is_resumable and writer.size_bytes > (other[0].size_bytes if other else 0):
                 if writer.size_bytes > start_offset:
                     expiry_time = loop.time() + RETENTION_SECONDS
-                self._discard_writer(key)
-                self._idle_writers[key] = writer, loop.call_at(expiry_time, self._discard_writer, key)
+                self.discard_writer(key)
+                self._idle_writers[key] = writer, loop.call_at(expiry_time, self.discard_writer, key)
             else:
                 writer.close()
 
     def close(self) -> None:
         for key in list(self._idle_writers):
-            self._discard_writer(key)
+            self.discard_writer(key)
 
-    def _discard_writer(self, key: str) -> None:
+    def discard_writer(self, key: str) -> None:
         if key in self._idle_writers:
             writer, timer = self._idle_writers.pop(key)
             timer.cancel()
