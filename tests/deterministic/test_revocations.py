@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.provisioning import create_access_profile, load_authority
 from fedlap.protocol.errors import FedlapError, UnauthenticatedError
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH
 from tests.deterministic import faults
@@ -128,6 +128,22 @@ def test_revocation_of_the_caller_s_subject_outlasts_the_lease_of_a_silent_aggre
                 == 503
             )
         assert not await cluster.run_as_operator(is_admitted(cluster, "operator"))
+
+    assert not run_simulation(run_schedule).checker.violations
+
+
+def test_status_of_a_revoked_coordinator_that_restarts_names_the_revocation():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        host = next(host for host in cluster.list_hosts("coordinator") if host is not cluster.find_leader())
+        token_id = load_authority(cluster.directory).get_token_id(host.name)
+        await cluster.run_as_operator(cluster.operator.add_revocation(f"token:{token_id}"))
+        await cluster.kill_host(host)
+        host.start_process()
+        await asyncio.sleep(20)
+        (problem,) = (await cluster.diagnose()).problems
+        assert problem.node_id == host.name and "token is revoked" in problem.fix
 
     assert not run_simulation(run_schedule).checker.violations
 

@@ -552,3 +552,9 @@ def test_documented_archive_of_the_cluster_directory_is_private(tmp_path, has_ea
     (script,) = [block for block in re.findall(r"```sh\n(.*?)```", text, re.DOTALL) if "tar -" in block]
     subprocess.run(["sh", "-ec", script.replace("/backup/", "")], cwd=tmp_path, umask=0o022, check=True)
     assert archive_path.stat().st_size and stat.S_IMODE(archive_path.stat().st_mode) == 0o600
+
+
+def test_rotation_of_the_certificate_names_the_download_cache_before_the_old_key_is_retired(tmp_path):
+    provision_cluster(tmp_path)
+    messages = [changes.rotate_key(tmp_path, "certificate", step) for step in ("add", "activate")]
+    assert "download cache's certificate" in messages[-1]

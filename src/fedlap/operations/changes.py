@@ -245,6 +245,7 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
         return _describe_remaining_trust(directory, kind) + warning
     prerequisite = {
         ("certificate", "activate"): f"{_describe_authority_update(topology)}. After that, ",
+        ("certificate", "retire"): "replace a download cache's certificate if it is a copy of a node's, and ",
         ("token", "retire"): "give every client and operator a new token, and ",
     }.get((kind, next_step), "")
     return f"Then {prerequisite}run `fedlap cluster rotate {kind} {next_step}`."

@@ -69,7 +69,8 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 f"{node_id} cannot tell whether its disk is current until it hears from {awaited}.",
                 f"Start or replace {awaited}."
                 if awaited_ids
-                else f"If this persists, check that {node_id} can reach {awaited}.",
+                else f"If this persists, check that {node_id} can reach {awaited}. If its token is revoked, "
+                f"run `{wording.replace_command} {node_id}`.",
             )
         elif replica.role == "recovering" or replica.missing_blob_count:
             yield Problem(
