@@ -14,6 +14,9 @@ repetition adds nothing, and links that both archives of one lineage share are s
 skipped if the receiver has that link, or has charged every client at least as much in that job. With three branches of one lineage, that may skip the smaller costs of a third one.
 And a merge that had to wait for a job's end also withheld the revocations, which now go first. A link's id omits its predecessor, which an undone suspension changes. All have tests that failed without the fix, and their scripts pass.
 
+**The order of directories,** found by another model tester. After a lagging directory, the latest one counted as a repetition. A repetition now raises each client's cost to the higher one.
+If the job has ended only in the later directory, both count, which errs on the safe side. `directories_of_one_history...` failed without the fix, and the script passes.
+
 **Tests.** `tests/key_holder/test_merge.py`. The command is new, so they cannot run on the earlier code.
 
 **Cost.** A command that somebody must run: until then only the clients know those costs. The key holders' state has an optional field.

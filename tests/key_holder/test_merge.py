@@ -117,6 +117,17 @@ async def test_undone_suspension_keeps_the_identity_of_later_costs(tmp_path):
         assert holders.leader.store.state == state
 
 
+@pytest.mark.parametrize("order", [(0, 1), (1, 0), (0, 1, 0, 1)])
+async def test_directories_of_one_history_give_its_latest_costs_in_any_order(order):
+    costs = ({"client-0": 1.0}, {"client-0": 3.0, "client-1": 2.0})
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        client = LeaderClient(holders, "current")
+        for index in order:
+            await client.merge_costs(api.ForeignCosts("saved", "a" * 64, "other", costs[index]))
+        archived_costs, *_ = await holders.leader.store.list_client_costs("other")
+        assert archived_costs.charged_costs == costs[1]
+
+
 async def test_revocations_are_merged_although_the_costs_must_wait(tmp_path):
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         await holders.leader.add_revocation(Revocation("subject:client-3"))

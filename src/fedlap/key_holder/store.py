@@ -149,7 +149,27 @@ class KeyHolderStore:
                 CostSource(digest, request.lineage_id),
             )
             state = replace(state, archived_costs=head, merged_ids=(*state.merged_ids, merged_id))
+        elif not is_shared:
+            state = replace(state, archived_costs=await self._raise_merged_costs(request))
         await self.write_state(state)
+
+    async def _raise_merged_costs(self, request: api.ForeignCosts) -> str | None:
+        """Return the archive's new head. An earlier request may have come from a directory that lagged."""
+        head, source = self.state.archived_costs, CostSource(request.source_digest, request.lineage_id)
+        for link in (await read_archive(self._blobs, head)).values():
+            (old_costs, _), link_source = await read_link(self._blobs, link)
+            if link_source != source:
+                continue
+            higher_costs = {
+                subject: cost
+                for subject, cost in request.charged_costs.items()
+                if cost > old_costs.get(subject, 0.0)
+            }
+            if higher_costs:
+                costs = JobCosts({**old_costs, **higher_costs}, request.open_costs)
+                head = await remove_archived_costs(self._blobs, head, link.content, link.blobs)
+                head, _ = await archive_costs(self._blobs, head, link.content, costs, source)
+        return head
 
     async def _has_charged(self, request: api.ForeignCosts) -> bool:
         """Return whether `request` is a link of the archive, or returns the earlier costs of an own job."""
