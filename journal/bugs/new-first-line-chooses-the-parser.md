@@ -6,6 +6,8 @@
 
 **Fix.** A file is split if any line that is not one object begins an intact record, or an array of them, which a second model tester found missing. A line that is only damaged does not count, since the usual interrupted append would then keep the file in memory.
 
+A model tester then found that only the first of several such lines was examined, so an array after `[]` or after a cut record was still skipped. `an_array_is_read_after_a_line_without_a_record` shows that.
+
 **Tests.** `json_lines_may_continue_as_another_sequence_of_records` in `tests/training/test_chats.py`: all eight cases fail without the fix. Two cases of `a_last_line_that_is_skipped_is_named` asserted
 the skipping, and moved to `a_last_line_of_intact_records_is_read`. `json_lines_may_continue_as_an_array` also fails without its fix. The tester's script passes.
 

@@ -312,6 +312,9 @@ def test_the_header_of_a_list_of_devices_is_no_device(tmp_path, text):
         ("client_id,chats\na,1\nSum,1", "line 3: 'Sum' could be a row of totals"),
         ("client_id,owner\na,Ann\n1,Total", "line 3: 'Total' could be a row of totals"),
         ("region,client_id\nEast,a\nEast Total,1", "line 3: 'East Total' could be a row of totals"),
+        ("city,client_id\nOslo,a\nNew York Total,1", "line 3: 'New York Total' could be a row of totals"),
+        ("city,client_id\nOslo,a\nGrand Count,1", "line 3: 'Grand Count' could be a row of totals"),
+        ("client_id,chats\na,3\nSub-total,3", "line 3: 'Sub-total' could be a row of totals"),
         ("a-1\nb-2\nTOTAL", "line 3: 'TOTAL' could be a row of totals"),
         ('client_id,note\na,"open\nb,x', "line 2: invalid CSV"),
         ("a-1\r\na-2".encode("utf-16").decode("latin-1"), "UTF-16"),
@@ -323,6 +326,11 @@ def test_invalid_list_of_devices_writes_no_profile(tmp_path, run_command, text, 
     with pytest.raises(InvalidInputError, match=expected_message):
         run_command("token", "issue", "--devices", tmp_path / "devices.txt", "--output", tmp_path / "out")
     assert not (tmp_path / "out").exists()
+
+
+def test_a_numeric_id_that_is_no_count_of_rows_is_no_total(tmp_path):
+    (path := tmp_path / "devices.csv").write_text("owner,client_id\nAlice Sum,490154203237518\nBo,count-2")
+    assert read_client_ids(path) == ["490154203237518", "count-2"]
 
 
 def test_a_csv_file_needs_a_header_unless_it_starts_with_a_numbered_id(tmp_path):

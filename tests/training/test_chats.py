@@ -446,6 +446,20 @@ def test_json_lines_may_continue_as_an_array(tmp_path, indent, separator, elemen
     assert [chat.messages for chat in read_chats(path)] == [record["messages"] for record in records]
 
 
+@pytest.mark.parametrize("indent", [None, 2])
+@pytest.mark.parametrize("second_line", ["[]", '{"messages": [{"role": "us', '{"messages": ['])
+def test_an_array_is_read_after_a_line_without_a_record(tmp_path, second_line, indent):
+    records = [{"messages": create_messages(text, "b")} for text in ("first", "second", "third")]
+    array = json.dumps(records[1:], indent=indent)
+    (path := tmp_path / "chats").write_text(f"{json.dumps(records[0])}\n{second_line}\n{array}\n")
+
+    chat_file = ChatFile(path)
+
+    assert [chat_file.read_chat(row).messages for row in chat_file.index] == [
+        item["messages"] for item in records
+    ]
+
+
 def test_the_only_record_after_a_cut_first_line_is_read(tmp_path):
     (path := tmp_path / "chats.jsonl").write_text(f'{{"messages": [\n{LINES[0]}\n')
 

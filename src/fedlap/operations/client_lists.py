@@ -17,7 +17,7 @@ _ID_COLUMN_NAME = re.compile(r"(client|device)[ _-]?id", re.IGNORECASE)
 # Beside other columns these could also be a row's number, a model or a telephone number.
 _ONLY_COLUMN_NAME = re.compile(r"(client|device|phone|subject)([ _-]?(id|name))?s?|ids?", re.IGNORECASE)
 _OTHER_COLUMN_NAME = re.compile(r"(owner|user|name|email|serial|imei|model)([ _-]?\w+)?s?", re.IGNORECASE)
-_TOTAL_LABEL = re.compile(r"(\w+ )?((sub)?totals?|sum):?", re.IGNORECASE)
+_TOTAL_LABEL = re.compile(r"\b((sub-?)?totals?|sum|count)\b", re.IGNORECASE)
 _Rows = list[tuple[int, list[str]]]
 
 
@@ -41,10 +41,13 @@ def _is_comment(line: str) -> bool:
 
 
 def _refuse_totals(path: Path, number: int, cells: list[str], client_id: str) -> None:
-    """Refuse a row whose id could be the label or the number of a spreadsheet's row of totals."""
-    for label in filter(_TOTAL_LABEL.fullmatch, cells):
-        if client_id == label or client_id.isdigit():
-            raise InvalidInputError(f"{path}, line {number}: {label!r} could be a row of totals; delete it")
+    """Refuse a row whose id could be the label of a spreadsheet's row of totals, or its count of rows."""
+    is_count = re.fullmatch("[0-9]{1,9}", client_id) and int(client_id) <= number
+    for label in filter(_TOTAL_LABEL.search, cells):
+        if is_count or (client_id == label and _TOTAL_LABEL.fullmatch(label)):
+            raise InvalidInputError(
+                f"{path}, line {number}: {label[:80]!r} could be a row of totals; delete it"
+            )
 
 
 def _find_id_column(path: Path, lines: list[str], start: int) -> tuple[int, str] | None:

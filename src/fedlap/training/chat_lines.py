@@ -6,6 +6,7 @@ import itertools
 import json
 import re
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -19,6 +20,7 @@ _PREFIX_BYTES = 4096
 _MAX_SYNTAX_ERRORS = 1000
 _RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
 _LATER_ELEMENT = re.compile(r'[,}\]][ \t]*(?=\{\s*("|\Z))')
+_LINE_WITH_OBJECT = re.compile(r"^(\[\s*)?(?=\{)", re.MULTILINE)
 _RECORD_END = re.compile(r"[ \t,\ufeff]*([{\[\]\n]|\Z)")
 _LAST_TOKEN = re.compile(rb"(?<![-+.\w])[-+.\w]{1,32}\Z")
 
@@ -52,16 +54,16 @@ def _is_one_object(line: bytes) -> bool:
 
 
 def _has_record(lines: list[bytes]) -> bool:
-    """Return whether consecutive lines, of which none is one object, begin with a record that is intact.
+    """Return whether an intact record begins on one of `lines`, of which none is one object.
 
     It may be the first element of an array.
     """
-    text = b"\n".join(lines).decode(errors="surrogateescape").lstrip("[ \t\n")
-    try:
-        record, stop = json.JSONDecoder().raw_decode(text)
-    except (ValueError, RecursionError):
-        return False
-    return isinstance(record, dict) and _RECORD_END.match(text, stop) is not None
+    text = b"\n".join(lines).decode(errors="surrogateescape")
+    for match in itertools.islice(_LINE_WITH_OBJECT.finditer(text), _MAX_SYNTAX_ERRORS):
+        with suppress(ValueError, RecursionError):
+            if _RECORD_END.match(text, json.JSONDecoder().raw_decode(text, match.end())[1]):
+                return True
+    return False
 
 
 def _is_json_lines(file: BinaryIO) -> bool:
@@ -126,7 +128,7 @@ class _RecordSplitter:
         if text[start] == "{":
             # The objects inside a record are indented further than the next record.
             column = start - text.rfind("\n", 0, start) - 1
-            next_line = re.compile(rf"\n[ \t]{{0,{column}}}(?=\{{)").search(text, start)
+            next_line = re.compile(rf"\n[ \t]{{0,{column}}}(\[\s*)?(?=\{{)").search(text, start)
             stop = next_line.end() if next_line else len(text)
             is_truncated = is_truncated_record(_encode_line(text[start:stop]))
         else:
