@@ -125,11 +125,21 @@ def saturate_links(hosts, bytes_per_second):
             link.set_rate(bytes_per_second)
 
 
-def test_job_continues_if_leading_is_what_saturates_a_link():
+@pytest.mark.parametrize(
+    "bytes_per_second",
+    [
+        14_000,
+        pytest.param(
+            8000,
+            marks=pytest.mark.xfail(strict=True, reason="exchanges with aggregators time out in each seal"),
+        ),
+    ],
+)
+def test_job_continues_if_leading_is_what_saturates_a_link(bytes_per_second):
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(2)
-        saturate_links(cluster.list_hosts("coordinator"), 14_000)
+        saturate_links(cluster.list_hosts("coordinator"), bytes_per_second)
         await wait_for_more_versions(cluster, 2, 900.0)
 
     check_schedule(run_schedule, Settings(rounds=40, train_seconds=2.0))

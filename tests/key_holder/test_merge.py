@@ -128,6 +128,19 @@ async def test_directories_of_one_history_give_its_latest_costs_in_any_order(ord
         assert archived_costs.charged_costs == costs[1]
 
 
+async def test_job_that_has_ended_only_in_the_later_directory_counts_once(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        await spend_budgets(former)
+        expected_costs = await former.leader.get_costs(api.CostRequest("job"))
+        save_history(former, tmp_path / "lagging")
+        await end_job(former)
+        save_history(former, tmp_path / "latest")
+    async with run_key_holders(POLICY, job_id="second", **SETTINGS) as holders:
+        for name in ("lagging", "latest"):
+            await merge_history(LeaderClient(holders, "current"), tmp_path / name)
+        assert (await holders.leader.get_costs(api.CostRequest("job"))).quantiles == expected_costs.quantiles
+
+
 async def test_revocations_are_merged_although_the_costs_must_wait(tmp_path):
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         await holders.leader.add_revocation(Revocation("subject:client-3"))

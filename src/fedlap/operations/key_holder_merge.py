@@ -61,7 +61,15 @@ async def _read_costs(
         costs, source = await read_link(blobs, link)
         charged_costs, open_costs = map(dict, costs)
         if source is None or source.lineage_id is None:
-            yield ForeignCosts(lineage_id, digest, link.content, charged_costs, open_costs)
+            descriptor_digest = source.digest if source else None
+            yield ForeignCosts(
+                lineage_id,
+                digest,
+                link.content,
+                charged_costs,
+                open_costs,
+                descriptor_digest=descriptor_digest,
+            )
         else:
             yield ForeignCosts(
                 source.lineage_id, source.digest, link.content, charged_costs, open_costs, is_relayed=True

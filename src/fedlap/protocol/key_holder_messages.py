@@ -122,6 +122,8 @@ class ForeignCosts(Message, frozen=True):
     """Both are by subject, as in JobCosts."""
     is_relayed: bool = False
     """The merged directory had itself merged them, possibly from the receiver."""
+    descriptor_digest: Digest | None = None
+    """Of a job that has ended. A directory that lags has the same job under this `source_digest`."""
 
 
 class KeyRequest(Message, frozen=True):
