@@ -187,3 +187,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A plain round that gathered its updates admitted no other client](new-gathered-round-admits-no-client.md)
 - [The plan and round 1 counted different clients, and revoked ones](new-present-clients-miscounted.md)
 - [The budgets' cohort limit was lifted at each restart, and came too late for a short job](new-cohort-limit-lifted.md)
+- [Clients that were revoked during a job still counted as budget supply](new-revoked-clients-count-as-supply.md)

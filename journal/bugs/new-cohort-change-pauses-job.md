@@ -19,6 +19,9 @@ A model tester of that fix found two more false pauses:
 `members_with_lower_losses_that_go_offline` and `a_replacement_that_flags_three_rounds` pause without these fixes. A change counts at its last flagged round: counted at its first, it excused itself as the fifth
 (`the_change_that_raises_the_loss`). Both of the tester's scripts pass. The table below was measured before.
 
+Ignoring one missed round then paused a job whose members with high losses missed only round 1, which alone was the best level. So a missed round is a change if it is the first
+after a start, a resume or a change. `members_that_miss_only_a_reference_round` pauses without that. A small cohort with a straggler in every round keeps the wider margin for about 15 rounds.
+
 **No rule can separate the two cases.** New clients whose losses are twice as high, and a model whose loss doubles just when they join, give the same reports: no client measures
 both versions. So a finished job's reason names a rise that only this margin excused.
 

@@ -219,6 +219,27 @@ async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch):
     assert "the 2 clients that have checked in" in status.reason
 
 
+async def test_clients_that_are_revoked_while_a_job_waits_no_longer_count(tmp_path):
+    async def wait_for_shortage(ready_count):
+        def has_outcome(status):
+            is_ready = f"{ready_count} invited clients are ready" in status.reason
+            return (is_ready and "none is spent yet" in status.reason) or status.latest_version > 0
+
+        return await wait_for_status(operator, "first", has_outcome)
+
+    async with run_servers(tmp_path) as operator:
+        for index in range(5, 32):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=12), "first")
+            await wait_for_shortage(2)
+        for index in range(2):
+            await operator.add_revocation(f"subject:client-{index}")
+        async with run_clients(tmp_path, [TinyTrainer() for _ in range(3)], first_index=2):
+            status = await wait_for_shortage(3)
+    assert "the 3 clients that have checked in" in status.reason
+
+
 async def test_a_job_with_the_id_of_a_lost_job_is_planned_from_the_costs_of_that_job(tmp_path, monkeypatch):
     deleted, delete_jobs = asyncio.Event(), KeyHolderStore.delete_jobs
 

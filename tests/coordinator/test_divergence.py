@@ -18,6 +18,7 @@ from fedlap.aggregation.statistics import (
     count_losses,
     encode_losses,
 )
+from fedlap.coordinator.feedback.cohort_changes import CohortTracker
 from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.feedback.final_verdict import describe_finished_job
 from fedlap.coordinator.feedback.losses import LossReportStore
@@ -169,6 +170,33 @@ def test_a_pooled_majority_is_relative_to_each_rounds_own_cohort(
     history = [create_noisy_summary(number, first_count, 0.0) for number in range(1, 61)]
     history += [create_noisy_summary(number, latest_count, diverged_share) for number in range(61, 71)]
     assert (find_divergence(create_record(history, loss_error=1.0)) is not None) == is_paused
+
+
+def list_tracked_summaries(round_losses):
+    """Each round maps its members to their losses, or to None if they miss it."""
+    tracker, summaries = CohortTracker(create_job()[1]), []
+    for number, member_losses in enumerate(round_losses, 1):
+        losses = {key: loss for key, loss in member_losses.items() if loss is not None}
+        summary = create_summary(
+            number, train_loss=float(np.mean([*losses.values()])), counted_count=len(losses)
+        )
+        is_changing = tracker.record_round(tuple(member_losses), losses.keys(), ())
+        summaries.append(replace(summary, is_cohort_changing=is_changing))
+    return summaries
+
+
+@pytest.mark.parametrize("earlier_count", [0, 8], ids=["round 1", "after a change"])
+def test_members_that_miss_only_a_reference_round_do_not_pause_the_job(earlier_count):
+    losses = {"a": 1.4, "b": 1.5, "c": 3.0, "d": 3.2}
+    earlier = [dict.fromkeys("abef", 2.2)] * earlier_count + [losses] * bool(earlier_count)
+    history = list_tracked_summaries([*earlier, losses | dict.fromkeys("cd"), *[losses] * 10])
+    assert find_first_pause(history) is None
+
+
+def test_a_member_that_misses_one_later_round_is_no_change():
+    losses = dict.fromkeys("abcd", 2.0)
+    history = list_tracked_summaries([losses, losses, losses | {"d": None}, losses])
+    assert not any(item.is_cohort_changing for item in history)
 
 
 def test_a_change_to_two_clients_with_twice_the_constant_loss_does_not_pause_the_job():

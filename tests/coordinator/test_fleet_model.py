@@ -142,6 +142,31 @@ def test_failovers_do_not_lift_the_cohort_limit_of_a_fleet_that_barely_pays_for_
     assert max(item.assigned_count for item in service.job.history[8:20]) < 16
 
 
+def test_revocations_during_a_job_lower_the_cohort_limit():
+    random.seed(1)
+    scenario = Scenario(
+        rounds=60,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=200, clients_per_round=20, train_seconds=12.0),
+        job={"fleet_size": None},
+    )
+
+    class RevokingService(Service):
+        def _commit_round(self):
+            super()._commit_round()
+            if self.job.latest_version == 2:
+                revoked_ids = set(list(self.clients)[44:100])
+                for client_id in revoked_ids:
+                    self.clients[client_id].stop_process(1e9)
+                self.scheduler.invitations.record_revocations(revoked_ids)
+
+    service = RevokingService(scenario, Assumptions())
+    for client in list(service.clients.values())[100:]:
+        client.stop_process(1e9)
+    service.run_job()
+    assert service.job.phase == "finished"
+
+
 @pytest.mark.parametrize("affordable_count", [4, 5])
 def test_a_short_job_whose_clients_have_spent_part_of_their_budgets_finishes(affordable_count):
     random.seed(1)

@@ -107,10 +107,7 @@ class JobRunner:
         reports = [report for report in reports if report.check_in.job_id in (None, self.job_id)]
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
-        if not self.scheduler.open_rounds:
-            invitations.supply.present_count = self._pool.census.count_valid_clients(
-                self._store.state, get_time()
-            )
+        self._update_supply()
         invited_ids = invitations.record_reports(reports, get_time())
         # A new leader's first announcement must have deadlines, or clients would plan without them.
         is_takeover = self.scheduler.plan is None and any(report.is_inherited for report in reports)
@@ -142,6 +139,17 @@ class JobRunner:
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
         )
+
+    def _update_supply(self) -> None:
+        census, state, invitations = self._pool.census, self._store.state, self.scheduler.invitations
+        if not self.scheduler.open_rounds:
+            invitations.supply.present_count = census.count_valid_clients(state, get_time())
+        revoked_ids = census.get_revoked_ids(state)
+        if len(revoked_ids) > len(invitations.supply.revoked_ids):
+            invitations.record_revocations(revoked_ids - invitations.supply.revoked_ids)
+            # The readiness still lists the revoked clients, and the next cohort is selected from it.
+            self.scheduler.refresh_plans(get_time(), is_forced=True)
+            self._announce_change()
 
     def _limit_stripes(self, open_round: RoundMachine) -> int | None:
         job, member_count = self.chain.descriptor, len(open_round.client_ids)

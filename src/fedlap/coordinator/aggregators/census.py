@@ -1,7 +1,7 @@
 """The clients that have checked in during this term, with or without a job. No I/O."""
 
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol.announcements import ClientReport
@@ -32,19 +32,24 @@ class ClientCensus:
     def present_count(self) -> int:
         return len(self._check_in_times) - len(self._unable_ids)
 
-    def count_valid_clients(self, state: ServiceState, unix_seconds: float) -> int:
-        """Return the unrevoked clients that have checked in, with this leader or at a recent commit.
-
-        A stored count has no ids, so every revoked subject reduces it.
-        """
+    def get_revoked_ids(self, state: ServiceState) -> Set[str]:
+        """Return the revoked subjects. The set only grows."""
         for entry in state.revocations[self._revocation_count :]:
             kind, _, subject = entry.partition(":")
             if kind == "subject":
                 self._revoked_ids.add(subject)
         self._revocation_count = len(state.revocations)
-        revoked_count = len((self._check_in_times.keys() & self._revoked_ids) - self._unable_ids)
+        return self._revoked_ids
+
+    def count_valid_clients(self, state: ServiceState, unix_seconds: float) -> int:
+        """Return the unrevoked clients that have checked in, with this leader or at a recent commit.
+
+        A stored count has no ids, so every revoked subject reduces it.
+        """
+        revoked_ids = self.get_revoked_ids(state)
+        revoked_count = len((self._check_in_times.keys() & revoked_ids) - self._unable_ids)
         stored_counts = [
-            job.present_count - len(self._revoked_ids)
+            job.present_count - len(revoked_ids)
             for job in state.jobs
             if job.history and job.history[-1].committed_unix_seconds > unix_seconds - _RETENTION_SECONDS
         ]

@@ -19,7 +19,10 @@ def list_change_rounds(summaries: Sequence[RoundSummary]) -> list[int]:
 
 
 class CohortTracker:
-    """A member is absent once it has missed two rounds in a row. One missed round cannot pause a job."""
+    """A member is absent once it has missed two rounds in a row.
+
+    One missed round is too short for a rise, but is a change if that round alone could be a rise's reference.
+    """
 
     def __init__(self, job: JobRecord) -> None:
         # After a pause or a failover, the oldest open round's recorded cohort stands for the previous one.
@@ -28,6 +31,8 @@ class CohortTracker:
         """The previous round's contributors, while only their number is known."""
         self._missing_ids: set[str] = set()
         self._absent_ids: set[str] = set()
+        self._is_reference_round = True
+        """Whether the next round is the first after a start, a resume or a change."""
 
     def record_round(
         self, client_ids: Sequence[str], contributor_ids: Set[str], next_cohorts: Sequence[Cohort]
@@ -42,7 +47,8 @@ class CohortTracker:
             or any(set(item.client_ids) != member_ids for item in next_cohorts)
             or absent_ids != self._absent_ids
             or self._inherited_count not in (None, len(contributor_ids))
+            or (self._is_reference_round and missing_ids != absent_ids)
         )
         self._member_ids, self._missing_ids, self._absent_ids = member_ids, missing_ids, absent_ids
-        self._inherited_count = None
+        self._inherited_count, self._is_reference_round = None, is_changing
         return is_changing

@@ -8,7 +8,7 @@ import bisect
 import itertools
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.aggregation.budget import USABLE_BUDGET_SHARE
@@ -52,7 +52,10 @@ class BudgetSupply:
         self._last_charged_rounds: dict[str, int] = {}
         self._failed_ids: set[str] = set()
         self._known_counts: list[int] = []
-        """The clients that had checked in when each round was opened."""
+        """The clients that had checked in when each round was opened, including those revoked since."""
+        self.revoked_ids: set[str] = set()
+        self._removed_count = 0
+        """The revoked clients that had checked in with this scheduler."""
 
     @property
     def known_count(self) -> int:
@@ -87,7 +90,18 @@ class BudgetSupply:
             self._set_affordable_count(client_id, 0)
 
     def record_new_round(self) -> None:
-        self._known_counts.append(self.known_count)
+        self._known_counts.append(self.known_count + self._removed_count)
+
+    def record_revocations(self, client_ids: Set[str]) -> None:
+        """Their initial budgets remain in the sample that estimates those of the unmeasured clients."""
+        known_count = self.known_count
+        self.revoked_ids.update(client_ids)
+        self.unmeasured_ids.difference_update(client_ids)
+        self._failed_ids.difference_update(client_ids)
+        for client_id in self._affordable_counts.keys() & client_ids:
+            self._client_counts[self._affordable_counts.pop(client_id)] -= 1
+            self._last_charged_rounds.pop(client_id, None)
+        self._removed_count += known_count - self.known_count
 
     def describe_shortage(self, loading_count: int) -> str | None:
         """Return why round 1 must not open, with the remedy. A stated fleet_size overrides the estimate.
@@ -149,8 +163,9 @@ class BudgetSupply:
         """Extrapolate the later half of this leader's rounds: phones are online for a part of the day."""
         if (guarantee := self._job.guarantee) is None:
             return 0.0
-        max_count = max(guarantee.fleet_size - self.known_count, 0)
-        returning_count = max(self._inherited_count - self.known_count, 0)
+        max_count = max(guarantee.fleet_size - self.known_count - self._removed_count, 0)
+        # The inherited count has no ids, so every revoked subject reduces it.
+        returning_count = max(self._inherited_count - self.known_count - len(self.revoked_ids), 0)
         if len(self._known_counts) < 2:  # No rate is known yet.
             return min(returning_count, max_count) if self._inherited_count else max_count
         window_rounds = len(self._known_counts) // 2

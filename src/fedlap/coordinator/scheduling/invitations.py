@@ -133,6 +133,8 @@ class Invitations:
         invited_ids = []
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
+            if client_id in self.supply.revoked_ids:
+                continue
             client = self.clients.get(client_id)
             self.supply.record_report(client_id, check_in)
             if can_afford(self._job, check_in, [min(self.latest_version + 1, self._job.spec.rounds)]):
@@ -158,6 +160,14 @@ class Invitations:
             if (report.is_inherited or not report.is_invited) and (client or client_id in self._member_ids):
                 invited_ids.append(client_id)
         return invited_ids
+
+    def record_revocations(self, client_ids: Set[str]) -> None:
+        """A revoked client is treated as one that has withdrawn permanently."""
+        self.supply.record_revocations(client_ids)
+        self.withdrawn_ids |= self._member_ids & client_ids
+        self._exhausted_ids.difference_update(client_ids)
+        for client_id in client_ids:
+            self.clients.pop(client_id, None)
 
     def classify_clients(self, patch_size_bytes: float, now: float) -> ClientReadiness:
         readiness = ClientReadiness()
