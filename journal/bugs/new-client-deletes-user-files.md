@@ -5,6 +5,7 @@
 **Cause.** The store took every file under those names for its own.
 
 **Fix.** It deletes only its two download files, and its links to blobs or copies of them. If `assets/` has another entry, which a job's assets could read, the links go to `.fedlap/assets/`.
+A link in `assets/` must resolve to the client's own `blobs/`: a third model tester lost the links of a Hugging Face snapshot, which point to another directory of that name (`links_into_another_blob_directory_are_kept`).
 A copy could be the user's own, so it is deleted only if `.fedlap/assets-are-links` shows that the client has used `assets/`.
 A `job.json`, `record.json` or `training.json` whose first JSON value lacks the client's keys is refused, and so is a chat file at the history's path.
 

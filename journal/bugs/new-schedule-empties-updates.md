@@ -25,9 +25,14 @@ a deadline could shorten a round below one step; and a round that had closed bef
 And a probe that took longer than its slot, like one that times eight steps, could fill the round.
 
 - A round is skipped without a charge if the probe's duration and its longest step exceed it. If a probe of one typical step would not help, the schedule follows; otherwise the next round has no probe.
-- The probe's slot is the duration of a second call during the load, which takes one typical step longer for it.
+- With `set_cancel_event` the probe's slot is one typical step. Without it a skip comes too late, so the slot is the shorter of two more calls during the load.
 - With `set_cancel_event` the probe is read at the end of its own round. It can be unfinished then only if the round was too short, so the wait shows nothing else.
 - Without that method the probe is still read after its timeout, so a few short rounds after a slowdown are charged (an `xfail` test). Before the timeout, an unfinished probe may be behind a call that the data prolongs, and a skip or a wait would show that.
+
+**A regression,** found by a model tester of the clients. For a while every trainer's slot was the duration of one call. A SIGSTOP during that call added its length to every round,
+and a probe of 20 steps missed every deadline. `pause_during_one_measurement` and `reserves_one_typical_step_for_a_long_probe` fail with that slot.
+Without `set_cancel_event`, a probe that exceeds the deadline still misses every round, at no charge, and the client trains them in vain (an `xfail` test):
+`can_fit_step` omits the slot. The pacer knows only the measured start of the steps, which a chat can delay, so a skip must not depend on it. Passing it the scheduled slot was not tried.
 
 **Rejected.** A blocking measurement every few rounds takes 16 typical steps, and shows the remainder of the last real step. A probe on a second thread competes with the trainer's, so it measures the chats.
 
@@ -42,3 +47,4 @@ A constantly slow client sent 1 to 4 steps in all 12 updates with two loops. Wit
 
 **Cost.** In a private job, a crash can lose the latest rounds of the training history, and a slowed device runs fewer steps. The probe adds one typical step to a round of about 26, by calculation, and every eighth
 takes a longest step from the real ones. The round during which a device slows down can still be zeros. A device that needs longer for 1.5 steps of `max_length` than the deadline allows no longer contributes, even with short chats.
+A trainer with `set_cancel_event` whose probe always fills a round needs two attempts per update.

@@ -76,3 +76,16 @@ def test_user_copy_of_an_asset_is_not_replaced_with_a_link(tmp_path):
             store.link_assets(create_tiny_model(store.blobs).layout.assets)
 
     assert not path.is_symlink() and path.read_bytes() == ASSET_CONTENT
+
+
+def test_links_into_another_blob_directory_are_kept(tmp_path):
+    write_user_file(tmp_path / "cache/blobs/digest")
+    (link_path := tmp_path / "cache/snapshots/revision/config.json").parent.mkdir(parents=True)
+    link_path.symlink_to("../../blobs/digest")
+    with DiskStore(tmp_path / "client") as store:
+        (tmp_path / "client/assets").symlink_to(link_path.parent)
+        for _ in range(2):
+            directory = store.link_assets(create_tiny_model(store.blobs).layout.assets)
+        assert [path.read_bytes() for path in directory.iterdir()] == [ASSET_CONTENT]
+
+    assert list(link_path.parent.iterdir()) == [link_path] and link_path.read_text() == '{"user": 1}'

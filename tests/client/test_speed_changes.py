@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import threading
 import time
 from types import SimpleNamespace
@@ -152,6 +153,29 @@ async def test_round_reserves_the_time_of_a_measurement_that_is_always_long(tmp_
         assert all([(await train_round())[0].step_count for _ in range(2)])
 
 
+@pytest.mark.parametrize("trainer_type", [LongStepTrainer, CancellableLongStepTrainer])
+@pytest.mark.parametrize("paused_call_index", range(3))
+async def test_pause_during_one_measurement_does_not_lengthen_the_slot_of_the_probe(
+    tmp_path, trainer_type, paused_call_index
+):
+    trainer, pause_seconds, call_indices = trainer_type(), 1.0, itertools.count()
+
+    def measure_steps():
+        time.sleep(pause_seconds if next(call_indices) == paused_call_index else 0.0)
+        return StepTimes(0.01, 1.0)
+
+    trainer.measure_steps = measure_steps
+    async with load_learner(tmp_path, trainer) as (learner, _):
+        assert learner._schedule.probe_seconds < pause_seconds
+
+
+async def test_trainer_with_set_cancel_event_reserves_one_typical_step_for_a_long_probe(tmp_path):
+    trainer = CancellableLongStepTrainer()
+    trainer.probe_seconds = 0.3
+    async with load_learner(tmp_path, trainer) as (learner, _):
+        assert learner._schedule.probe_seconds == learner._schedule.steps.step_seconds
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe runs behind a call that hangs")
 async def test_change_of_speed_does_not_show_that_a_trainer_without_set_cancel_event_hangs(tmp_path):
     durations, release = [], threading.Event()
@@ -181,6 +205,17 @@ def test_delay_of_a_correction_is_not_in_the_pace():
         paces.append(pacer.finished_pace.train_seconds)
 
     assert paces[0] == pytest.approx(paces[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pacer omits the slot of the probe")
+def test_round_whose_deadline_is_shorter_than_the_probe_is_not_started():
+    job, probe_seconds = MaskedJob().descriptor, 2.0
+    pacer = Pacer(job, create_scheme(job, "0" * 64))
+    pacer.record_round_start(0.0)
+    progress = StepProgress(1, probe_seconds, 0.1, probe_seconds + 0.1, is_scheduled=True)
+    pacer.record_round_end(1, progress, progress.last_step_at)
+
+    assert not pacer.can_fit_step(0, probe_seconds / 2)
 
 
 async def test_model_is_unloaded_within_the_scheduled_time(tmp_path, monkeypatch):

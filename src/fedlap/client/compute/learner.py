@@ -179,12 +179,14 @@ class TrainerLearner:
             lambda: ModelCheck(self._trainer.read_block, self._fingerprints).check_all_blocks()
         )
         steps = measure_steps()
-        probe_seconds = timeit.timeit(measure_steps, number=1)  # The first call may take longer than a probe.
+        set_cancel_event = getattr(self._trainer, "set_cancel_event", None)
+        # Only with set_cancel_event is a round that the probe fills skipped without a charge.
+        probe_seconds = 0.0 if set_cancel_event else measure_seconds(measure_steps)
         return FixedSchedule(
             thread=self._trainer_thread,
             local_steps=self._job.spec.local_steps,
             measure_steps=measure_steps,
-            set_cancel_event=getattr(self._trainer, "set_cancel_event", None),
+            set_cancel_event=set_cancel_event,
             steps=steps,
             probe_seconds=max(probe_seconds, steps.step_seconds),
             write_seconds=write_seconds,

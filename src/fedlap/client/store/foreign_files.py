@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import os
 from pathlib import Path
 
 from fedlap.protocol.errors import ConflictError
@@ -57,6 +58,8 @@ def clear_asset_directory(directory: Path, blobs: BlobStore) -> Path:
         # Without the marker, a file with an asset's content may be the user's own copy.
         if is_shared and not marker_path.exists() and not all(path.is_symlink() for path in paths):
             continue
+        if is_shared and any(_is_foreign_link(path, blobs) for path in paths):
+            continue
         if not asset_directory.is_file() and all(_is_asset_link(path, blobs) for path in paths):
             for path in paths:
                 path.unlink()
@@ -65,6 +68,11 @@ def clear_asset_directory(directory: Path, blobs: BlobStore) -> Path:
                 marker_path.touch()
             return asset_directory
     raise _create_conflict_error(asset_directory)
+
+
+def _is_foreign_link(path: Path, blobs: BlobStore) -> bool:
+    """A Hugging Face cache also has links into a directory named `blobs`."""
+    return path.is_symlink() and Path(os.path.realpath(path)).parent != blobs.directory.resolve()
 
 
 def _is_asset_link(path: Path, blobs: BlobStore) -> bool:
