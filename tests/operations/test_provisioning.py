@@ -315,6 +315,8 @@ def test_the_header_of_a_list_of_devices_is_no_device(tmp_path, text):
         ("city,client_id\nOslo,a\nNew York Total,1", "line 3: 'New York Total' could be a row of totals"),
         ("city,client_id\nOslo,a\nGrand Count,1", "line 3: 'Grand Count' could be a row of totals"),
         ("client_id,chats\na,3\nSub-total,3", "line 3: 'Sub-total' could be a row of totals"),
+        ("owner,client_id\nAnn,1001\nBo,1002\nTotal,2003", "line 4: 'Total' could be a row of totals"),
+        ("owner,client_id\nAnn,1001\nGrand Total:,1001", "line 3: 'Grand Total:' could be a row of totals"),
         ("a-1\nb-2\nTOTAL", "line 3: 'TOTAL' could be a row of totals"),
         ('client_id,note\na,"open\nb,x', "line 2: invalid CSV"),
         ("a-1\r\na-2".encode("utf-16").decode("latin-1"), "UTF-16"),

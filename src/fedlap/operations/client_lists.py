@@ -18,6 +18,8 @@ _ID_COLUMN_NAME = re.compile(r"(client|device)[ _-]?id", re.IGNORECASE)
 _ONLY_COLUMN_NAME = re.compile(r"(client|device|phone|subject)([ _-]?(id|name))?s?|ids?", re.IGNORECASE)
 _OTHER_COLUMN_NAME = re.compile(r"(owner|user|name|email|serial|imei|model)([ _-]?\w+)?s?", re.IGNORECASE)
 _TOTAL_LABEL = re.compile(r"\b((sub-?)?totals?|sum|count)\b", re.IGNORECASE)
+# Unlike "Alice Sum", these are unlikely to be an owner's name.
+_SUM_LABEL = re.compile(r"(.*\b(sub)?totals?|sum):?", re.IGNORECASE)
 _Rows = list[tuple[int, list[str]]]
 
 
@@ -41,10 +43,11 @@ def _is_comment(line: str) -> bool:
 
 
 def _refuse_totals(path: Path, number: int, cells: list[str], client_id: str) -> None:
-    """Refuse a row whose id could be the label of a spreadsheet's row of totals, or its count of rows."""
+    """Refuse a row whose id could be the label of a spreadsheet's row of totals, its count or its sum."""
     is_count = re.fullmatch("[0-9]{1,9}", client_id) and int(client_id) <= number
     for label in filter(_TOTAL_LABEL.search, cells):
-        if is_count or (client_id == label and _TOTAL_LABEL.fullmatch(label)):
+        is_sum = client_id.isdecimal() and _SUM_LABEL.fullmatch(label)
+        if is_count or is_sum or (client_id == label and _TOTAL_LABEL.fullmatch(label)):
             raise InvalidInputError(
                 f"{path}, line {number}: {label[:80]!r} could be a row of totals; delete it"
             )
