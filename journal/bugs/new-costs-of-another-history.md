@@ -15,7 +15,7 @@ skipped if the receiver has that link, or has charged every client at least as m
 And a merge that had to wait for a job's end also withheld the revocations, which now go first. A link's id omits its predecessor, which an undone suspension changes. All have tests that failed without the fix, and their scripts pass.
 
 **The order of directories,** found by another model tester. After a lagging directory, the latest one counted as a repetition. A repetition now raises each client's cost to the higher one.
-A job of another lineage has one id before and after its end. Within one lineage both count, which errs on the safe side. `directories_of_one_history...` failed without the fix, and the script passes.
+A job has one id before and after its end. If it ran in two merged branches of one lineage, only each client's higher cost counts. `directories_of_one_history...` failed without the fix, and the script passes.
 
 **Tests.** `tests/key_holder/test_merge.py`. The command is new, so they cannot run on the earlier code.
 

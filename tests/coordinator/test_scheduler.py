@@ -71,6 +71,21 @@ def test_over_selection_grows_with_losses_and_stops_at_its_limit(loss_count, exp
     assert len(fleet.cohorts[-1]) == expected_size
 
 
+@pytest.mark.parametrize("is_short", [False, True])
+def test_stalled_former_member_becomes_ready_again_only_if_clients_are_lacking(is_short):
+    fleet = ScheduledFleet(13)
+    fleet.advance_time(0)
+    invitations, (stalled_id, *other_ids) = fleet.scheduler.invitations, fleet.job.cohorts[0].client_ids
+    cohorts = tuple(Cohort(cohort.round, tuple(other_ids)) for cohort in fleet.job.cohorts)
+    invitations.refresh_readiness(0.0, set(), [stalled_id], fleet.now)
+    invitations.apply_record(replace(fleet.job, cohorts=cohorts), (), False, set())
+
+    for _ in range(2):
+        invitations.refresh_readiness(0.0, set(), other_ids if is_short else [], fleet.now)
+
+    assert (stalled_id in {client.client_id for client in invitations.readiness.ready}) == is_short
+
+
 def test_planning_changes_nothing_before_its_commit():
     fleet = ScheduledFleet(40)
     for _ in range(5):

@@ -128,7 +128,8 @@ async def test_directories_of_one_history_give_its_latest_costs_in_any_order(ord
         assert archived_costs.charged_costs == costs[1]
 
 
-async def test_job_that_has_ended_only_in_the_later_directory_counts_once(tmp_path):
+@pytest.mark.parametrize("lineage_id", ["current", "saved"])
+async def test_job_that_has_ended_only_in_the_later_directory_counts_once(tmp_path, lineage_id):
     async with run_key_holders(POLICY, **SETTINGS) as former:
         await spend_budgets(former)
         expected_costs = await former.leader.get_costs(api.CostRequest("job"))
@@ -137,7 +138,7 @@ async def test_job_that_has_ended_only_in_the_later_directory_counts_once(tmp_pa
         save_history(former, tmp_path / "latest")
     async with run_key_holders(POLICY, job_id="second", **SETTINGS) as holders:
         for name in ("lagging", "latest"):
-            await merge_history(LeaderClient(holders, "current"), tmp_path / name)
+            await merge_history(LeaderClient(holders, lineage_id), tmp_path / name)
         assert (await holders.leader.get_costs(api.CostRequest("job"))).quantiles == expected_costs.quantiles
 
 

@@ -137,11 +137,10 @@ class KeyHolderStore:
 
     async def merge_costs(self, request: api.ForeignCosts) -> None:
         """Archive the costs, unless an earlier request did or both histories share that link."""
-        if request.descriptor_digest and request.lineage_id != self._leadership.lineage.id:
-            request = replace(request, source_digest=request.descriptor_digest)
-        state, digest = self.state, request.source_digest
-        merged_id = compute_digest(f"{request.lineage_id} {digest}".encode())[:16]
         is_shared = request.lineage_id == self._leadership.lineage.id and await self._has_charged(request)
+        state, digest = self.state, request.descriptor_digest or request.source_digest
+        request = replace(request, source_digest=digest)
+        merged_id = compute_digest(f"{request.lineage_id} {digest}".encode())[:16]
         if not is_shared and merged_id not in state.merged_ids:
             head, _ = await archive_costs(
                 self._blobs,

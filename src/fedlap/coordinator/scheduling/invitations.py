@@ -198,6 +198,11 @@ class Invitations:
         for client in readiness.stalled:
             if client.load_seconds is None and not client.was_assigned:
                 self.supply.record_load_failure(client.client_id)
+            # A former member can show progress only in a cohort. It gets another attempt, after all others.
+            is_former_member = client.was_assigned and client.client_id not in self._member_ids
+            is_short = len(readiness.ready) < self._job.min_updates
+            if is_short and is_former_member and client.is_ready(self.latest_version, patch_size_bytes, now):
+                client.progress_at, client.failure_count = now, client.failure_count + 1
         is_blocked = self.describe_budget_shortage() is not None
         self._sample_count = self.cohort_size - len(readiness.catching_up) if is_blocked else 0
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
