@@ -11,6 +11,12 @@ The client keeps one model's losses, so training another model, or an export tha
 shrank to about 2%. The history now holds that example's key and lowest loss. When the key changes, the losses are scaled by the ratio of that loss to the new example's.
 Clearing them would bring the first bug back. The latest loss was rejected, because it may be that of a diverged version. The scale is an estimate: a fall of the held-out loss in rounds that the client missed counts as memorisation.
 
-**Test.** `tests/training/test_history.py`. Its case of a continuation fails on 47fad43, with a step factor of 1. Both cases with another `max_length` fail with the first fix.
+**A second regression,** found by a third model tester. After a divergence, `--from JOB@0` kept first losses that the diverged working copy had inflated, so those chats looked memorised:
+their loss fell by 0.3 to 0.5 instead of 1.48. The history now holds the job and round of each first loss, which the trainer learns from the optional `set_round_number`.
+A continuation discards those recorded after its origin. If the client never loaded the origin's job, it keeps them all. Losses from a diverged round at or before the origin also stay, as they do within one job (an `xfail` test).
+The tester's script passes, with a fall of 1.48 in one run.
 
-**Cost.** Two optional fields in `training.json`.
+**Test.** `tests/training/test_history.py`. Its case of a continuation fails on 47fad43, with a step factor of 1. Both cases with another `max_length` fail with the first fix.
+Four cases of `rollback_discards_the_first_losses_of_later_rounds` fail without the discarding.
+
+**Cost.** Four optional fields in `training.json`, one of them with an entry per example. After a rollback, a job that continues the abandoned versions starts the guard again for the discarded examples.

@@ -255,3 +255,12 @@ def test_round_without_a_scheduled_step_is_not_charged_and_is_trained_again(shou
 
     assert driver.record.ledger == ledger and not driver.list_actions(events.UpdateEncoded)
     assert driver.train_round() == 1
+
+
+async def test_trainer_receives_the_number_of_the_round(tmp_path):
+    trainer, round_numbers = TinyTrainer(), []
+    trainer.set_round_number = round_numbers.append
+    async with load_learner(tmp_path, trainer) as (_, train_round):
+        await train_round()
+
+    assert round_numbers == [1]

@@ -1,9 +1,11 @@
 """The memorisation guard's losses across jobs."""
 
 import pytest
+import torch
 from msgspec.structs import replace
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.training.examples import Example
 from fedlap.training.stored_model import StoredModel
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import create_checkpoint
@@ -66,3 +68,50 @@ def test_continuation_with_another_max_length_shrinks_only_memorised_steps(
     guard = load_trainer(40, "job@1").dataset.guard
 
     assert guard.compute_step_factor(batch, [3.0]) == 1 and guard.compute_step_factor(batch, [1.5]) < 0.01
+
+
+@pytest.mark.parametrize(
+    ("origins", "kept_count"),
+    [
+        (["job@0"], 0),
+        (["job@1"], 1),
+        (["job@2"], 2),
+        (["job@2", "job@2"], 2),
+        (["job@2", "job-1@0"], 2),
+        (["job@2", "job-1@1"], 3),
+        (["job@2", "missed@0"], 3),
+    ],
+)
+def test_rollback_discards_the_first_losses_of_later_rounds(tmp_path, origins, kept_count):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    chat_path, history_path = write_questions(tmp_path / "chats.jsonl", *"abcd"), tmp_path / "training.json"
+    batches = [[Example(torch.tensor([1, 2, token]), torch.tensor([2]))] for token in (3, 4, 5)]
+    unused_batches = iter(batches)
+    for index, origin in enumerate([None, *origins]):
+        job.descriptor = replace(job.descriptor, job_id=f"job-{index}" if origin else "job", origin=origin)
+        job.load_trainer(trainer := TransformersTrainer(chat_path, history_path=history_path))
+        trainer.dataset.draw_batch = lambda size: next(unused_batches)
+        for round_number in [] if index == len(origins) else [1] if origin else [1, 2]:
+            trainer.set_round_number(round_number)
+            trainer.start_round(0, 0)
+            assert trainer.train_step()
+            trainer.finish_round()
+
+    is_kept = [trainer.dataset.guard.compute_step_factor(batch, [0.1]) < 0.01 for batch in batches]
+    assert is_kept == [index < kept_count for index in range(3)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rollback discards first losses")
+def test_first_losses_of_a_diverged_round_do_not_shrink_later_steps(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    job.load_trainer(trainer := TransformersTrainer(write_questions(tmp_path / "chats.jsonl", *"abcd")))
+    trainer.start_round(0, 0)
+    batch = trainer.dataset.draw_batch(1)
+    healthy_loss = trainer.model.compute_mean_loss(batch) * len(batch[0].target_positions)
+    trainer.dataset.draw_batch = lambda size: batch
+    trainer.model.accumulate_gradients = lambda *_: [20 * healthy_loss]
+    trainer.train_step()
+    trainer.finish_round()
+    trainer.start_round(0, 1)
+
+    assert trainer.dataset.guard.compute_step_factor(batch, [healthy_loss]) == 1

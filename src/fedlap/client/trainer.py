@@ -59,6 +59,9 @@ class Trainer(Protocol):
     A trainer that keeps the arrays of `read_block` should have `unload_model(self)`, which drops them before
     another job is downloaded. They map files, whose disk space is not freed until then.
 
+    A trainer that needs the round's number may have `set_round_number(self, round_number: int)`, which
+    precedes start_round.
+
     A trainer whose speed depends on its data should have `measure_steps(self) -> StepTimes`. Under
     job.guarantee it is called after load_model, neither may run the job's assets on private data, and every
     later time that the operator sees follows from its results. It is called again before each round, where

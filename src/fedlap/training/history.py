@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
@@ -29,6 +30,10 @@ class TrainingHistory(msgspec.Struct):
     """Identifies the imported model from which that job descends."""
     held_out_reference: tuple[bytes, float] | None = None
     """The key of the example to which first_relative_losses are relative, and its lowest loss so far."""
+    job_ids: list[str] = msgspec.field(default_factory=list)
+    """The job `job_digest`, after those that it continues."""
+    first_rounds: dict[bytes, tuple[int, int]] = msgspec.field(default_factory=dict)
+    """The index in job_ids and the round at which each of first_relative_losses was recorded."""
 
     def select_job(self, job: JobDescriptor) -> None:
         """A continuation's model has already learnt the examples, so their first losses still apply."""
@@ -37,7 +42,30 @@ class TrainingHistory(msgspec.Struct):
         is_continuation = job.origin is not None and model_digest == self.model_digest
         if job_digest != self.job_digest and not is_continuation:
             self.first_relative_losses, self.held_out_reference = {}, None
+            self.job_ids, self.first_rounds = [], {}
+        if job.job_id not in self.job_ids:
+            if job.origin is not None:
+                self._discard_later_losses(job.origin)
+            self.job_ids.append(job.job_id)
         self.job_digest, self.model_digest = job_digest, model_digest
+
+    def record_first_rounds(self, keys: Iterable[bytes], round_number: int) -> None:
+        """Call it before the guard records the losses of the examples `keys`."""
+        for key in keys:
+            if key not in self.first_relative_losses:
+                self.first_rounds[key] = len(self.job_ids) - 1, round_number
+
+    def _discard_later_losses(self, origin: str) -> None:
+        """The version `origin` has not learnt these examples, and their losses may be a diverged model's."""
+        job_id, _, version = origin.rpartition("@")
+        if job_id not in self.job_ids or not version.isdecimal():
+            return
+        index = self.job_ids.index(job_id)
+        for key, first_round in list(self.first_rounds.items()):
+            if first_round > (index, int(version)):
+                del self.first_rounds[key]
+                self.first_relative_losses.pop(key, None)
+        del self.job_ids[index + 1 :]
 
 
 def load_history(path: Path) -> TrainingHistory:

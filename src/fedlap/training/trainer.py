@@ -91,6 +91,7 @@ class TransformersTrainer:
             step, error_name = str(error).partition(":")[0], type(error.__cause__).__name__
             raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
         self._history.select_job(job)
+        self._round_number = 1
         self.dataset = ClientDataset(self._chat_file, encoder, self._history)
         self._step_meter = StepMeter(self._time_synthetic_round, encoder.max_length)
         if isinstance(encoder, IsolatedEncoder):
@@ -167,6 +168,9 @@ class TransformersTrainer:
         for tensor in self._job.layout.blocks[block].tensors:
             yield from self.model.iterate_bits(tensor.name, self._block_dtype)
 
+    def set_round_number(self, round_number: int) -> None:
+        self._round_number = round_number
+
     def start_round(self, block: int, seed: int) -> None:
         self._round = None
         self.dataset.start_round(seed)
@@ -190,6 +194,7 @@ class TransformersTrainer:
             # The loss is a sum, so every token weighs the same; both update rules ignore its scale.
             losses = self.model.accumulate_gradients(batch, current.working_copy)
             current.loss_sums += zip(batch, losses, strict=True)
+            self._history.record_first_rounds((example.key for example in batch), self._round_number)
             current.update_rule.apply_gradient(self.dataset.guard.compute_step_factor(batch, losses))
         return True
 

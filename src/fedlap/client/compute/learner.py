@@ -288,6 +288,8 @@ class TrainerLearner:
 
     def _train_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
         self._check_block(plan.block)
+        if hasattr(self._trainer, "set_round_number"):
+            self._trainer.set_round_number(plan.round)
         self._trainer.start_round(plan.block, plan.seed)
         step_count = 0
         while not interruption.is_set() and plan.should_continue(step_count) and self._trainer.train_step():
