@@ -189,3 +189,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [The budgets' cohort limit was lifted at each restart, and came too late for a short job](new-cohort-limit-lifted.md)
 - [Clients that were revoked during a job still counted as budget supply](new-revoked-clients-count-as-supply.md)
 - [A stalled former member was never assigned again](new-former-member-never-assigned.md)
+- [A client gave up a job while `refresh_token` was bringing a new credential](new-refusal-overtakes-the-hook.md)

@@ -1,6 +1,7 @@
 """A refused token is replaced through the hook."""
 
 import asyncio
+import threading
 import time
 
 import pytest
@@ -17,7 +18,7 @@ from fedlap.transport.config import EnrolmentFile, load_access_profile, write_ac
 from fedlap.transport.http_client import HttpClient
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
-from tests.support.cluster import wait_until
+from tests.support.cluster import provision_cluster, wait_until
 from tests.support.trainer import TinyTrainer
 
 REFUSAL = UnauthenticatedError("the token has expired")
@@ -132,6 +133,31 @@ async def test_earlier_lack_of_a_token_is_not_final(job: TinyJob, monkeypatch) -
     write_access_profile(path, second)
     await tokens.replace_token(REFUSAL, time.monotonic())
     assert tokens.get_token("https://any") == second.token
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_second_refusal_of_a_credential_awaits_the_running_hook(tmp_path, is_cancelled):
+    provision_cluster(tmp_path)
+    profile = create_access_profile(tmp_path, "device", "phone", 86_400)
+    is_called, may_return = threading.Event(), threading.Event()
+
+    def return_profile():
+        is_called.set()
+        may_return.wait(120)
+        return profile
+
+    tokens = TokenSource(profile.token, return_profile)
+    tokens.is_credential_refused = True
+    first_reload = asyncio.create_task(tokens.reload_enrolment())
+    await asyncio.to_thread(is_called.wait)
+    if is_cancelled:
+        first_reload.cancel()
+    asyncio.get_running_loop().call_later(0.05, may_return.set)
+
+    await tokens.reload_enrolment()
+
+    assert tokens.enrolment == profile.privacy
+    await asyncio.wait([first_reload])
 
 
 async def test_refused_credential_is_replaced_through_the_hook(job: TinyJob) -> None:

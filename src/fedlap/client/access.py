@@ -96,10 +96,16 @@ class TokenSource:
             self.enrolment = enrolment or self.enrolment
         elif not self.is_credential_refused:
             self._credential_backoff.reset()
-        elif self._hook is not None and self._next_credential_call_at <= time.monotonic():
-            self._next_credential_call_at = time.monotonic() + self._credential_backoff.compute_delay()
+        elif self._hook is not None:
+            # A refusal that overtook a running call would end the client's part in the job.
             async with self._lock:
-                await self._call_hook(self._hook, "the key holders refused the credential")
+                is_due = self.is_credential_refused and self._next_credential_call_at <= time.monotonic()
+                if is_due:
+                    self._next_credential_call_at = (
+                        time.monotonic() + self._credential_backoff.compute_delay()
+                    )
+                if is_due or self._refresh is not None:
+                    await self._call_hook(self._hook, "the key holders refused the credential")
 
     def record_acceptance(self, url: str, sent_at: float) -> None:
         if max(self._called_at, self._refreshed_at) < sent_at:
