@@ -195,6 +195,25 @@ def test_the_count_of_present_clients_omits_revoked_ones_and_outlasts_a_leader_f
     assert [census.count_valid_clients(state, days * 86_400) for days in (6, 8)] == [8, 3]
 
 
+async def test_earlier_revocations_of_other_subjects_do_not_lower_a_stored_count(tmp_path, monkeypatch):
+    states, count_valid_clients = [], ClientCensus.count_valid_clients
+
+    def record_state(census, state, unix_seconds):
+        states.append((state, unix_seconds))
+        return count_valid_clients(census, state, unix_seconds)
+
+    async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
+        await operator.add_revocation("subject:former")
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        await wait_for_phase(operator, "first", "finished")
+        monkeypatch.setattr(ClientCensus, "count_valid_clients", record_state)
+        await operator.get_policy("first")
+    state, now = states[-1]
+    assert count_valid_clients(ClientCensus(), state, now) == 2
+    state = replace(state, revocations=Log(["subject:former", "subject:client-0"]))
+    assert count_valid_clients(ClientCensus(), state, now) == 1
+
+
 async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch):
     checked_in_ids, record_reports = set(), ClientCensus.record_reports
 

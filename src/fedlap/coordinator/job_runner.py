@@ -264,8 +264,7 @@ class JobRunner:
         )
 
         def record_commit(job: JobRecord) -> JobRecord:
-            present_count = max(job.present_count, self._pool.census.present_count)
-            job = replace(job, timing=timing, present_count=present_count)
+            job = self._pool.census.update_stored_count(replace(job, timing=timing), self._store.state)
             job = transitions.record_cohorts(job, change.cohorts)
             return transitions.record_version(job, version.manifest_digest, version.change, summaries)
 

@@ -3,7 +3,9 @@
 from collections import OrderedDict
 from collections.abc import Iterable, Set
 
-from fedlap.coordinator.state.service_state import ServiceState
+from msgspec.structs import replace
+
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 
@@ -44,16 +46,26 @@ class ClientCensus:
     def count_valid_clients(self, state: ServiceState, unix_seconds: float) -> int:
         """Return the unrevoked clients that have checked in, with this leader or at a recent commit.
 
-        A stored count has no ids, so every revoked subject reduces it.
+        A stored count has no ids, so every subject that was revoked later reduces it.
         """
         revoked_ids = self.get_revoked_ids(state)
-        revoked_count = len((self._check_in_times.keys() & revoked_ids) - self._unable_ids)
         stored_counts = [
-            job.present_count - len(revoked_ids)
+            job.present_count - (len(revoked_ids) - job.uncounted_revoked_count)
             for job in state.jobs
             if job.history and job.history[-1].committed_unix_seconds > unix_seconds - _RETENTION_SECONDS
         ]
-        return max([self.present_count - revoked_count, *stored_counts])
+        return max([self.present_count - self._count_present_clients(revoked_ids), *stored_counts])
+
+    def update_stored_count(self, job: JobRecord, state: ServiceState) -> JobRecord:
+        """Return `job` with this leader's present_count, unless the stored one is higher."""
+        if self.present_count < job.present_count:
+            return job
+        revoked_ids = self.get_revoked_ids(state)
+        uncounted_count = len(revoked_ids) - self._count_present_clients(revoked_ids)
+        return replace(job, present_count=self.present_count, uncounted_revoked_count=uncounted_count)
+
+    def _count_present_clients(self, client_ids: Set[str]) -> int:
+        return len((self._check_in_times.keys() & client_ids) - self._unable_ids)
 
     def record_reports(self, reports: Iterable[ClientReport], now: float) -> None:
         times = self._check_in_times

@@ -94,6 +94,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     timing: TimingHints = TimingHints()
     present_count: int = 0
     """The most clients that had checked in with one leader at a commit of the job. 0 if not recorded."""
+    uncounted_revoked_count: int = 0
+    """The subjects that were revoked at that commit, and that present_count does not include."""
 
     @property
     def latest_version(self) -> int:
