@@ -90,3 +90,18 @@ and of the replication's commit and recovery rules was read, and names the rule 
 
 `test_an_interruption_at_each_step_changes_neither_the_release_nor_the_version` failed once under load, without a log. Over 150 runs with CPU contention, pauses and stalled fsyncs passed.
 The likeliest cause is its comparison of two different blocks' losses: they are 0.022 apart, and a round that its deadline shortened had a loss up to 0.018 higher.
+
+## Changes since bf183dd
+
+A further model reviewer, which had written none of them, read these and the edits in the "Now" column above. No limit or seed changed, and no benchmark.
+
+| Test | Change | Now |
+|---|---|---|
+| `replication/test_replaced_directory.py` | Held the replicas' locks during the move, so a rename could no longer race with a write | Only the new case, which moves single files, holds them |
+| `coordinator/test_revocations.py`: a restore | Reconnected with a new operator token in every case | Only after the new case's rotation. Otherwise the earlier token must still work |
+| `replication/test_service.py`: a record of a killed process | Creates the lock file, as a node does | Stands, with the same assertions |
+| `key_holder/test_merge.py`: `save_history` | Takes a lineage | Stands. The default is the old value |
+| `client/test_schedule.py`: a step longer than a round | Also waits for round 3, so the job has two timeouts | Stands. They only detect a hang, and the assertion is the same |
+| The other edits in the "Now" column | Add cases or assertions | Stricter |
+
+Everything else is a new test or case, and each can fail. The new tests of `client/test_speed_changes.py` use the real clock, so a stall of about half a second can fail them.

@@ -205,7 +205,8 @@ async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
         shutil.rmtree(directory / "data")
         await asyncio.to_thread(restore_backup, tmp_path / "backup", directory)
         cluster.start_node("coordinator-1")
-        await cluster.reconnect_operator()
+        if is_certificate_rotated:
+            await cluster.reconnect_operator()
         entries = await cluster.operator.read_audit_log()
         assert [entry.target for entry in entries if entry.action == "revoke"][-1:] == ["subject:user-79"]
         assert (

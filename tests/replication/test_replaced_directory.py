@@ -68,7 +68,7 @@ async def test_replicas_exit_and_leave_the_new_directories_unchanged(
             await service._replica.save_commit()
         async with contextlib.AsyncExitStack() as locks:
             # A write in progress would race with the moves of single files.
-            for service in services:
+            for service in services if move_data is move_content else ():
                 await locks.enter_async_context(service._replica._lock)
                 await locks.enter_async_context(service._replica.commit_lock)
             for directory in directories:
