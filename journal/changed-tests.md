@@ -104,4 +104,4 @@ A further model reviewer, which had written none of them, read these and the edi
 | `client/test_schedule.py`: a step longer than a round | Also waits for round 3, so the job has two timeouts | Stands. They only detect a hang, and the assertion is the same |
 | The other edits in the "Now" column | Add cases or assertions | Stricter |
 
-Everything else is a new test or case, and each can fail. The new tests of `client/test_speed_changes.py` use the real clock, so a stall of about half a second can fail them.
+Everything else is a new test or case, and each has a check that can fail. The new tests of `client/test_speed_changes.py` use the real clock with margins of about a second or less, so a long stall could fail them. Five runs at a load average of 19 to 40 passed.
