@@ -105,3 +105,5 @@ A further model reviewer, which had written none of them, read these and the edi
 | The other edits in the "Now" column | Add cases or assertions | Stricter |
 
 Everything else is a new test or case, and each has a check that can fail. The new tests of `client/test_speed_changes.py` use the real clock with margins of about a second or less, so a long stall could fail them. Five runs at a load average of 19 to 40 passed.
+
+Two expected failures were added after that review. One is a second case of `revoked_clients_do_not_open_round_1`, whose first case keeps its steps and its assertion.

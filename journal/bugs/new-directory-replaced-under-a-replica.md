@@ -11,7 +11,8 @@ said "No problems". Undoing a restore by moving the former `data` directories ba
 the check and a write's `open`, but every message and etcd would get them. A write that has opened its temporary file fails at the rename.
 
 A second tester moved the content instead, as on a mount point. The replica now also compares the inode of `lock`, which moves with it. A move across file systems
-is noticed only when that file arrives, after the blobs. Files that are copied into a running replica's directory are still taken for damage. Their source remains.
+is noticed only when that file arrives, after the blobs. Files that are copied into a running replica's directory are still taken for damage. Their source remains, and
+`record_that_is_copied_into_a_running_replica_is_not_overwritten` is expected to fail.
 
 **Test.** `tests/replication/test_replaced_directory.py`: without the fix, the records were overwritten and the blob deleted in all cases. The testers' scripts pass.
 

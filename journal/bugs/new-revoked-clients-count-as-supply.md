@@ -6,7 +6,7 @@
 
 **Fix.** At each exchange the scheduler removes newly revoked subjects from both, and ignores their later reports. They still count as past arrivals, so that the predicted rate cannot be negative.
 
-**Limit.** Reports have no token ids, so a client whose token alone is revoked counts like an offline one.
+**Limit.** Reports have no token ids, so a client whose token alone is revoked counts like an offline one. The case `token` of `revoked_clients_do_not_open_round_1` is expected to fail.
 
 **Tests.** `clients_that_are_revoked_while_a_job_waits` fails without the fix. `revocations_during_a_job_lower_the_cohort_limit` checks the running job in the fleet model.
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.job_plan import plan_job
+from fedlap.client.access import TokenSource
 from fedlap.coordinator.aggregators.census import ClientCensus
 from fedlap.coordinator.server import run_coordinator
 from fedlap.coordinator.state.service_state import ServiceState
@@ -24,6 +25,7 @@ from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.coordinator.jobs import create_job, create_summary
@@ -214,8 +216,19 @@ async def test_earlier_revocations_of_other_subjects_do_not_lower_a_stored_count
     assert count_valid_clients(ClientCensus(), state, now) == 1
 
 
-async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch):
+_COUNTS_REVOKED_TOKENS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="reports have no token ids"
+)
+
+
+@pytest.mark.parametrize("kind", ["subject", pytest.param("token", marks=_COUNTS_REVOKED_TOKENS)])
+async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch, kind):
     checked_in_ids, record_reports = set(), ClientCensus.record_reports
+    token_ids, initialise_tokens = {}, TokenSource.__init__
+
+    def record_token(source, token, hook):
+        initialise_tokens(source, token, hook)
+        token_ids[source.client_id] = read_unverified_claims(token).jti
 
     def record_ids(census, reports, now):
         record_reports(census, reports, now)
@@ -225,13 +238,14 @@ async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch):
         return "none is spent yet" in status.reason or status.latest_version > 0
 
     monkeypatch.setattr(ClientCensus, "record_reports", record_ids)
+    monkeypatch.setattr(TokenSource, "__init__", record_token)
     async with run_servers(tmp_path) as operator:
         for index in range(8, 32):
             create_access_profile(tmp_path, "device", f"client-{index}")
         async with run_clients(tmp_path, [TinyTrainer() for _ in range(6)], first_index=2):
             await wait_until(lambda: len(checked_in_ids) == 6, 120)
         for client_id in list(checked_in_ids):
-            await operator.add_revocation(f"subject:{client_id}")
+            await operator.add_revocation(f"{kind}:{token_ids[client_id] if kind == 'token' else client_id}")
         async with run_client_pair(tmp_path):
             await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=12), "first")
             status = await wait_for_status(operator, "first", has_outcome)

@@ -9,7 +9,9 @@ import pytest
 
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import FedlapError
+from fedlap.replication.messages import Lineage, Record
 from fedlap.replication.service import LeadershipLostError, ReplicationService
+from fedlap.replication.state_files import read_record, write_record
 from fedlap.replication.storage import commit_file, garbage, scrub
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
@@ -87,3 +89,19 @@ async def test_replicas_exit_and_leave_the_new_directories_unchanged(
     async with run_services(tmp_path, replica_count) as services:
         leader, _ = await find_leader(services)
         assert (leader.get_payload(), leader.blobs.read_blob(digest)) == (b"real", b"version")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the directory and its lock identify the data"
+)
+async def test_record_that_is_copied_into_a_running_replica_is_not_overwritten(tmp_path):
+    former_record = Record(1, 1, (), b"former", lineage=Lineage("former"))
+    async with run_services(tmp_path, 1) as services:
+        leader, leadership = await find_leader(services)
+        directory = leader.blobs.directory.parent
+        write_record(directory, former_record)
+
+        with contextlib.suppress(LeadershipLostError):
+            await leadership.write(b"later", [])
+
+    assert read_record(directory) == former_record
