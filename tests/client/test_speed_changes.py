@@ -24,6 +24,7 @@ from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.client.machine import Driver
 from tests.client.test_privacy import ENROLMENT, RESULT, create_private_chain
+from tests.client.virtual_threads import use_virtual_clock
 from tests.support.masking import MaskedJob
 from tests.support.trainer import TinyTrainer, create_tiny_model
 
@@ -67,6 +68,7 @@ async def load_learner(directory, trainer):
 
 
 @pytest.mark.parametrize("real_step_seconds", [0.0, 1.9])
+@use_virtual_clock
 async def test_round_that_a_slowdown_empties_is_skipped_at_a_time_that_hides_the_running_step(
     tmp_path, real_step_seconds
 ):
@@ -83,6 +85,7 @@ async def test_round_that_a_slowdown_empties_is_skipped_at_a_time_that_hides_the
 
 
 @pytest.mark.parametrize(("speed_factor", "is_followed"), [(0.1, True), (0.8, False), (1.7, False)])
+@use_virtual_clock
 async def test_only_a_large_change_of_speed_changes_the_schedule(tmp_path, speed_factor, is_followed):
     trainer = VariableTrainer()
     trainer.measured_seconds = 0.5
@@ -110,6 +113,7 @@ class CancellableLongStepTrainer(LongStepTrainer):
 
 
 @pytest.mark.parametrize("trainer_type", [LongStepTrainer, CancellableLongStepTrainer])
+@use_virtual_clock
 async def test_schedule_follows_a_small_slowdown_after_which_no_step_fits(tmp_path, trainer_type):
     async with load_learner(tmp_path, trainer := trainer_type()) as (_, train_round):
         trainer.longest_seconds = 1.9
@@ -128,6 +132,7 @@ async def test_schedule_follows_a_small_slowdown_after_which_no_step_fits(tmp_pa
         ),
     ],
 )
+@use_virtual_clock
 async def test_first_short_round_after_a_slowdown_is_skipped(tmp_path, trainer_type):
     async with load_learner(tmp_path, trainer := trainer_type()) as (learner, train_round):
         learner._schedule.write_seconds = 0.5  # The probe's timeout then exceeds the round by about 0.9 s.
@@ -137,6 +142,7 @@ async def test_first_short_round_after_a_slowdown_is_skipped(tmp_path, trainer_t
     assert len(end_times) == 1
 
 
+@use_virtual_clock
 async def test_round_that_a_long_probe_fills_is_skipped_and_repeated_without_a_probe(tmp_path):
     async with load_learner(tmp_path, trainer := CancellableLongStepTrainer()) as (_, train_round):
         trainer.probe_seconds = 2.0
@@ -146,6 +152,7 @@ async def test_round_that_a_long_probe_fills_is_skipped_and_repeated_without_a_p
     assert len(end_times) == 1 and result.step_count > 0
 
 
+@use_virtual_clock
 async def test_round_reserves_the_time_of_a_measurement_that_is_always_long(tmp_path):
     trainer = LongStepTrainer()
     trainer.longest_seconds, trainer.probe_seconds = 0.5, 1.5
@@ -155,6 +162,7 @@ async def test_round_reserves_the_time_of_a_measurement_that_is_always_long(tmp_
 
 @pytest.mark.parametrize("trainer_type", [LongStepTrainer, CancellableLongStepTrainer])
 @pytest.mark.parametrize("paused_call_index", range(3))
+@use_virtual_clock
 async def test_pause_during_one_measurement_does_not_lengthen_the_slot_of_the_probe(
     tmp_path, trainer_type, paused_call_index
 ):
@@ -169,6 +177,7 @@ async def test_pause_during_one_measurement_does_not_lengthen_the_slot_of_the_pr
         assert learner._schedule.probe_seconds < pause_seconds
 
 
+@use_virtual_clock
 async def test_trainer_with_set_cancel_event_reserves_one_typical_step_for_a_long_probe(tmp_path):
     trainer = CancellableLongStepTrainer()
     trainer.probe_seconds = 0.3
@@ -177,20 +186,19 @@ async def test_trainer_with_set_cancel_event_reserves_one_typical_step_for_a_lon
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe runs behind a call that hangs")
+@use_virtual_clock
 async def test_change_of_speed_does_not_show_that_a_trainer_without_set_cancel_event_hangs(tmp_path):
-    durations, release = [], threading.Event()
+    durations = []
     for is_hanging in (False, True):
         trainer = LongStepTrainer()
         trainer.longest_seconds = 0.2
         if is_hanging:
-            trainer.train_step = lambda: release.wait(60)
+            trainer.train_step = lambda: time.sleep(60)
         async with load_learner(tmp_path / str(is_hanging), trainer) as (_, train_round):
             await train_round()
             trainer.longest_seconds = 0.8
             end_times = [(await train_round())[1] for _ in range(4)][-1]
             durations.append(end_times[-1] - end_times[0])
-            release.set()
-        release.clear()
 
     assert durations[0] == pytest.approx(durations[1], abs=0.1)
 
@@ -218,6 +226,7 @@ def test_round_whose_deadline_is_shorter_than_the_probe_is_not_started():
     assert not pacer.can_fit_step(0, probe_seconds / 2)
 
 
+@use_virtual_clock
 async def test_model_is_unloaded_within_the_scheduled_time(tmp_path, monkeypatch):
     trainer, is_unloaded = VariableTrainer(), threading.Event()
     trainer.unload_model = is_unloaded.set
@@ -235,6 +244,7 @@ async def test_model_is_unloaded_within_the_scheduled_time(tmp_path, monkeypatch
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing else tells how long a step takes")
+@use_virtual_clock
 async def test_duration_of_a_round_without_measure_steps_does_not_depend_on_the_data(tmp_path):
     durations = []
     for step_seconds in (0.0, 1.0):
@@ -257,6 +267,7 @@ def test_round_without_a_scheduled_step_is_not_charged_and_is_trained_again(shou
     assert driver.train_round() == 1
 
 
+@use_virtual_clock
 async def test_trainer_receives_the_number_of_the_round(tmp_path):
     trainer, round_numbers = TinyTrainer(), []
     trainer.set_round_number = round_numbers.append

@@ -1,6 +1,7 @@
 """Masked jobs on real servers and clients: one release per round, whatever interrupts the seal."""
 
 import asyncio
+import dataclasses
 import math
 import shutil
 
@@ -25,7 +26,7 @@ from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.support.cluster import wait_until
-from tests.support.trainer import TinyTrainer, submit_tiny_job
+from tests.support.trainer import WEIGHT_RMS, TinyTrainer, submit_tiny_job
 
 STEPS = [
     *(step for phase in ("seal", "release", "commit") for step in failpoints.STEPS_BY_PHASE[phase]),
@@ -88,9 +89,18 @@ def create_trainers():
     return [TinyTrainer(step_seconds=0.01) for _ in range(4)]
 
 
+class BaseLossTrainer(TinyTrainer):
+    """Reports the loss of the block before the round, which a deadline that removes steps cannot change."""
+
+    def finish_round(self):
+        loss = float(((self._start / WEIGHT_RMS) ** 2).mean())
+        return dataclasses.replace(super().finish_round(), train_loss=loss)
+
+
 async def test_an_interruption_at_each_step_changes_neither_the_release_nor_the_version(tmp_path, recorder):
     recorder.faults = dict.fromkeys((step, number) for number, step in enumerate(STEPS, start=1))
-    async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
+    trainers = [BaseLossTrainer(step_seconds=0.01) for _ in range(4)]
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
         await submit_tiny_job(operator, tmp_path / "model", create_spec(len(STEPS)))
         status = await wait_for_phase(operator, "tiny", "finished")
         await wait_until(lambda: not recorder.key_holder_store.state.jobs)
@@ -100,7 +110,10 @@ async def test_an_interruption_at_each_step_changes_neither_the_release_nor_the_
     for manifest, version in zip(recorder.list_manifests(), recorder.versions, strict=True):
         assert version.manifest_digest == status.manifest_digests[manifest.version]
         assert version.contributions == dict(recorder.releases)[manifest.version]
-    assert 0 < status.history[-1].train_loss < status.history[0].train_loss
+    blocks = {manifest.version: manifest.change.block for manifest in recorder.list_manifests()}
+    for block in range(3):
+        losses = [summary.train_loss for summary in status.history if blocks[summary.round] == block]
+        assert 0 < losses[-1] < losses[0]
     assert max(summary.released_share for summary in status.history) == 1
 
 
