@@ -34,32 +34,40 @@ The code is unchanged: [0.3.0 never kept the old statement](bugs/D12-wrong-docum
 | A trainer's exception ends the client | In a round under a guarantee it gives an update of zeros | [The exit would leak a bit](bugs/E1-template-timing.md) |
 | The shipped trainer's memory | A second process of 0.25 GB under a guarantee | [A thread cannot be limited](bugs/E1-template-timing.md) |
 
-## Costs of fixes
+## Promises that contradicted another
+
+Each old promise here could hold only by breaking the one in the last column, and the safer of the two was kept. An argument shows that some limit must exist. The limit's
+value, such as 512 windows or 64 s, is a choice.
+
+| In 0.3.0 | Now | Why both cannot hold |
+|---|---|---|
+| A job needs one aggregator, the key holders and `min_updates` clients | A private job without `fleet_size` also waits until its clients can pay for it, and any may shrink its cohorts | Budgets never refill. A client that comes tonight and one that never comes have sent the same messages, so a job that starts at once [can spend them and stop](bugs/C10-absent-clients.md) |
+| The same | A plain round waits while its only clients share no aggregator | The version is the exact mean, so an aggregator with all updates but one [computes the last](bugs/B11-plain-sums.md), which no other node may get |
+| A slow device trains fewer steps | Under a guarantee it misses a round that is shorter than 1.5 longest steps, and all rounds are longer | Whether and when it uploads must not depend on its chats, and any chat may need the longest step. In a shorter round it could only [pay for zeros](bugs/new-schedule-empties-updates.md) |
+| Long chats are split, and no text is dropped | Under a guarantee 16 replies give at most 512 windows, and a chat beyond the memory limit is skipped, with a warning | A template can produce any amount of output for one chat and none for another. Without a limit, the client's [pace](bugs/new-pace-reveals-digit.md) or [death](bugs/E1-template-timing.md) shows which it has |
+| Unknown short fields only warn | Their record's reply is skipped | `"day": "Sunday"` is a label in one file and the reply's input in another, and [no reply may lose its input](bugs/D4-dropped-chat-text.md) |
+| A tokenizer's files are exported | Those that Transformers reads by name | `tokenizer_corpus.jsonl` can be a tokenizer's file or [a private one](bugs/B9-checkpoint-files.md), and every client gets the assets |
+| A fourth envelope in a round is refused | The 33rd, or any after three failed range checks | Clients may lose everything. One that has done so three times [needs a fourth](bugs/C8-three-envelopes.md), and the round may need it |
+| Status shows each round's losses | A held-out loss only for measured versions. Below about 150 clients, noise usually hides the training loss of those rounds | An unmeasured version has no loss, and 0.3.0 showed [another's](bugs/D2-held-out-loss-of-other-weights.md). Both losses share one norm, so the precision that the [self-pause](bugs/D3-self-pause-misses.md) needs of one is taken from the other |
+| The self-pause judges the cohort's loss | Without up to a tenth of outliers | One client can give [a mean](bugs/D1-masked-loss-not-mean.md) any value, and one client must not pause a job |
+| Clients that are silent for ten periods are replaced | Successive replacements get longer | With any fixed timeout, a fleet whose clients all need longer [closes no round](bugs/C8-rounds-stay-open.md) |
+| A busy aggregator keeps its updates | A full one drops the next round's for the oldest | Its disk can shrink after it has accepted them. Rounds commit in order, so keeping them [stops the job](bugs/C4-oldest-round-without-space.md) |
+| A leader with a hung disk resigns | Later if all disks are slow, or after it has just done so: within 64 s | Until an operation returns, a slow disk equals a hung one. With a fixed timeout, a cluster whose disks are all slower [has no leader](bugs/C6-slow-taken-for-dead.md) |
+| Logs are JSON lines | A blocked log drops those beyond 10,000, and counts them | A writer without a reader must block, grow without limit or drop. The first two [stop the node](bugs/C6-slow-taken-for-dead.md) |
+| Without a leader only check-ins get 503, and a viewer gets metrics | Uploads and downloads get it too, and metrics shrink to the node's health | A node that is cut off has the same state whether or not a token was revoked meanwhile, and [a revocation applies on every node](bugs/B5-revoked-tokens.md) |
+| A client may send 200 requests a second | A long reply counts as several | 200 replies of 128 manifests take more than an aggregator's core, and [one client must not exhaust it](bugs/C9-one-client-sets-the-pace.md) |
+| Restoring one coordinator suffices, also into a new cluster | The backup's aggregators must start too. A new cluster needs fewer only if the restore runs inside its cluster directory | Revocations are permanent, and those after the backup exist [only on the aggregators](bugs/new-restore-before-aggregators.md) |
+| A restored cluster continues at higher positions | It begins a lineage, which a client must follow | A restore can be undone, so either history may follow the other. Each [cannot be the higher](bugs/A2-highest-epoch-taken-for-current.md) |
+| A job's key is deleted at its end | After a restore it stays encrypted, until the former data directories are deleted | A mistaken restore must lose nothing, and differs from a needed one [only in whether those directories exist](bugs/new-copy-deletes-live-keys.md) |
+| `verify` checks the signer | After its certificate has expired, only with `--received` | The signer chooses a signature's date, so an old export equals [one that an expired key has backdated](bugs/B6-stolen-machines.md) |
+| A submission deletes all but ten ended jobs | Only with `retained_job_count` | An announced version is [never lost](bugs/A9-expiry.md) |
+
+## Weaker without such an argument
 
 | In 0.3.0 | Now | Recorded in |
 |---|---|---|
-| A job needs one aggregator, the key holders and `min_updates` clients | A private job without `fleet_size` also waits until its clients can pay for it, and any may shrink its cohorts | [Absent clients](bugs/C10-absent-clients.md) |
-| The same | A plain round waits while its only clients share no aggregator | [Plain sums](bugs/B11-plain-sums.md) |
-| A slow device trains fewer steps | Under a guarantee it misses a round that is shorter than 1.5 longest steps, and all rounds are longer | [The fixed schedule](bugs/new-schedule-empties-updates.md) |
-| Long chats are split, and no text is dropped | Under a guarantee 16 replies give at most 512 windows, and a chat beyond the memory limit is skipped | [The pace](bugs/new-pace-reveals-digit.md), [the template](bugs/E1-template-timing.md) |
-| Unknown short fields only warn | Their record's reply is skipped | [Dropped text](bugs/D4-dropped-chat-text.md) |
-| A tokenizer's files are exported | Those that Transformers reads by name | [Private files](bugs/B9-checkpoint-files.md) |
 | The range check refuses about 3 times the limit | With noise at least 4.3 times, and a fifth more after a search | [The verdict](bugs/E2-range-verdict.md) |
-| A fourth envelope in a round is refused | The 33rd, or any after three failed range checks | [Three envelopes](bugs/C8-three-envelopes.md) |
-| Status shows each round's losses | A held-out loss only for measured versions. Below about 150 clients, noise usually hides the training loss of those rounds | [Held-out losses](bugs/D2-held-out-loss-of-other-weights.md), [the self-pause](bugs/D3-self-pause-misses.md) |
-| The self-pause judges the cohort's loss | Without up to a tenth of outliers | [The masked loss](bugs/D1-masked-loss-not-mean.md) |
-| Clients that are silent for ten periods are replaced | Successive replacements get longer | [Open rounds](bugs/C8-rounds-stay-open.md) |
-| A busy aggregator keeps its updates | A full one drops the next round's for the oldest | [Spool space](bugs/C4-oldest-round-without-space.md) |
-| A leader with a hung disk resigns | Later if all disks are slow, or after it has just done so: within 64 s | [Slow disks](bugs/C6-slow-taken-for-dead.md) |
-| Logs are JSON lines | A blocked log drops those beyond 10,000 | [The same](bugs/C6-slow-taken-for-dead.md) |
-| Without a leader only check-ins get 503, and a viewer gets metrics | Uploads and downloads get it too, and metrics shrink to the node's health | [Revoked tokens](bugs/B5-revoked-tokens.md) |
-| A client may send 200 requests a second | A long reply counts as several | [One client's load](bugs/C9-one-client-sets-the-pace.md) |
-| Restoring one coordinator suffices, also into a new cluster | The backup's aggregators must start too. A new cluster needs fewer only if the restore runs inside its cluster directory | [Restores](bugs/new-restore-before-aggregators.md) |
-| A restored cluster continues at higher positions | It begins a lineage, which a client must follow | [Epochs](bugs/A2-highest-epoch-taken-for-current.md) |
-| A job's key is deleted at its end | After a restore it stays encrypted, until the former data directories are deleted | [Suspension](bugs/new-copy-deletes-live-keys.md) |
-| An invited client gets the final version | For an hour into the next job. Later, `--stop-after-job` gives an error | [The job's end](bugs/C11-client-misses-job-end.md) |
-| `verify` checks the signer | After its certificate has expired, only with `--received` | [Stolen machines](bugs/B6-stolen-machines.md) |
-| A submission deletes all but ten ended jobs | Only with `retained_job_count` | [Expiry](bugs/A9-expiry.md) |
+| An invited client gets the final version | For an hour into the next job, and not after that job too has been replaced. `--stop-after-job` then gives an error. 0.3.0 gave it only until the next job started | [The job's end](bugs/C11-client-misses-job-end.md) |
 
 ## Others
 
