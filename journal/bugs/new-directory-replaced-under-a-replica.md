@@ -10,13 +10,24 @@ said "No problems". Undoing a restore by moving the former `data` directories ba
 **Rejected.** Refusing only to repair a record of another lineage: the next commit would overwrite it, and so would an older snapshot's replica in the same lineage. Paths below `/proc/self/fd` would close the microseconds between
 the check and a write's `open`, but every message and etcd would get them. A write that has opened its temporary file fails at the rename.
 
-A second tester moved the content instead, as on a mount point. The replica now also compares the inode of `lock`, which moves with it. A move across file systems
-is noticed only when that file arrives, after the blobs. Files that are copied into a running replica's directory are still taken for damage. Their source remains, and
-`record_that_is_copied_into_a_running_replica_is_not_overwritten` is expected to fail.
+A second tester moved the content instead, as on a mount point. The replica now also compares the inode of `lock`, which moves with it.
 
-**Test.** `tests/replication/test_replaced_directory.py`: without the fix, the records were overwritten and the blob deleted in all cases. The testers' scripts pass.
+**Copies,** and moves across file systems, keep both inodes or change `lock` last, so they were still taken for damage. Four mechanisms destroyed or could destroy them:
 
-**Cost.** Two `stat` calls per write of a state file.
+| Mechanism | Now |
+|---|---|
+| A commit or a repair overwrote the record | Just before its rename, each write reads the file. An intact record that this process neither loaded nor wrote stops the replica |
+| The garbage collector deleted blobs that arrived before their record | It deletes only blobs that existed at the start, or that this process wrote or referenced |
+| The scrubber deleted a live blob that `cp` was overwriting with the same bytes | A file that grows while it is hashed is hashed again |
+| systemd restarts the node after 1 s, on half of the copy | The node exits only after 3 s without a new or resized file |
+
+An earlier record of the replica's own history is still overwritten: a single replica that exited for it would lose announced versions. So is a corrupt one.
+Keeping every replaced file was rejected, because key holders must delete keys and seeds, and the cluster would go on with the data that the operator meant to replace.
+No replica can know that a copy will continue after a longer pause.
+
+**Test.** `tests/replication/test_replaced_directory.py`: without the fix, the records were overwritten and the blob deleted in all cases, and 22 cases of copies failed. The testers' scripts pass.
+
+**Cost.** Four `stat` calls and one read of the record per write, 0.03 ms for 5 kB and 0.3 ms for 100 kB on a busy machine. The exit takes 3 s longer. Copied blobs use space until the next start.
 
 **An emptied directory,** which the same tester tried, is still the replica's own. It got its record back, but never its blobs, because only a start created `blobs/`. The scrubber now does.
 `running_replica_refills_its_emptied_data_directory` in `tests/replication/test_service.py` times out without that, and the script passes.

@@ -1,22 +1,54 @@
-"""A data directory that is mounted or moved into place under a running replica is not that replica's."""
+"""Data that is mounted, moved or copied into place under a running replica is not that replica's."""
 
 import asyncio
 import contextlib
+import errno
 import os
+import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import FedlapError
-from fedlap.replication.messages import Lineage, Record
+from fedlap.replication.messages import Lineage, Record, Term
 from fedlap.replication.service import LeadershipLostError, ReplicationService
-from fedlap.replication.state_files import read_record, write_record
-from fedlap.replication.storage import commit_file, garbage, scrub
+from fedlap.replication.state_files import COMMITTED_FILE_NAME, RECORD_FILE_NAME, read_record, write_record
+from fedlap.replication.storage import commit_file, garbage, own_directory, scrub
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
-from tests.replication.test_service import find_leader, run_services
-from tests.support.cluster import wait_until
+from fedlap.storage import durable
+from fedlap.storage.blobs import BlobStore
+from tests.replication.test_service import end_grace, find_leader, run_services
+from tests.support.cluster import provision_cluster, wait_until
+
+
+@pytest.fixture(autouse=True)
+def configure_environment(monkeypatch):
+    monkeypatch.setenv("PATH", "")
+    for module in (garbage, scrub):
+        monkeypatch.setattr(module, "INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(commit_file, "CHECK_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(own_directory, "COPY_IDLE_SECONDS", 0.02)
+
+
+@contextlib.asynccontextmanager
+async def start_services(directory, replica_count):
+    async with contextlib.AsyncExitStack() as stack:
+        services = []
+        for index in range(replica_count):
+            node = await stack.enter_async_context(
+                open_node(get_node_directory(directory, f"coordinator-{index + 1}"))
+            )
+            services.append(ReplicationService(node))
+            await stack.enter_async_context(serve_routes(node, services[-1].routes, lambda: True))
+        tasks = [asyncio.create_task(service.run()) for service in services]
+        stack.push_async_callback(asyncio.gather, *tasks, return_exceptions=True)
+        for task in tasks:
+            stack.callback(task.cancel)
+        yield services, tasks
 
 
 def read_files(directory):
@@ -33,12 +65,8 @@ def move_content(source, destination):
 @pytest.mark.parametrize("is_writing", [False, True])
 @pytest.mark.parametrize("replica_count", [1, 3])
 async def test_replicas_exit_and_leave_the_new_directories_unchanged(
-    tmp_path, monkeypatch, replica_count, is_writing, move_data
+    tmp_path, replica_count, is_writing, move_data
 ):
-    monkeypatch.setenv("PATH", "")
-    for module in (garbage, scrub):
-        monkeypatch.setattr(module, "INTERVAL_SECONDS", 0.02)
-    monkeypatch.setattr(commit_file, "CHECK_INTERVAL_SECONDS", 0.02)
     async with run_services(tmp_path, replica_count) as services:
         leader, leadership = await find_leader(services)
         digest = leader.blobs.write_blob(b"version")
@@ -51,18 +79,7 @@ async def test_replicas_exit_and_leave_the_new_directories_unchanged(
     for directory in directories:
         directory.rename(directory.with_name("real"))
 
-    async with contextlib.AsyncExitStack() as stack:
-        services = []
-        for index in range(replica_count):
-            node = await stack.enter_async_context(
-                open_node(get_node_directory(tmp_path, f"coordinator-{index + 1}"))
-            )
-            services.append(ReplicationService(node))
-            await stack.enter_async_context(serve_routes(node, services[-1].routes, lambda: True))
-        tasks = [asyncio.create_task(service.run()) for service in services]
-        stack.push_async_callback(asyncio.wait, tasks)
-        for task in tasks:
-            stack.callback(task.cancel)
+    async with start_services(tmp_path, replica_count) as (services, tasks):
         _, leadership = await find_leader(services)
         await leadership.write(b"empty", [])
         await wait_until(lambda: all(service.get_payload() == b"empty" for service in services))
@@ -91,17 +108,125 @@ async def test_replicas_exit_and_leave_the_new_directories_unchanged(
         assert (leader.get_payload(), leader.blobs.read_blob(digest)) == (b"real", b"version")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the directory and its lock identify the data"
-)
-async def test_record_that_is_copied_into_a_running_replica_is_not_overwritten(tmp_path):
-    former_record = Record(1, 1, (), b"former", lineage=Lineage("former"))
-    async with run_services(tmp_path, 1) as services:
+@contextlib.asynccontextmanager
+async def run_leader(directory, replica_count):
+    """Yield a leader that has committed a record, its leadership, and its task, which may fail."""
+    provision_cluster(directory, replica_count)
+    async with start_services(directory, replica_count) as (services, tasks):
         leader, leadership = await find_leader(services)
-        directory = leader.blobs.directory.parent
-        write_record(directory, former_record)
+        await leadership.write(b"own", [])
+        yield leader, leadership, tasks[services.index(leader)]
 
+
+@pytest.mark.parametrize("is_writing", [False, True])
+@pytest.mark.parametrize("history", ["other_lineage", "later", "other_branch"])
+@pytest.mark.parametrize(
+    ("replica_count", "name"), [(1, RECORD_FILE_NAME), (3, RECORD_FILE_NAME), (3, COMMITTED_FILE_NAME)]
+)
+async def test_record_that_is_copied_into_a_running_replica_is_not_overwritten(
+    tmp_path, replica_count, name, history, is_writing
+):
+    async with run_leader(tmp_path, replica_count) as (leader, leadership, task):
+        directory, replica = leader.blobs.directory.parent, leader._replica
+        changes = {
+            "other_lineage": {"lineage": Lineage("former"), "epoch": 1, "index": 1, "terms": ()},
+            "later": {"index": replica.record.index + 100},
+            "other_branch": {"terms": (Term(replica.record.index, "other", True),)},
+        }
+        copied_record = replace(replica.record, payload=b"copied", **changes[history])
+        async with replica._lock, replica.commit_lock:
+            write_record(directory, copied_record, name)
+
+        if is_writing:
+            with contextlib.suppress(LeadershipLostError):
+                await leadership.write(b"later", [])
+        await wait_until(lambda: task.done() or read_record(directory, name) != copied_record)
+
+        assert read_record(directory, name) == copied_record
+        with pytest.raises(FedlapError, match=f"{name} was replaced"):
+            task.result()
+
+
+async def test_record_that_is_copied_during_a_write_is_not_overwritten(tmp_path, monkeypatch):
+    write_record(tmp_path, copied_record := Record(1, 1, (), b"copied", lineage=Lineage("former")))
+    async with run_leader(tmp_path / "cluster", 1) as (leader, leadership, _):
+        directory, fsync = leader.blobs.directory.parent, os.fsync
+
+        def copy_and_sync(descriptor):
+            if (directory / f".{RECORD_FILE_NAME}.tmp").exists():
+                shutil.copy(tmp_path / RECORD_FILE_NAME, directory)
+            fsync(descriptor)
+
+        monkeypatch.setattr(os, "fsync", copy_and_sync)
         with contextlib.suppress(LeadershipLostError):
             await leadership.write(b"later", [])
+    assert read_record(directory) == copied_record
 
-    assert read_record(directory) == former_record
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_earlier_record_of_the_own_history_is_repaired(tmp_path, replica_count):
+    async with run_leader(tmp_path, replica_count) as (leader, leadership, task):
+        directory, earlier_record = leader.blobs.directory.parent, leader._replica.record
+        await leadership.write(b"later", [])
+        async with leader._replica._lock:
+            write_record(directory, earlier_record)
+
+        await wait_until(lambda: read_record(directory).payload == b"later")
+        assert not task.done()
+
+
+async def test_record_of_a_write_that_failed_after_its_rename_is_overwritten(tmp_path, monkeypatch):
+    async with run_leader(tmp_path, 1) as (leader, leadership, task):
+        with monkeypatch.context() as patch:
+            patch.setattr(durable, "sync_directory", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+            with pytest.raises(LeadershipLostError):
+                await leadership.write(b"failed", [])
+
+        await (await find_leader([leader]))[1].write(b"later", [])
+        assert not task.done()
+
+
+async def test_blob_that_is_copied_into_a_running_replica_is_not_collected(tmp_path):
+    async with run_leader(tmp_path, 1) as (leader, _, _):
+        copied_digest = BlobStore(leader.blobs.directory).write_blob(b"copied")
+        os.utime(leader.blobs.get_path(copied_digest), (0, 0))
+        end_grace(leader, leader.blobs.write_blob(b"orphaned"))
+
+        for _ in range(2):
+            await leader._garbage.collect_garbage()
+
+        assert leader.blobs.list_digests() == {copied_digest}
+
+
+async def test_blob_that_a_copy_is_overwriting_is_not_deleted_as_corrupt(tmp_path, monkeypatch):
+    async with run_services(tmp_path, 1) as (service,):
+        path = service.blobs.get_path(digest := service.blobs.write_blob(b"version"))
+        verify_blob = service.blobs.verify_blob
+        with path.open("wb", buffering=0) as file:
+
+            def verify_and_append(digest):
+                is_intact = verify_blob(digest)
+                file.write(b"version"[file.tell() :][:3])
+                return is_intact
+
+            monkeypatch.setattr(service.blobs, "verify_blob", verify_and_append)
+            await service._replica.verify_blob(digest)
+        assert verify_blob(digest)
+
+
+async def test_replica_exits_only_after_the_last_file_of_a_copy(tmp_path, monkeypatch):
+    async with run_leader(tmp_path, 1) as (leader, _, task):
+        directory, pending_names, walk = leader.blobs.directory.parent, ["a", "b", "c"], os.walk
+
+        def copy_and_walk(path):
+            if pending_names:
+                (leader.blobs.directory / pending_names.pop()).touch()
+            return walk(path)
+
+        monkeypatch.setattr(os, "walk", copy_and_walk)
+        (directory / "new lock").touch()
+        (directory / "new lock").rename(directory / "lock")
+
+        with pytest.raises(FedlapError, match="was replaced"):
+            await asyncio.wait_for(task, 60)
+        assert not pending_names

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 from prometheus_client import Histogram
 
-from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
 from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
@@ -80,17 +80,20 @@ class ReplicationService:
         node.metrics.register(ReplicaCollector(self._participant, disk, self._garbage, self._etcd_member))
 
     async def run(self) -> None:
-        """Run until cancelled. A leader hands over before this returns."""
+        """Run until cancelled. A leader hands over before this returns.
+
+        Raise ConflictError if other data replaces the data directory or a record in it.
+        """
         # etcd stops last, so that a departing leader can release its lease.
         member_tasks = [] if self._etcd_member is None else [asyncio.create_task(self._etcd_member.run())]
         try:
             async with serve_peers(self._node, self.routes):
-                await run_until_first_exit(
+                replacement = await run_until_first_exit(
                     self._participant.run(),
                     self._garbage.run(),
                     self._scrubber.run(),
                     self._commit_file.run(),
-                    self._disk.watch_directory(),
+                    self._disk.own_directory.wait_for_replacement(),
                 )
         finally:
             self._network.partial_blobs.close()
@@ -99,6 +102,9 @@ class ReplicationService:
                 await asyncio.wait([task])
             if self._election is not None:
                 await self._election.close()
+        logger.error("%s, so the node exits once no more files arrive", replacement)
+        await self._disk.own_directory.wait_for_copy_end()
+        raise ConflictError(f"{replacement}, and is unchanged: start the node again")
 
     async def acquire_leadership(self) -> Leadership:
         """Wait until this node leads and has committed the highest record again."""

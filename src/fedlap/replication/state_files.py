@@ -1,5 +1,6 @@
 """The formats of record.json, committed.json and promise.json. Every call blocks."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -56,9 +57,14 @@ def read_record(data_directory: Path, file_name: str = RECORD_FILE_NAME) -> Reco
     return record
 
 
-def write_record(data_directory: Path, record: Record, file_name: str = RECORD_FILE_NAME) -> None:
+def write_record(
+    data_directory: Path,
+    record: Record,
+    file_name: str = RECORD_FILE_NAME,
+    before_rename: Callable[[], None] | None = None,
+) -> None:
     content = _RecordFile(format_version=3, **msgspec.structs.asdict(record))
-    _write_file(data_directory / file_name, content)
+    _write_file(data_directory / file_name, content, before_rename)
 
 
 def read_promise(data_directory: Path) -> int:
@@ -75,9 +81,9 @@ def _compute_checksum(content: _PromiseFile) -> str:
     return compute_digest(encode_message(msgspec.structs.replace(content, checksum="")))
 
 
-def _write_file(path: Path, content: _PromiseFile) -> None:
+def _write_file(path: Path, content: _PromiseFile, before_rename: Callable[[], None] | None = None) -> None:
     content.checksum = _compute_checksum(content)
-    write_file_durably(path, encode_message(content), mode=SECRET_FILE_MODE)
+    write_file_durably(path, encode_message(content), mode=SECRET_FILE_MODE, before_rename=before_rename)
 
 
 def _read_file(path: Path, file_type: type[_FileT]) -> _FileT | None:

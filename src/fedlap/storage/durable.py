@@ -1,7 +1,7 @@
 """File operations whose result survives a power loss."""
 
 import os
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import BinaryIO
 
@@ -39,17 +39,27 @@ def create_private_file(path: Path) -> BinaryIO:
     return open(path, "xb", opener=lambda name, flags: os.open(name, flags, SECRET_FILE_MODE))
 
 
-def write_file_durably(path: Path, data: bytes, *, mode: int = 0o644) -> None:
+def write_file_durably(
+    path: Path, data: bytes, *, mode: int = 0o644, before_rename: Callable[[], None] | None = None
+) -> None:
     """Replace `path` atomically: after a crash it holds either its previous content or `data`."""
     create_directory_durably(path.parent)
-    replace_file(path, data, mode=mode, is_synced=True)
+    replace_file(path, data, mode=mode, is_synced=True, before_rename=before_rename)
     sync_directory(path.parent)
 
 
-def replace_file(path: Path, data: bytes, *, mode: int, is_synced: bool = False) -> None:
+def replace_file(
+    path: Path,
+    data: bytes,
+    *,
+    mode: int,
+    is_synced: bool = False,
+    before_rename: Callable[[], None] | None = None,
+) -> None:
     """Readers see either the previous content of `path` or `data`.
 
     Callers serialise writes to one path, because they share a temporary file name.
+    `before_rename` can raise OSError to keep the previous content.
     """
     temporary_path = path.with_name(f".{path.name}.tmp")
     try:
@@ -58,6 +68,8 @@ def replace_file(path: Path, data: bytes, *, mode: int, is_synced: bool = False)
             if is_synced:
                 file.flush()
                 os.fsync(file.fileno())
+        if before_rename is not None:
+            before_rename()
         os.replace(temporary_path, path)
     except OSError:
         temporary_path.unlink(missing_ok=True)

@@ -14,13 +14,13 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
+from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.replication import state_files
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
+from fedlap.replication.storage.own_directory import OwnDirectory
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import create_directory_durably, sync_directory
-from fedlap.storage.locks import LOCK_FILE_NAME
 
 ResultT = TypeVar("ResultT")
 _Arguments = TypeVarTuple("_Arguments")
@@ -28,7 +28,6 @@ _Arguments = TypeVarTuple("_Arguments")
 _MAX_SEPARATE_LOOKUPS = 4096
 _PROBE_FILE_NAME = "probe"
 _MIN_FREE_BYTES = 64 * 2**10
-_DIRECTORY_CHECK_INTERVAL_SECONDS = 0.5
 _LOST_RECORD_FIXES = {
     "coordinator": "move its data directory away, and restore a backup",
     "key_holder": "never start a key holder from a copy of its data. Move its data directory away, start it "
@@ -38,62 +37,32 @@ _LOST_RECORD_FIXES = {
 logger = logging.getLogger(__name__)
 
 
-class _ReplacedDirectoryError(OSError):
-    pass
-
-
 class FileDisk:
     def __init__(
         self, data_directory: Path, blobs: BlobStore, *, has_peers: bool, role: str = "coordinator"
     ) -> None:
         self.corrupt_file_count = 0
+        self.own_directory = OwnDirectory(data_directory)
+        self.own_blobs: set[str] = set()
+        """Blobs that existed at the start or were live since. The garbage collector maintains it."""
         self.inherited_blobs: set[str] = set()
         """Blobs of an earlier process that this one has not hashed. It hashed the others while writing."""
         self._verification_lock = threading.Lock()
         self._directory = data_directory
-        # The node's open lock file keeps both inodes from being reused.
-        self._directory_status = data_directory.stat()
-        self._lock_status = (data_directory / LOCK_FILE_NAME).stat()
         self._blobs = blobs
         self._has_peers = has_peers
         self._role = role
         # A commit must not queue behind block-sized work in the default executor.
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
 
-    def require_own_directory(self) -> None:
-        """Raise OSError if a mount or a rename has put other data at the path. Call it before each change."""
-        with suppress(FileNotFoundError):
-            if (
-                os.path.samestat(self._directory.stat(), self._directory_status)
-                and not self._has_other_lock()
-            ):
-                return
-        raise _ReplacedDirectoryError(errno.ESTALE, f"{self._directory} was replaced while the node ran")
-
-    def _has_other_lock(self) -> bool:
-        """The lock file moves with a directory's content. An emptied directory has none, and is repaired."""
-        with suppress(FileNotFoundError):
-            return not os.path.samestat((self._directory / LOCK_FILE_NAME).stat(), self._lock_status)
-        return False
-
-    async def watch_directory(self) -> None:
-        """Raise ConflictError once the directory is replaced, since only a start compares lineages."""
-        while True:
-            await asyncio.sleep(_DIRECTORY_CHECK_INTERVAL_SECONDS)
-            try:
-                await asyncio.to_thread(self.require_own_directory)
-            except _ReplacedDirectoryError as error:
-                raise ConflictError(f"{error.strerror}, and is unchanged: start the node again") from None
-            except OSError as error:
-                logger.debug("examining the data directory failed and is retried: %s", error)
-
     async def read_state(self) -> tuple[int, Record]:
         # A process that died between a rename and the directory's fsync left a file that is not durable yet.
         for directory in (self._directory, self._blobs.directory):
             await self._run_blocking(functools.partial(sync_directory, directory))
         self.inherited_blobs = await self._run_blocking(self._blobs.list_digests)
+        self.own_blobs.update(self.inherited_blobs)
         promised_epoch = await self._read_file(state_files.read_promise)
-        record = await self._read_file(state_files.read_record)
+        record = await self._load_record(state_files.RECORD_FILE_NAME)
         if record is None and not self._has_peers:
             raise IntegrityError(
                 f"{self._directory / state_files.RECORD_FILE_NAME} is corrupt and this node has no peer to "
@@ -102,22 +71,22 @@ class FileDisk:
         return promised_epoch or 0, record or EMPTY_RECORD
 
     async def read_committed_record(self) -> Record:
-        read_file = functools.partial(state_files.read_record, file_name=state_files.COMMITTED_FILE_NAME)
-        return await self._read_file(read_file) or EMPTY_RECORD
+        return await self._load_record(state_files.COMMITTED_FILE_NAME) or EMPTY_RECORD
 
     async def write_promise(self, epoch: int) -> None:
         await self._run_blocking(self._guard_write(state_files.write_promise, epoch))
 
     async def write_record(self, record: Record) -> None:
-        await self._run_blocking(self._guard_write(state_files.write_record, record))
+        await self._run_blocking(
+            lambda: self.own_directory.write_record(record, state_files.RECORD_FILE_NAME)
+        )
 
     async def write_committed_record(self, record: Record) -> None:
-        file_name = state_files.COMMITTED_FILE_NAME
-        await asyncio.to_thread(self._guard_write(state_files.write_record, record, file_name))
+        await asyncio.to_thread(self.own_directory.write_record, record, state_files.COMMITTED_FILE_NAME)
 
     async def write_probe(self) -> None:
         def write_and_sync() -> None:
-            self.require_own_directory()
+            self.own_directory.require_ownership()
             # In place, so that the probe needs no free space.
             descriptor = os.open(self._directory / _PROBE_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
@@ -187,11 +156,21 @@ class FileDisk:
     def _discard_if_corrupt(self, digest: str) -> bool:
         if not self._blobs.has_blob(digest):
             return True
-        if not (is_intact := self._blobs.verify_blob(digest)):
+        if not (is_intact := self._verify_blob(digest)):
             self.report_corruption(f"blob {digest} is corrupt and is deleted")
             self._blobs.delete_blob(digest)
         self.inherited_blobs.discard(digest)
         return not is_intact
+
+    def _verify_blob(self, digest: str) -> bool:
+        """A file that grows while it is hashed is being copied over the blob, and is hashed again."""
+        path, previous_size_bytes = self._blobs.get_path(digest), None
+        with suppress(FileNotFoundError):
+            while (size_bytes := path.stat().st_size) != previous_size_bytes:
+                if self._blobs.verify_blob(digest):
+                    return True
+                previous_size_bytes = size_bytes
+        return False
 
     def report_corruption(self, cause: object) -> None:
         logger.error("%s", cause)
@@ -201,10 +180,13 @@ class FileDisk:
         self, write: Callable[[Path, *_Arguments], None], *arguments: *_Arguments
     ) -> Callable[[], None]:
         def check_and_write() -> None:
-            self.require_own_directory()
+            self.own_directory.require_ownership()
             write(self._directory, *arguments)
 
         return check_and_write
+
+    async def _load_record(self, file_name: str) -> Record | None:
+        return await self._read_file(lambda _: self.own_directory.load_record(file_name))
 
     async def _read_file(self, read: Callable[[Path], ResultT]) -> ResultT | None:
         """Return None if the file is corrupt."""

@@ -72,6 +72,7 @@ class GarbageCollector:
 
     def _observe_change(self, change: GraphChange) -> None:
         self._released_times.update(dict.fromkeys(change.released, time.monotonic()))
+        self._disk.own_blobs.update(change.added)
         for digest in change.added:
             self._pin_expiry_times.pop(digest, None)
             self._released_times.pop(digest, None)
@@ -83,6 +84,9 @@ class GarbageCollector:
             released_time = self._released_times.get(digest, -math.inf)
             if (write_time := self._blobs.write_times.get(digest)) is not None:
                 return write_time < max(time.monotonic() - GRACE_SECONDS, released_time)
+            if digest not in self._disk.own_blobs:
+                # Another process has copied it here, and its record may follow.
+                return False
             # No write of this process awaits its record, so the grace only saves a transfer after a restart.
             return released_time > -math.inf or abs(time.time() - modification_time) > GRACE_SECONDS
         return False
@@ -90,9 +94,10 @@ class GarbageCollector:
     async def _delete_blob(self, digest: str) -> None:
         def delete_if_expired() -> None:
             if digest not in self._pin_expiry_times and self._is_expired(digest):
-                self._disk.require_own_directory()
+                self._disk.own_directory.require_ownership()
                 self._blobs.delete_blob(digest)
                 self._released_times.pop(digest, None)
+                self._disk.own_blobs.discard(digest)
                 self.deleted_count += 1
 
         async def delete_if_unreferenced() -> None:

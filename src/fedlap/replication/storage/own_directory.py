@@ -1,0 +1,115 @@
+"""Whether a running replica's data directory still holds its own data. Only a start compares lineages."""
+
+import asyncio
+import errno
+import logging
+import os
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+from fedlap.protocol.errors import IntegrityError
+from fedlap.replication import state_files
+from fedlap.replication.lineage import lacks_commit
+from fedlap.replication.messages import EMPTY_RECORD, Record
+from fedlap.storage.locks import LOCK_FILE_NAME
+
+CHECK_INTERVAL_SECONDS = 0.5
+COPY_IDLE_SECONDS = 3.0
+"""A copy into the directory counts as complete once no file has been added or resized for this long."""
+
+logger = logging.getLogger(__name__)
+
+
+class _ReplacedDirectoryError(OSError):
+    pass
+
+
+class OwnDirectory:
+    """Methods without `async` block. Calls for one record file must not overlap."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        # The node's open lock file keeps both inodes from being reused.
+        self._directory_status = path.stat()
+        self._lock_status = (path / LOCK_FILE_NAME).stat()
+        self._own_records: defaultdict[str, list[Record]] = defaultdict(list)
+        """By file name: the record of the start or of the last write, and those of failed writes since."""
+        self._foreign_path: Path | None = None
+
+    def load_record(self, file_name: str) -> Record:
+        """Read a record file at the start. Raise IntegrityError if it is corrupt."""
+        record = state_files.read_record(self._path, file_name)
+        self._own_records[file_name] = [record]
+        return record
+
+    def write_record(self, record: Record, file_name: str) -> None:
+        """Raise OSError rather than overwrite an intact record that another process has put there."""
+        own_records = self._own_records[file_name]
+
+        def verify_replaced_file() -> None:
+            stored = EMPTY_RECORD
+            with suppress(IntegrityError):
+                stored = state_files.read_record(self._path, file_name)
+            if stored.payload and stored not in own_records and not _descends_from(record, stored):
+                self._foreign_path = self._path / file_name
+            self.require_ownership()
+            if record not in own_records:
+                own_records.append(record)
+
+        self.require_ownership()
+        state_files.write_record(self._path, record, file_name, verify_replaced_file)
+        own_records[:] = [record]
+
+    def require_ownership(self) -> None:
+        """Raise OSError if a mount, a rename or a copy has brought other data. Call it before each change."""
+        with suppress(FileNotFoundError):
+            if (
+                self._foreign_path is None
+                and os.path.samestat(self._path.stat(), self._directory_status)
+                and not self._has_other_lock()
+            ):
+                return
+        raise _ReplacedDirectoryError(
+            errno.ESTALE, f"{self._foreign_path or self._path} was replaced while the node ran"
+        )
+
+    def _has_other_lock(self) -> bool:
+        """The lock file moves with a directory's content. An emptied directory has none, and is repaired."""
+        with suppress(FileNotFoundError):
+            return not os.path.samestat((self._path / LOCK_FILE_NAME).stat(), self._lock_status)
+        return False
+
+    async def wait_for_replacement(self) -> str:
+        """Return what was replaced."""
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            try:
+                await asyncio.to_thread(self.require_ownership)
+            except _ReplacedDirectoryError as error:
+                return str(error.strerror)
+            except OSError as error:
+                logger.debug("examining the data directory failed and is retried: %s", error)
+
+    async def wait_for_copy_end(self) -> None:
+        """A supervisor restarts the node at once, and a start on half of a copy would delete its blobs."""
+        previous_sizes = None
+        while (sizes := await asyncio.to_thread(self._read_file_sizes)) != previous_sizes:
+            previous_sizes = sizes
+            await asyncio.sleep(COPY_IDLE_SECONDS)
+
+    def _read_file_sizes(self) -> dict[Path, int]:
+        sizes = {}
+        for parent, _, names in os.walk(self._path):
+            for name in names:
+                with suppress(OSError):
+                    sizes[Path(parent, name)] = Path(parent, name).stat().st_size
+        return sizes
+
+
+def _descends_from(record: Record, other: Record) -> bool:
+    return (
+        record.lineage.id == other.lineage.id
+        and other.position <= record.position
+        and not lacks_commit(record, other)
+    )
