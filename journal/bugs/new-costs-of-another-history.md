@@ -11,12 +11,17 @@ It also saves a lone survivor's costs after a reset. Keys and releases are not m
 repetition adds nothing, and links that both archives of one lineage share are skipped. A job that ran in both histories counts in both.
 
 **Two later bugs,** found by a model tester of durability. A merge back doubled every cost, because a merged link forgot its source. Each link now has a third blob that names it. Relayed costs are
-skipped if the receiver has that link, or has charged every client at least as much in that job. With three branches of one lineage, that may skip the smaller costs of a third one.
+skipped if the receiver has that link, or a later state of that job.
 And a merge that had to wait for a job's end also withheld the revocations, which now go first. A link's id omits its predecessor, which an undone suspension changes. All have tests that failed without the fix, and their scripts pass.
 
-**The order of directories,** found by another model tester. After a lagging directory, the latest one counted as a repetition. A repetition now raises each client's cost to the higher one.
-A job has one id before and after its end. If it ran in two merged branches of one lineage, only each client's higher cost counts. `directories_of_one_history...` failed without the fix, and the script passes.
+**The order of directories,** found by another model tester. After a lagging directory, the latest one counted as a repetition. A later state of a job now replaces the earlier one.
+A job has one id before and after its end. `directories_of_one_history...` failed without the fix, and the script passes.
+
+**Two branches of one job** then counted only each client's higher cost, which understated epsilon. The costs cannot tell a branch from a lagging directory: both branches may have charged the same.
+A job now has a version vector, the number of batches of envelopes that each leader's term recorded. A state replaces another only if its vector and its costs are nowhere lower. Otherwise both count, also with the rounds
+before the fork. The vector is part of a link's id, and is relayed. The 14 cases of `job_that_ran_in_two_merged_branches...` and `branch_with_the_same_costs...` failed without it.
+Rounds of 0.3.0 have no vector, so only their costs are compared.
 
 **Tests.** `tests/key_holder/test_merge.py`. The command is new, so they cannot run on the earlier code.
 
-**Cost.** A command that somebody must run: until then only the clients know those costs. The key holders' state has an optional field.
+**Cost.** A command that somebody must run: until then only the clients know those costs. A job's record has an optional field, of about 15 bytes per leader. A directory whose last batch was never committed looks like a branch, so merging it and a later one counts that job twice.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -61,6 +62,7 @@ class KeyHolders:
         """Replace the leader with one that knows only the record."""
         if self.task:
             self.task.cancel()
+        self.record.term_id = secrets.token_hex(4)
         verifier = TokenVerifier(
             self.authority.create_node_credentials("key_holder", "key-holder-1").token_keys
         )

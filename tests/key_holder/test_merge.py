@@ -1,5 +1,6 @@
 """What key holders charged in another history counts again after `key-holder merge`."""
 
+import itertools
 from unittest.mock import AsyncMock
 
 import pytest
@@ -140,6 +141,59 @@ async def test_job_that_has_ended_only_in_the_later_directory_counts_once(tmp_pa
         for name in ("lagging", "latest"):
             await merge_history(LeaderClient(holders, lineage_id), tmp_path / name)
         assert (await holders.leader.get_costs(api.CostRequest("job"))).quantiles == expected_costs.quantiles
+
+
+async def get_client_costs(holders):
+    archived_costs, *_ = await holders.leader.store.list_client_costs("job")
+    return archived_costs.charged_costs
+
+
+async def run_branches(holders, directory, is_ended):
+    """Save a job after round 1 as "fork", and two branches that charge the same clients for round 2."""
+    await holders.release_round(await holders.accept_updates(2, 1), 1)
+    save_history(holders, directory / "fork")
+    payload, blobs = holders.record.payload, dict(holders.record.blobs)
+    for name in ("first", "second"):
+        holders.record.payload, holders.record.blobs = payload, dict(blobs)
+        await holders.restart()
+        await holders.release_round(await holders.accept_updates(2, 2), 2)
+        branch_costs = (await holders.leader.store.list_client_costs("job"))[-1].charged_costs
+        if is_ended:
+            await end_job(holders)
+        save_history(holders, directory / name)
+    return branch_costs
+
+
+@pytest.mark.parametrize("is_ended", [False, True])
+@pytest.mark.parametrize("names", list(itertools.permutations(["fork", "first", "second"])), ids="-".join)
+async def test_job_that_ran_in_two_merged_branches_counts_in_both(tmp_path, names, is_ended):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        expected_costs = {
+            key: 2 * cost for key, cost in (await run_branches(former, tmp_path, is_ended)).items()
+        }
+    async with run_key_holders(POLICY, job_id="interim", **SETTINGS) as interim:
+        for name in 2 * names:
+            await merge_history(LeaderClient(interim, "interim"), tmp_path / name)
+        assert await get_client_costs(interim) == pytest.approx(expected_costs)
+        save_history(interim, tmp_path / "relay", "interim")
+    async with run_key_holders(POLICY, job_id="current", **SETTINGS) as holders:
+        for name in ("relay", *names):
+            await merge_history(LeaderClient(holders, "current"), tmp_path / name)
+            assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+async def test_branch_with_the_same_costs_as_the_own_one_is_added(tmp_path, is_relayed):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        expected_costs = {
+            key: 2 * cost for key, cost in (await run_branches(holders, tmp_path, True)).items()
+        }
+        async with run_key_holders(POLICY, job_id="interim", **SETTINGS) as interim:
+            for name in ("first", "second"):
+                await merge_history(LeaderClient(interim, "interim"), tmp_path / name)
+            save_history(interim, tmp_path / "relay", "interim")
+        await merge_history(LeaderClient(holders, "saved"), tmp_path / ("relay" if is_relayed else "first"))
+        assert await get_client_costs(holders) == pytest.approx(expected_costs)
 
 
 async def test_revocations_are_merged_although_the_costs_must_wait(tmp_path):

@@ -20,6 +20,9 @@ from fedlap.protocol.log import IndexBlob, LogSet
 from fedlap.protocol.privacy import RoundRanges
 from fedlap.replication.blobs import ReplicaBlobs
 
+# A cost's rounding depends on the order in which its open rounds were charged.
+_COST_TOLERANCE = 1e-9
+
 
 class BlobReader(Protocol):
     async def read_blob(self, digest: str) -> bytes: ...
@@ -123,6 +126,24 @@ class CostSource(NamedTuple):
     """Its descriptor's, or the `source_digest` of ForeignCosts."""
     lineage_id: str | None = None
     """Of the history that charged the costs, if they were merged."""
+    batch_counts: dict[str, int] = {}  # noqa: RUF012
+    """As in JobKeyRecord."""
+
+
+class JobProgress(NamedTuple):
+    """How far one history has run a job."""
+
+    charged_costs: Mapping[str, float]
+    batch_counts: Mapping[str, int]
+
+    def includes(self, other: "JobProgress") -> bool:
+        """Return whether `other` is this state or an earlier one, and not another branch."""
+        return all(
+            count <= self.batch_counts.get(term_id, 0) for term_id, count in other.batch_counts.items()
+        ) and all(
+            cost <= self.charged_costs.get(subject, 0.0) + _COST_TOLERANCE
+            for subject, cost in other.charged_costs.items()
+        )
 
 
 async def read_link(blobs: BlobReader, link: IndexBlob[str]) -> tuple[JobCosts, CostSource | None]:

@@ -46,6 +46,8 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     """By round: the secrets of the Gaussian draws that the latest release uses, or a later one cancels."""
     last_derived_round: int = 0
     """The draws up to this round were released in format 2, in which noise_secret served all rounds."""
+    batch_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    """By term id, the batches recorded in all rounds. This version vector tells a job's branches apart."""
 
     @property
     def noise_secret(self) -> bytes:
@@ -81,6 +83,11 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     def replace_round(self, round_number: int, record: RoundRecord) -> "JobKeyRecord":
         return replace(self, rounds=self.rounds | {round_number: record})
 
+    def add_batch(self, round_number: int, digest: str, term_id: str) -> "JobKeyRecord":
+        record = self.rounds[round_number]
+        job = self.replace_round(round_number, replace(record, batches=(*record.batches, digest)))
+        return replace(job, batch_counts=self.batch_counts | {term_id: self.batch_counts.get(term_id, 0) + 1})
+
     def record_release(
         self, descriptor: JobDescriptor, round_number: int, release: str, draw_secrets: Mapping[int, bytes]
     ) -> "JobKeyRecord":
@@ -114,8 +121,6 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     """By descriptor digest, oldest first."""
     archived_costs: str | None = None
     """The chain of what each client spent in the jobs that have ended."""
-    merged_ids: tuple[str, ...] = ()
-    """Identify the ForeignCosts that `archived_costs` includes."""
     revocation_log: LogReference[str] = LogReference()
     enrolled_count: int = 0
     credentials_summary: CredentialSummary = CredentialSummary()

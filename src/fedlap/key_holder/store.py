@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -16,6 +16,7 @@ from fedlap.key_holder.budgets import (
     CostSource,
     JobBudgets,
     JobCosts,
+    JobProgress,
     archive_costs,
     load_archived_costs,
     read_archive,
@@ -29,8 +30,9 @@ from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, RoundRecord, decode_state
 from fedlap.key_holder.suspension import decrypt_job, encrypt_job
 from fedlap.protocol import key_holder_messages as api
-from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.log import IndexBlob
 from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
@@ -110,7 +112,7 @@ class KeyHolderStore:
             cost_digests: tuple[str, ...] = ()
             if job.rounds and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
                 costs = await self._copy_costs(job)
-                source = CostSource(job.descriptor_digest or "")
+                source = CostSource(job.descriptor_digest or "", None, job.batch_counts)
                 head, cost_digests = await archive_costs(self._blobs, head, guarantee.account, costs, source)
             if is_suspension and job.descriptor_digest:
                 suspended_job = await encrypt_job(self._blobs, job, cost_digests)
@@ -137,54 +139,47 @@ class KeyHolderStore:
 
     async def merge_costs(self, request: api.ForeignCosts) -> None:
         """Archive the costs, unless an earlier request did or both histories share that link."""
-        is_shared = request.lineage_id == self._leadership.lineage.id and await self._has_charged(request)
+        if request.lineage_id == self._leadership.lineage.id and await self._has_charged(request):
+            return await self._leadership.confirm()
         state, digest = self.state, request.descriptor_digest or request.source_digest
-        request = replace(request, source_digest=digest)
-        merged_id = compute_digest(f"{request.lineage_id} {digest}".encode())[:16]
-        if not is_shared and merged_id not in state.merged_ids:
-            head, _ = await archive_costs(
-                self._blobs,
-                state.archived_costs,
-                request.account,
-                JobCosts(request.charged_costs, request.open_costs),
-                CostSource(digest, request.lineage_id),
-            )
-            state = replace(state, archived_costs=head, merged_ids=(*state.merged_ids, merged_id))
-        elif not is_shared:
-            state = replace(state, archived_costs=await self._raise_merged_costs(request))
-        await self.write_state(state)
-
-    async def _raise_merged_costs(self, request: api.ForeignCosts) -> str | None:
-        """Return the archive's new head. An earlier request may have come from a directory that lagged."""
-        head, source = self.state.archived_costs, CostSource(request.source_digest, request.lineage_id)
-        for link in (await read_archive(self._blobs, head)).values():
-            (old_costs, _), link_source = await read_link(self._blobs, link)
-            if link_source != source:
-                continue
-            higher_costs = {
-                subject: cost
-                for subject, cost in request.charged_costs.items()
-                if cost > old_costs.get(subject, 0.0)
-            }
-            if higher_costs:
-                costs = JobCosts({**old_costs, **higher_costs}, request.open_costs)
+        progress = JobProgress(request.charged_costs, request.batch_counts)
+        head, branches = state.archived_costs, await self._list_branches(digest, request.lineage_id)
+        if any(item.includes(progress) for _, item in branches):
+            return await self._leadership.confirm()
+        for link, item in branches:
+            if progress.includes(item):  # It came from a directory that lagged.
                 head = await remove_archived_costs(self._blobs, head, link.content, link.blobs)
-                head, _ = await archive_costs(self._blobs, head, link.content, costs, source)
-        return head
+        head, _ = await archive_costs(
+            self._blobs,
+            head,
+            request.account,
+            JobCosts(request.charged_costs, request.open_costs),
+            CostSource(digest, request.lineage_id, request.batch_counts),
+        )
+        await self.write_state(replace(state, archived_costs=head))
+
+    async def _list_branches(
+        self, digest: str, lineage_id: str | None
+    ) -> list[tuple[IndexBlob[str], JobProgress]]:
+        """Return the archive's links whose CostSource has `digest` and `lineage_id`."""
+        branches = []
+        for link in (await read_archive(self._blobs, self.state.archived_costs)).values():
+            costs, source = await read_link(self._blobs, link)
+            if source is not None and (source.digest, source.lineage_id) == (digest, lineage_id):
+                branches.append((link, JobProgress(costs.charged_costs, source.batch_counts)))
+        return branches
 
     async def _has_charged(self, request: api.ForeignCosts) -> bool:
         """Return whether `request` is a link of the archive, or returns the earlier costs of an own job."""
         links, digest = await read_archive(self._blobs, self.state.archived_costs), request.source_digest
         if digest in links or not request.is_relayed:
             return digest in links
-        own_costs: Mapping[str, float] = {}
+        branches = [item for _, item in await self._list_branches(digest, None)]
         if job := self.state.find_job(digest):
-            own_costs = (await self._load_budgets(job)).costs
-        for link in links.values():
-            costs, source = await read_link(self._blobs, link)
-            if source == CostSource(digest):
-                own_costs = costs.charged_costs
-        return all(cost <= own_costs.get(subject, 0.0) for subject, cost in request.charged_costs.items())
+            branches.append(JobProgress((await self._load_budgets(job)).costs, job.batch_counts))
+        return any(
+            item.includes(JobProgress(request.charged_costs, request.batch_counts)) for item in branches
+        )
 
     async def list_client_costs(self, account: str | None) -> list[JobCosts]:
         """Return the costs in the jobs of `account`, or with None in all. No later call changes them."""
@@ -203,13 +198,13 @@ class KeyHolderStore:
     ) -> list[api.CheckResult]:
         """Return the verdicts once they are durable."""
         job = await self.open_round(job, round_number)
-        record, ledger = job.rounds[round_number], await self._load_ledger(job, round_number)
+        ledger = await self._load_ledger(job, round_number)
         charge_round = await self._create_charge(job, round_number)
         recorded_count = len(ledger.envelopes)
         results = [ledger.admit_envelope(item, charge_round) for item in envelopes]
         if new_envelopes := list(islice(ledger.envelopes.values(), recorded_count, None)):
             digest = await self._blobs.write_blob(encode_message(new_envelopes))
-            job = job.replace_round(round_number, replace(record, batches=(*record.batches, digest)))
+            job = job.add_batch(round_number, digest, self._leadership.term_id)
             await self.write_state(self.state.put_job(job))
         return results
 

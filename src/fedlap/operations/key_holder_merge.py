@@ -69,17 +69,30 @@ async def _read_costs(
                 charged_costs,
                 open_costs,
                 descriptor_digest=descriptor_digest,
+                batch_counts=source.batch_counts if source else {},
             )
         else:
             yield ForeignCosts(
-                source.lineage_id, source.digest, link.content, charged_costs, open_costs, is_relayed=True
+                source.lineage_id,
+                source.digest,
+                link.content,
+                charged_costs,
+                open_costs,
+                is_relayed=True,
+                batch_counts=source.batch_counts,
             )
     for job in state.jobs.values():
         if job.rounds and job.descriptor_digest:
             descriptor = decode_message(await blobs.read_blob(job.descriptor_digest), JobDescriptor)
             if guarantee := descriptor.guarantee:
                 job_costs = await _read_unended_costs(job, descriptor, blobs)
-                yield ForeignCosts(lineage_id, job.descriptor_digest, guarantee.account, *job_costs)
+                yield ForeignCosts(
+                    lineage_id,
+                    job.descriptor_digest,
+                    guarantee.account,
+                    *job_costs,
+                    batch_counts=job.batch_counts,
+                )
 
 
 async def _read_unended_costs(

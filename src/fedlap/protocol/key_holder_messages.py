@@ -124,6 +124,8 @@ class ForeignCosts(Message, frozen=True):
     """The merged directory had itself merged them, possibly from the receiver."""
     descriptor_digest: Digest | None = None
     """Of a job that has ended. A directory that lags has the same job under this `source_digest`."""
+    batch_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    """As in JobKeyRecord."""
 
 
 class KeyRequest(Message, frozen=True):

@@ -109,6 +109,11 @@ class Leadership:
         self._lost = asyncio.Event()
         self._write_lock = asyncio.Lock()
 
+    @property
+    def term_id(self) -> str:
+        """Random, unlike the epoch, which replicas on outdated disks use again."""
+        return self._terms[-1].id
+
     async def write(self, payload: bytes, blobs: Collection[str], indexes: Collection[str] = ()) -> None:
         """Commit `payload`. `blobs`, and `indexes` with all that they reference, are durable locally.
 
