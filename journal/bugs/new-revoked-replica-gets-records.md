@@ -7,10 +7,13 @@
 **Fix.** A reply carries the replica's token, without a proof. A revoked or unknown machine gets only queries, and its replies are failures. Binding the token to the caller was
 rejected: peers do not yet know a replacement's new address. Expiry is ignored, so that a wrong clock cuts no further link.
 
-**Limit.** A machine that takes over the address of a trusted one gets the request that reveals it. Only the certificate's rotation prevents that, and the runbook
-rotates it before jobs are submitted again. A query before every request is no fix: the thief has a valid certificate for the address, so it can relay the query to the replacement and return that reply's token.
-Records would have to be encrypted to the peer's own key. `a_revoked_machine_that_takes_over_its_replacements_address_gets_no_record` is expected to fail.
+**A thief at the replacement's address** still got the request whose reply revealed it. A query before every request is no fix: the thief has a valid certificate for the address, so it can relay the replacement's token.
+Nor is encrypting records to the peer: even a query carries the sender's token for that address, with which the thief can ask the replacement for its record.
+The cause is that a certificate could not be revoked. It now names the node's token id, and a node's HTTP client checks that id before each request. A CRL was rejected, because the authority's key is not on the nodes.
+
+**Limit.** A certificate without an id, the operator's own or one of an earlier release, has only the check of replies. Taking it for generation 0 would cut off a node that 0.3.0 has replaced. The runbook still rotates certificates, also for the clients' sake.
 
 **Test.** `a_revoked_replica_that_still_runs_gets_no_later_record` found the later entry on its disk without the fix. The tester's script passes once it accepts an empty record on that machine.
+The three cases of `tests/replication/test_peer_identity.py` fail without the certificate's check. They use real TLS, and replace an expected failure whose mock had no certificate.
 
-**Cost.** A header in each reply, and a query before the first other request. Revoking a running replica now takes it out of the majority.
+**Cost.** A header in each reply, and a query before the first other request. Revoking a running replica now takes it out of the majority. Existing nodes need `renew` for a certificate with an id.

@@ -1,44 +1,86 @@
 """Which requests a replica sends to the machine at a peer's address."""
 
 import contextlib
-from types import SimpleNamespace
 
 import pytest
+from aiohttp import web
+from prometheus_client import CollectorRegistry
 
+from fedlap.operations.changes import replace_node
+from fedlap.operations.provisioning import get_node_directory, load_authority
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.seal_messages import SENDER_TOKEN_HEADER
-from fedlap.replication import network
-from fedlap.security.tokens import Identity
+from fedlap.replication.messages import REPLICA_PATH, Accept, Query, Record, ReplicaState
+from fedlap.replication.network import HttpNetwork
+from fedlap.runtime.config import load_node_config
+from fedlap.runtime.node import open_node
+from fedlap.security.files import load_node_credentials
 from fedlap.storage.blobs import BlobStore
+from fedlap.transport.server import create_response, create_server_context, serve_https
+from tests.support.cluster import provision_cluster
+
+PEER_ID = "coordinator-2"
+ACCEPT = Accept(Record(1, 1, (), b"private keys"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a reply identifies the machine")
+def load_server_context(directory):
+    config = load_node_config(get_node_directory(directory, PEER_ID))
+    return create_server_context(config.certificate_path, config.key_path)
+
+
+@contextlib.asynccontextmanager
+async def serve_peer(directory, context):
+    """Yield the received requests. Replies have the peer's current token, which a thief can relay."""
+    config, requests = load_node_config(get_node_directory(directory, PEER_ID)), []
+
+    async def handle_request(request):
+        requests.append(await request.read())
+        response = create_response(ReplicaState("", "", True, "", 0, (0, 0), None))
+        response.headers[SENDER_TOKEN_HEADER] = load_node_credentials(config.credentials_path).token
+        return response
+
+    address = "127.0.0.1", config.own_peer.replication_port
+    async with serve_https(
+        [web.post(REPLICA_PATH, handle_request)], address, context, 1, CollectorRegistry()
+    ):
+        yield requests
+
+
+@pytest.mark.parametrize("is_redeployed", [False, True])
 async def test_a_revoked_machine_that_takes_over_its_replacements_address_gets_no_record(
-    tmp_path, monkeypatch
+    tmp_path, is_redeployed
 ):
-    received_bodies, headers = [], {SENDER_TOKEN_HEADER: "valid"}
+    provision_cluster(tmp_path, 3)
+    stolen_context, token_id = load_server_context(tmp_path), load_authority(tmp_path).get_token_id(PEER_ID)
+    if is_redeployed:
+        replace_node(tmp_path, PEER_ID)
+    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
+        if not is_redeployed:
+            replace_node(tmp_path, PEER_ID)
+            node.verifier.set_revocations({f"token:{token_id}"})
+        network = HttpNetwork(node, BlobStore(tmp_path / "blobs"))
+        async with serve_peer(tmp_path, load_server_context(tmp_path)):
+            await network.send_request(PEER_ID, ACCEPT)
+        await node.http.close_connections()
 
-    async def read_body():
-        return b""
+        async with serve_peer(tmp_path, stolen_context) as requests:
+            # A query has no record, but its token would let the thief request one from the replacement.
+            for request in (ACCEPT, Query()):
+                with pytest.raises(UnavailableError, match="revoked"):
+                    await network.send_request(PEER_ID, request)
+        assert not requests
 
-    @contextlib.asynccontextmanager
-    async def answer_request(method, url, data, **options):
-        received_bodies.append(data)
-        yield SimpleNamespace(read=read_body, headers=headers)
 
-    peer = SimpleNamespace(node_id="peer", url="", replication_url="")
-    node = SimpleNamespace(
-        config=SimpleNamespace(coordinators=[peer], role="coordinator"),
-        http=SimpleNamespace(request=answer_request),
-        verifier=SimpleNamespace(
-            identify_holder=lambda token: Identity("coordinator", "peer", token),
-            is_revoked=lambda identity: identity.token_id == "revoked",
-        ),
-    )
-    monkeypatch.setattr(network, "decode_message", lambda body, message_type: None)
-    sender = network.HttpNetwork(node, BlobStore(tmp_path))
-    await sender.send_request("peer", "first record")
-    headers[SENDER_TOKEN_HEADER] = "revoked"
-    with pytest.raises(UnavailableError):
-        await sender.send_request("peer", "second record")
-    assert not any(b"second record" in body for body in received_bodies)
+async def test_a_connection_from_before_the_revocation_gets_no_record(tmp_path):
+    provision_cluster(tmp_path, 3)
+    stolen_context, token_id = load_server_context(tmp_path), load_authority(tmp_path).get_token_id(PEER_ID)
+    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
+        replace_node(tmp_path, PEER_ID)
+        network = HttpNetwork(node, BlobStore(tmp_path / "blobs"))
+        async with serve_peer(tmp_path, stolen_context) as requests:
+            await network.send_request(PEER_ID, Query())
+            node.verifier.set_revocations({f"token:{token_id}"})
+
+            with pytest.raises(UnavailableError, match="revoked"):
+                await network.send_request(PEER_ID, ACCEPT)
+        assert len(requests) == 1

@@ -48,7 +48,13 @@ def write_node_certificates(
         write_file_durably(config.ca_path, text.encode())
     if not has_external_certificate(config, authority):
         issuer = authority.rings["certificate"].active_key
-        certificate = issue_certificate(issuer, config.node_id, hosts, is_client=config.role == "coordinator")
+        certificate = issue_certificate(
+            issuer,
+            config.node_id,
+            hosts,
+            is_client=config.role == "coordinator",
+            token_id=authority.get_token_id(config.node_id),
+        )
         write_file_durably(config.certificate_path, certificate.public.encode())
         write_file_durably(config.key_path, certificate.private.encode(), mode=SECRET_FILE_MODE)
 

@@ -25,6 +25,7 @@ from fedlap.security.tokens import TokenVerifier, bind_token, read_unverified_cl
 from fedlap.storage.locks import lock_directory
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.http_client import HttpClient, create_client_context, get_origin
+from fedlap.transport.revoked_servers import create_request_class
 
 _MAX_OPEN_FILES = 2**20
 _MAX_CACHED_PROOFS = 1024
@@ -49,20 +50,32 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     profile_path = config.key_holder_profile_path
     profile = load_access_profile(profile_path) if profile_path.exists() else None
     key_holders = KeyHolderClient(profile, credentials.sample_key, bool(config.operator_holds_keys))
+    verifier = _create_verifier(config, credentials)
     with lock_data_directory(config):
-        async with create_node_client(config, credentials) as http, contextlib.aclosing(key_holders):
+        async with (
+            create_node_client(config, credentials, verifier) as http,
+            contextlib.aclosing(key_holders),
+        ):
             yield NodeContext(
                 config,
                 credentials,
-                _create_verifier(config, credentials),
+                verifier,
                 http,
                 key_holders,
                 _create_registry(config, credentials),
             )
 
 
-def create_node_client(config: NodeConfig, credentials: NodeCredentials) -> HttpClient:
-    return HttpClient(create_client_context(config.ca_path.read_text()), _create_token_source(credentials))
+def create_node_client(
+    config: NodeConfig, credentials: NodeCredentials, verifier: TokenVerifier | None = None
+) -> HttpClient:
+    """The client refuses the servers that `verifier`, or else `credentials`, knows to be revoked."""
+    verifier = verifier or _create_verifier(config, credentials)
+    return HttpClient(
+        create_client_context(config.ca_path.read_text()),
+        _create_token_source(credentials),
+        request_class=create_request_class(verifier.is_token_id_revoked),
+    )
 
 
 def lock_data_directory(config: NodeConfig) -> IO[str]:

@@ -46,11 +46,19 @@ def create_certificate_authority() -> KeyPair:
     return _sign_certificate(builder, key, key)
 
 
-def issue_certificate(authority: KeyPair, name: str, hosts: Iterable[str], *, is_client: bool) -> KeyPair:
-    """Return a server certificate for `hosts`. `is_client` also lets it authenticate to etcd."""
+def issue_certificate(
+    authority: KeyPair, name: str, hosts: Iterable[str], *, is_client: bool, token_id: str | None = None
+) -> KeyPair:
+    """Return a server certificate for `hosts`. `is_client` also lets it authenticate to etcd.
+
+    `token_id` becomes the subject's OU. Nodes refuse the certificate once that id is revoked.
+    """
+    subject = _create_name(name)
+    if token_id is not None:
+        subject = x509.Name([*subject, x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, token_id)])
     key = ec.generate_private_key(ec.SECP256R1())
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, *([ExtendedKeyUsageOID.CLIENT_AUTH] if is_client else [])]
-    builder = _start_certificate(_create_name(name), key, NODE_LIFETIME).add_extension(
+    builder = _start_certificate(subject, key, NODE_LIFETIME).add_extension(
         x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts))), critical=False
     )
     return _sign_leaf(builder, key, usages, authority)

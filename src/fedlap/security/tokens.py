@@ -210,7 +210,13 @@ class TokenVerifier:
         # A subject entry skips nodes: revoking a device that shares a node's name must not stop that node.
         if identity.role not in NODE_ROLES:
             entries.append(f"subject:{identity.subject}")
-        return any(entry in self._fixed_revocations or entry in self._revocations for entry in entries)
+        return any(map(self._has_revocation, entries))
+
+    def is_token_id_revoked(self, token_id: str) -> bool:
+        return self._has_revocation(f"token:{token_id}")
+
+    def _has_revocation(self, entry: str) -> bool:
+        return entry in self._fixed_revocations or entry in self._revocations
 
     def _verify_signature(self, bound_token: str, needs_proof: bool) -> tuple[Identity, float]:
         token, separator, proof = bound_token.partition(_PROOF_SEPARATOR)

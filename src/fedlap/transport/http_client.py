@@ -68,11 +68,13 @@ class HttpClient:
         *,
         local_address: str | None = None,
         socket_factory: aiohttp.SocketFactoryType | None = None,
+        request_class: type[aiohttp.ClientRequest] = aiohttp.ClientRequest,
     ) -> None:
         self._ssl_context = ssl_context
         self._token = token
         self._local_address = local_address
         self._socket_factory = socket_factory
+        self._request_class = request_class
         self._session: aiohttp.ClientSession | None = None
 
     async def __aenter__(self) -> Self:
@@ -88,6 +90,7 @@ class HttpClient:
             self._token,
             local_address=self._local_address,
             socket_factory=self._socket_factory,
+            request_class=self._request_class,
         )
 
     @property
@@ -105,6 +108,7 @@ class HttpClient:
             )
             self._session = aiohttp.ClientSession(
                 connector=connector,
+                request_class=self._request_class,
                 middlewares=[self._add_token],
                 skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
                 cookie_jar=aiohttp.DummyCookieJar(),
