@@ -8,4 +8,8 @@
 
 **Test.** `revocation_of_the_caller_s_subject_outlasts_the_lease_of_a_silent_aggregator`: `UnauthenticatedError` without the fix. It asks that aggregator, where it once measured the client's fixed wait.
 
-**Cost.** If the leader fails during that wait, the command reports 401, although the revocation is committed.
+**After a failover** during that wait, the repetition gets 401, and the command's error, "the token of operator is revoked", read like success. A replica also applies an uncommitted entry, and the aggregator's lease may still run.
+The error now says that the revocation is not confirmed, and to repeat it with another token. Admitting the revoked token for that one request would break the promise that it works nowhere.
+`revocation_of_the_caller_s_subject_is_reported_as_unconfirmed_after_a_failover` got the former message without the fix.
+
+**Cost.** After such a failover, a second operator's token must confirm the revocation.

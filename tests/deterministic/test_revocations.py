@@ -132,6 +132,25 @@ def test_revocation_of_the_caller_s_subject_outlasts_the_lease_of_a_silent_aggre
     assert not run_simulation(run_schedule).checker.violations
 
 
+def test_revocation_of_the_caller_s_subject_is_reported_as_unconfirmed_after_a_failover():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        await cluster.kill_host(cluster.list_hosts("aggregator")[0])
+
+        async def revoke_own_subject():
+            with pytest.raises(UnauthenticatedError, match="subject:operator is not confirmed"):
+                await cluster.operator.add_revocation("subject:operator")
+
+        revocation = cluster.run_as_operator(revoke_own_subject())
+        await asyncio.sleep(3)
+        assert not revocation.done()
+        async with faults.kill(cluster, cluster.find_leader()):
+            await revocation
+
+    assert not run_simulation(run_schedule).checker.violations
+
+
 def test_status_of_a_revoked_coordinator_that_restarts_names_the_revocation():
     async def run_schedule(cluster):
         await cluster.start_servers()

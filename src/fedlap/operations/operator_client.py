@@ -120,7 +120,16 @@ class OperatorClient:
                 long_wait_count += time.monotonic() - start_time > 2 * _CALL_TIMEOUT_SECONDS
 
         for covered_entry in list_covered_entries(entry):
-            await self._run_on_leader(functools.partial(post_entry, covered_entry), lambda: long_wait_count)
+            try:
+                await self._run_on_leader(
+                    functools.partial(post_entry, covered_entry), lambda: long_wait_count
+                )
+            except UnauthenticatedError as error:
+                # After a failover, the entry itself can refuse the caller, even if it is uncommitted.
+                raise UnauthenticatedError(
+                    f"the revocation of {entry} is not confirmed, and may be neither committed nor in force. "
+                    f"Repeat it with another operator's token, because this one was refused: {error}"
+                ) from error
 
     async def get_policy(self, account: str | None = None) -> PolicyReply:
         """Return the policy of the cluster's key holders, and what clients have spent in `account`."""
