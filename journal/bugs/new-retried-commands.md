@@ -15,6 +15,9 @@ come on any connection at any time. The first history requires that it changes n
 program could then pause a job only once, and a refused pause lets a job spend budget. That is worse, so it was undone. A closed connection already cancels a request that has not reached
 its transition, but proves nothing: the close may arrive after the copy.
 
-**Tests.** `tests/coordinator/test_commands.py`; four fail on 4d3e2e4, and the one without an id is expected to fail. The tester's script passes.
+Requiring the id would break every program that pauses a job over HTTP. A redirect to a URL with a new id stops a late copy, but not a retry after a lost reply, and many clients do not follow it.
+So this is a [limit without a fix](../../docs/guarantees.md#limits-without-a-fix).
+
+**Tests.** `tests/coordinator/test_commands.py`; four fail on 4d3e2e4. The one without an id shows that an equal request is a new command. The tester's script passes.
 
 **Cost.** A command that changes nothing now writes a record. The state has a new log.
