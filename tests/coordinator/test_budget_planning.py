@@ -2,13 +2,13 @@
 
 import asyncio
 import shutil
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.job_plan import plan_job
+from fedlap.aggregator.server import run_aggregator
 from fedlap.client.access import TokenSource
 from fedlap.coordinator.aggregators.census import ClientCensus
 from fedlap.coordinator.server import run_coordinator
@@ -18,6 +18,7 @@ from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
@@ -188,13 +189,13 @@ async def test_a_job_spends_nothing_until_enough_clients_have_checked_in(tmp_pat
 
 def test_the_count_of_present_clients_omits_revoked_ones_and_outlasts_a_leader_for_a_week():
     census, job = ClientCensus(), create_job()[1]
-    census.record_reports([SimpleNamespace(client_id=key, check_in=CheckIn()) for key in "abcd"], 0.0)
+    census.record_reports([ClientReport(key, CheckIn()) for key in "abcd"], 0.0)
     assert census.count_valid_clients(ServiceState(), 0.0) == 4
     state = ServiceState(revocations=Log(["subject:a", "token:b", "subject:unknown"]))
     assert census.count_valid_clients(state, 0.0) == 3
     history = Log([replace(create_summary(1), committed_unix_seconds=0.0)])
     state = replace(state, jobs=(replace(job, present_count=10, history=history),))
-    assert [census.count_valid_clients(state, days * 86_400) for days in (6, 8)] == [8, 3]
+    assert [census.count_valid_clients(state, days * 86_400) for days in (6, 8)] == [7, 3]
 
 
 async def test_earlier_revocations_of_other_subjects_do_not_lower_a_stored_count(tmp_path, monkeypatch):
@@ -216,29 +217,66 @@ async def test_earlier_revocations_of_other_subjects_do_not_lower_a_stored_count
     assert count_valid_clients(ClientCensus(), state, now) == 1
 
 
-_COUNTS_REVOKED_TOKENS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="reports have no token ids"
-)
-
-
-@pytest.mark.parametrize("kind", ["subject", pytest.param("token", marks=_COUNTS_REVOKED_TOKENS)])
-async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch, kind):
-    checked_in_ids, record_reports = set(), ClientCensus.record_reports
+@pytest.fixture
+def token_ids(monkeypatch):
     token_ids, initialise_tokens = {}, TokenSource.__init__
 
     def record_token(source, token, hook):
         initialise_tokens(source, token, hook)
         token_ids[source.client_id] = read_unverified_claims(token).jti
 
+    monkeypatch.setattr(TokenSource, "__init__", record_token)
+    return token_ids
+
+
+@pytest.fixture
+def checked_in_ids(monkeypatch):
+    checked_in_ids, record_reports = set(), ClientCensus.record_reports
+
     def record_ids(census, reports, now):
         record_reports(census, reports, now)
         checked_in_ids.update(report.client_id for report in reports)
 
+    monkeypatch.setattr(ClientCensus, "record_reports", record_ids)
+    return checked_in_ids
+
+
+async def test_a_new_leader_counts_the_offline_clients_of_a_first_job_that_has_no_commit(
+    tmp_path, checked_in_ids
+):
     def has_outcome(status):
         return "none is spent yet" in status.reason or status.latest_version > 0
 
-    monkeypatch.setattr(ClientCensus, "record_reports", record_ids)
-    monkeypatch.setattr(TokenSource, "__init__", record_token)
+    async with run_servers(tmp_path) as operator:
+        for index in range(8, 16):
+            create_access_profile(tmp_path, "device", f"client-{index}")
+        async with run_clients(tmp_path, [TinyTrainer() for _ in range(8)]):
+            await wait_until(lambda: len(checked_in_ids) == 8, 120)
+        await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=12), "first")
+    servers = [
+        run_node(get_node_directory(tmp_path, node_id))
+        for run_node, node_id in (
+            (run_coordinator, "coordinator-1"),
+            (run_aggregator, "aggregator-1"),
+            (run_aggregator, "aggregator-2"),
+            (run_key_holder, "key-holder-1"),
+        )
+    ]
+    profile = create_access_profile(tmp_path, "operator", "operator")
+    async with (
+        run_tasks(servers),
+        OperatorClient(profile, retry_seconds=120) as operator,
+        run_client_pair(tmp_path),
+    ):
+        status = await wait_for_status(operator, "first", has_outcome)
+    assert status.latest_version > 0
+
+
+@pytest.mark.parametrize("kind", ["subject", "token"])
+async def test_revoked_clients_do_not_open_round_1(tmp_path, checked_in_ids, token_ids, kind):
+    def has_outcome(status):
+        return "none is spent yet" in status.reason or status.latest_version > 0
+
     async with run_servers(tmp_path) as operator:
         for index in range(8, 32):
             create_access_profile(tmp_path, "device", f"client-{index}")
@@ -252,7 +290,8 @@ async def test_revoked_clients_do_not_open_round_1(tmp_path, monkeypatch, kind):
     assert "the 2 clients that have checked in" in status.reason
 
 
-async def test_clients_that_are_revoked_while_a_job_waits_no_longer_count(tmp_path):
+@pytest.mark.parametrize("kind", ["subject", "token"])
+async def test_clients_that_are_revoked_while_a_job_waits_no_longer_count(tmp_path, token_ids, kind):
     async def wait_for_shortage(ready_count):
         def has_outcome(status):
             is_ready = f"{ready_count} invited clients are ready" in status.reason
@@ -266,11 +305,15 @@ async def test_clients_that_are_revoked_while_a_job_waits_no_longer_count(tmp_pa
         async with run_client_pair(tmp_path):
             await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=12), "first")
             await wait_for_shortage(2)
-        for index in range(2):
-            await operator.add_revocation(f"subject:client-{index}")
+        for client_id in ("client-0", "client-1"):
+            await operator.add_revocation(f"{kind}:{token_ids[client_id] if kind == 'token' else client_id}")
         async with run_clients(tmp_path, [TinyTrainer() for _ in range(3)], first_index=2):
             status = await wait_for_shortage(3)
-    assert "the 3 clients that have checked in" in status.reason
+            assert "the 3 clients that have checked in" in status.reason
+            if kind == "token":
+                async with run_client_pair(tmp_path):  # With new tokens.
+                    status = await wait_for_shortage(5)
+                assert "the 5 clients that have checked in" in status.reason
 
 
 async def test_a_job_with_the_id_of_a_lost_job_is_planned_from_the_costs_of_that_job(tmp_path, monkeypatch):

@@ -57,6 +57,7 @@ class JobRunner:
         self._sealer = sealer
         self._find_outage = find_outage
         self._progress_count = -1
+        self._revocation_count = 0
         self._last_step_seconds: dict[str, float] = {}
         self._cohort_tracker = CohortTracker(self.job)
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
@@ -104,7 +105,13 @@ class JobRunner:
 
     def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
         """Return the clients that are invited and await that answer."""
-        reports = [report for report in reports if report.check_in.job_id in (None, self.job_id)]
+        # A report can be older than the revocation of its token.
+        tokenless_ids = self._pool.census.get_tokenless_ids(self._store.state)
+        reports = [
+            report
+            for report in reports
+            if report.check_in.job_id in (None, self.job_id) and report.client_id not in tokenless_ids
+        ]
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
         self._update_supply()
@@ -144,9 +151,10 @@ class JobRunner:
         census, state, invitations = self._pool.census, self._store.state, self.scheduler.invitations
         if not self.scheduler.open_rounds:
             invitations.supply.present_count = census.count_valid_clients(state, get_time())
-        revoked_ids = census.get_revoked_ids(state)
-        if len(revoked_ids) > len(invitations.supply.revoked_ids):
-            invitations.record_revocations(revoked_ids - invitations.supply.revoked_ids)
+        if self._revocation_count != len(state.revocations):
+            self._revocation_count = len(state.revocations)
+            invitations.record_revocations(census.get_revoked_ids(state) - invitations.supply.revoked_ids)
+            invitations.record_token_revocations(census.get_tokenless_ids(state))
             # The readiness still lists the revoked clients, and the next cohort is selected from it.
             self.scheduler.refresh_plans(get_time(), is_forced=True)
             self._announce_change()

@@ -49,3 +49,5 @@ class ClientReport(msgspec.Struct, frozen=True, array_like=True):
     age_seconds: float = 0.0
     is_inherited: bool = False
     """A former leader invited the client."""
+    token_id: str = ""
+    """Of the token that authenticated the check-in."""

@@ -86,7 +86,7 @@ class CheckInService:
             raise UnavailableError(f"round {ticket.round} is not open here yet", _RETRY_AFTER_SECONDS)
         return ticket
 
-    async def answer_check_in(self, client_id: str, request: CheckIn) -> CheckInReply:
+    async def answer_check_in(self, client_id: str, token_id: str, request: CheckIn) -> CheckInReply:
         if self._replies is None:
             await self._announced.wait_for_change(_DECISION_TIMEOUT_SECONDS)
         await self._wait_for_previous_job(request)
@@ -97,7 +97,7 @@ class CheckInService:
         is_invited = client_id in self._invited_ids
         has_leader = self._has_leader(replies.announcement)
         if is_invited or check_in.refusal or check_in.losses or check_in.is_available:
-            self._record_report(client_id, check_in, is_invited)
+            self._record_report(client_id, token_id, check_in, is_invited)
         if not check_in.is_available:
             self._invited_ids.discard(client_id)
             self._latest_reports.pop(client_id, None)
@@ -189,7 +189,7 @@ class CheckInService:
             return catalog.has_outcome(ticket.round)
         return self._state.has_job_ended(ticket.job_id)
 
-    def _record_report(self, client_id: str, check_in: CheckIn, is_invited: bool) -> None:
+    def _record_report(self, client_id: str, token_id: str, check_in: CheckIn, is_invited: bool) -> None:
         if not is_invited and client_id not in self._new_reports:
             if self._candidate_count >= _MAX_CANDIDATE_COUNT:
                 return
@@ -199,7 +199,7 @@ class CheckInService:
             losses = (*earlier[0].check_in.losses, *losses)[-MAX_LOSS_REPORTS:]
         check_in = replace(check_in, losses=losses, state_tag="", wait_seconds=0.0)
         self._new_reports[client_id] = entry = (
-            ClientReport(client_id, check_in, is_invited),
+            ClientReport(client_id, check_in, is_invited, token_id=token_id),
             time.monotonic(),
         )
         if is_invited:
@@ -244,9 +244,10 @@ class CheckInService:
         return self._replies
 
     async def _handle_check_in(self, request: web.Request) -> web.Response:
-        with self._admission.admit_request(client_id := get_identity(request).subject):
+        identity = get_identity(request)
+        with self._admission.admit_request(client_id := identity.subject):
             check_in = await read_message(request, CheckIn, _MAX_CHECK_IN_SIZE_BYTES)
-            reply = await self.answer_check_in(client_id, check_in)
+            reply = await self.answer_check_in(client_id, identity.token_id, check_in)
         response = create_response(reply)
         request.app[PACER_KEY].charge_reply(client_id, response.content_length or 0)
         if reply.job is not None and len(reply.job.manifests) > 2:

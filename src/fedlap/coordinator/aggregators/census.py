@@ -1,5 +1,6 @@
 """The clients that have checked in during this term, with or without a job. No I/O."""
 
+import math
 from collections import OrderedDict
 from collections.abc import Iterable, Set
 
@@ -20,15 +21,26 @@ def is_unable_to_train(check_in: CheckIn) -> bool:
     )
 
 
+def _get_count_time(job: JobRecord) -> float:
+    if job.history:
+        return job.history[-1].committed_unix_seconds
+    return -math.inf if job.has_ended else job.submitted_unix_seconds
+
+
 class ClientCensus:
     def __init__(self) -> None:
         self._check_in_times: OrderedDict[str, float] = OrderedDict()
         """By client, oldest first."""
         self._unable_ids: set[str] = set()
         """They were unable to train a job, and have loaded no model since."""
+        self._token_ids: dict[str, str] = {}
+        """By client, the token of its latest check-in."""
         self._revocation_count = 0
         self._revoked_ids: set[str] = set()
         """The subjects among the first _revocation_count revocations."""
+        self._revoked_token_ids: set[str] = set()
+        self._tokenless_ids: set[str] = set()
+        """The clients whose entry in _token_ids is in _revoked_token_ids."""
 
     @property
     def present_count(self) -> int:
@@ -36,45 +48,65 @@ class ClientCensus:
 
     def get_revoked_ids(self, state: ServiceState) -> Set[str]:
         """Return the revoked subjects. The set only grows."""
-        for entry in state.revocations[self._revocation_count :]:
-            kind, _, subject = entry.partition(":")
-            if kind == "subject":
-                self._revoked_ids.add(subject)
-        self._revocation_count = len(state.revocations)
+        self._read_revocations(state)
         return self._revoked_ids
 
-    def count_valid_clients(self, state: ServiceState, unix_seconds: float) -> int:
-        """Return the unrevoked clients that have checked in, with this leader or at a recent commit.
+    def get_tokenless_ids(self, state: ServiceState) -> Set[str]:
+        """Return the clients whose latest token is revoked. A check-in with another token removes one."""
+        self._read_revocations(state)
+        return self._tokenless_ids
 
-        A stored count has no ids, so every subject that was revoked later reduces it.
+    def count_valid_clients(self, state: ServiceState, unix_seconds: float) -> int:
+        """Return the unrevoked clients that have checked in, with this leader or by a recently stored count.
+
+        A stored count has no ids, so every later revocation reduces it.
         """
-        revoked_ids = self.get_revoked_ids(state)
         stored_counts = [
-            job.present_count - (len(revoked_ids) - job.uncounted_revoked_count)
+            job.present_count - (len(state.revocations) - job.uncounted_revoked_count)
             for job in state.jobs
-            if job.history and job.history[-1].committed_unix_seconds > unix_seconds - _RETENTION_SECONDS
+            if _get_count_time(job) > unix_seconds - _RETENTION_SECONDS
         ]
-        return max([self.present_count - self._count_present_clients(revoked_ids), *stored_counts])
+        return max([self.present_count - self._count_revoked_clients(state), *stored_counts])
 
     def update_stored_count(self, job: JobRecord, state: ServiceState) -> JobRecord:
-        """Return `job` with this leader's present_count, unless the stored one is higher."""
-        if self.present_count < job.present_count:
+        """Return `job` with this leader's present_count, unless an earlier commit stored a higher one."""
+        if job.history and self.present_count < job.present_count:
             return job
-        revoked_ids = self.get_revoked_ids(state)
-        uncounted_count = len(revoked_ids) - self._count_present_clients(revoked_ids)
+        uncounted_count = len(state.revocations) - self._count_revoked_clients(state)
         return replace(job, present_count=self.present_count, uncounted_revoked_count=uncounted_count)
 
-    def _count_present_clients(self, client_ids: Set[str]) -> int:
-        return len((self._check_in_times.keys() & client_ids) - self._unable_ids)
+    def _count_revoked_clients(self, state: ServiceState) -> int:
+        """Return how many of present_count have a revoked subject or token."""
+        revoked_ids = self._check_in_times.keys() & self.get_revoked_ids(state)
+        return len((revoked_ids | self._tokenless_ids) - self._unable_ids)
+
+    def _read_revocations(self, state: ServiceState) -> None:
+        token_count = len(self._revoked_token_ids)
+        for entry in state.revocations[self._revocation_count :]:
+            kind, _, name = entry.partition(":")
+            (self._revoked_ids if kind == "subject" else self._revoked_token_ids).add(name)
+        self._revocation_count = len(state.revocations)
+        if len(self._revoked_token_ids) > token_count:
+            self._tokenless_ids = {
+                key for key, token_id in self._token_ids.items() if token_id in self._revoked_token_ids
+            }
 
     def record_reports(self, reports: Iterable[ClientReport], now: float) -> None:
         times = self._check_in_times
         for report in reports:
             times[report.client_id] = now
             times.move_to_end(report.client_id)
+            self._token_ids[report.client_id] = report.token_id
+            if report.token_id in self._revoked_token_ids:
+                self._tokenless_ids.add(report.client_id)
+            else:
+                self._tokenless_ids.discard(report.client_id)
             if is_unable_to_train(report.check_in):
                 self._unable_ids.add(report.client_id)
             elif report.check_in.pending_bytes is not None:
                 self._unable_ids.discard(report.client_id)
         while times and next(iter(times.values())) < now - _RETENTION_SECONDS:
-            self._unable_ids.discard(times.popitem(last=False)[0])
+            client_id, _ = times.popitem(last=False)
+            self._unable_ids.discard(client_id)
+            self._tokenless_ids.discard(client_id)
+            del self._token_ids[client_id]

@@ -29,7 +29,7 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     if reply.policy.total_epsilon < math.inf:
         recorded = await key_holders.get_costs(None)
         costs = replace(costs, total_costs=await asyncio.to_thread(predict_costs, recorded, runs, None))
-    earlier_count = max((job.present_count for job in leader.store.state.jobs), default=0)
+    earlier_count = max((job.present_count for job in leader.store.state.jobs if job.history), default=0)
     present_count = leader.pool.census.present_count
     absent_count = count_absent_clients(recorded, reply.enrolled_count, earlier_count, present_count)
     valid_count = leader.pool.census.count_valid_clients(leader.store.state, get_time())

@@ -190,6 +190,8 @@ class Submission:
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
                 permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model))]),
             )
+            # The plan relies on these clients, so a later leader must count them too.
+            job = self._leader.pool.census.update_stored_count(job, store.state)
             await store.update_state(lambda state: add_job(state, job, retained_job_count), actor)
 
 

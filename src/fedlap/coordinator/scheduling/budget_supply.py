@@ -54,8 +54,8 @@ class BudgetSupply:
         self._known_counts: list[int] = []
         """The clients that had checked in when each round was opened, including those revoked since."""
         self.revoked_ids: set[str] = set()
-        self._removed_count = 0
-        """The revoked clients that had checked in with this scheduler."""
+        self._removed_ids: set[str] = set()
+        """The clients that were passed to remove_clients after a report, and have not reported since."""
 
     @property
     def known_count(self) -> int:
@@ -75,6 +75,7 @@ class BudgetSupply:
     def record_report(self, client_id: str, check_in: CheckIn) -> None:
         if self._job.guarantee is None:
             return
+        self._removed_ids.discard(client_id)
         if is_unable_to_train(check_in):
             self.record_load_failure(client_id)
         elif (budget := check_in.budget) and (check_in.pending_bytes is not None or check_in.refusal):
@@ -85,23 +86,25 @@ class BudgetSupply:
             self.unmeasured_ids.add(client_id)
 
     def record_load_failure(self, client_id: str) -> None:
-        if self._job.guarantee is not None:
+        if self._job.guarantee is not None and client_id not in self._removed_ids:
             self._failed_ids.add(client_id)
             self._set_affordable_count(client_id, 0)
 
     def record_new_round(self) -> None:
-        self._known_counts.append(self.known_count + self._removed_count)
+        self._known_counts.append(self.known_count + len(self._removed_ids))
 
     def record_revocations(self, client_ids: Set[str]) -> None:
-        """Their initial budgets remain in the sample that estimates those of the unmeasured clients."""
-        known_count = self.known_count
         self.revoked_ids.update(client_ids)
+        self.remove_clients(client_ids)
+
+    def remove_clients(self, client_ids: Set[str]) -> None:
+        """Omit them until their next report. Their initial budgets still estimate the unmeasured clients'."""
+        self._removed_ids |= (self.unmeasured_ids | self._affordable_counts.keys()) & client_ids
         self.unmeasured_ids.difference_update(client_ids)
         self._failed_ids.difference_update(client_ids)
         for client_id in self._affordable_counts.keys() & client_ids:
             self._client_counts[self._affordable_counts.pop(client_id)] -= 1
             self._last_charged_rounds.pop(client_id, None)
-        self._removed_count += known_count - self.known_count
 
     def describe_shortage(self, loading_count: int) -> str | None:
         """Return why round 1 must not open, with the remedy. A stated fleet_size overrides the estimate.
@@ -163,9 +166,10 @@ class BudgetSupply:
         """Extrapolate the later half of this leader's rounds: phones are online for a part of the day."""
         if (guarantee := self._job.guarantee) is None:
             return 0.0
-        max_count = max(guarantee.fleet_size - self.known_count - self._removed_count, 0)
+        max_count = max(guarantee.fleet_size - self.known_count - len(self._removed_ids), 0)
         # The inherited count has no ids, so every revoked subject reduces it.
-        returning_count = max(self._inherited_count - self.known_count - len(self.revoked_ids), 0)
+        revoked_count = len(self.revoked_ids | self._removed_ids)
+        returning_count = max(self._inherited_count - self.known_count - revoked_count, 0)
         if len(self._known_counts) < 2:  # No rate is known yet.
             return min(returning_count, max_count) if self._inherited_count else max_count
         window_rounds = len(self._known_counts) // 2

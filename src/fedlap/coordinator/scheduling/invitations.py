@@ -66,7 +66,7 @@ class Invitations:
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
         self.budget = CatchUpBudget(job)
-        self.supply = BudgetSupply(job, record.present_count)
+        self.supply = BudgetSupply(job, record.present_count if record.history else 0)
         self._sample_count = 0
         """Further invitations that only measure the supply."""
         self.is_budget_limited = False
@@ -168,6 +168,12 @@ class Invitations:
         self._exhausted_ids.difference_update(client_ids)
         for client_id in client_ids:
             self.clients.pop(client_id, None)
+
+    def record_token_revocations(self, client_ids: Set[str]) -> None:
+        """They count again with another token. A member stays invited, since it may be about to get one."""
+        self.supply.remove_clients(client_ids)
+        for client_id in (self.clients.keys() - self._member_ids) & client_ids:
+            del self.clients[client_id]
 
     def classify_clients(self, patch_size_bytes: float, now: float) -> ClientReadiness:
         readiness = ClientReadiness()

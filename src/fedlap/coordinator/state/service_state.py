@@ -93,9 +93,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     history: Log[RoundSummary] = msgspec.field(default_factory=Log)
     timing: TimingHints = TimingHints()
     present_count: int = 0
-    """The most clients that had checked in with one leader at a commit of the job. 0 if not recorded."""
+    """The most clients that had checked in with one leader at a commit, else at the submission. Or 0."""
     uncounted_revoked_count: int = 0
-    """The subjects that were revoked at that commit, and that present_count does not include."""
+    """The revocations at that time, less the revoked clients that present_count includes."""
 
     @property
     def latest_version(self) -> int:
