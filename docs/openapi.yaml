@@ -624,6 +624,7 @@ components:
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
         statistics_share: {type: number, minimum: 0.001, maximum: 0.5, default: 0.5}
         held_out_share: {type: number, minimum: 0.5, maximum: 0.8}
+        sum_group_size: {enum: [4]}
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         inherited_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}

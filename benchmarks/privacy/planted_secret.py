@@ -8,6 +8,7 @@ that those clients would send if they held the candidate, which is the best one 
 """
 
 import argparse
+import functools
 import itertools
 import math
 import os
@@ -31,7 +32,7 @@ from fedlap.aggregation.masked_format import (
 )
 from fedlap.aggregation.noise import compute_draw_deviation
 from fedlap.aggregation.range_candidates import SAMPLE_COUNT
-from fedlap.aggregation.range_check import draw_samples
+from fedlap.aggregation.range_check import compute_blinding, draw_samples
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.sampling import SKIP_BIT
 from fedlap.codec.stripes import get_block_values
@@ -69,14 +70,22 @@ def compute_updates(job, block, gradients):
     return np.array(updates)
 
 
-def receive_upload(payload, generator):
+@functools.cache
+def compute_blinding_covariance(masking):
+    factor = 1000  # It makes the rounding negligible.
+    rows = np.array([compute_blinding(masking, factor * row) for row in np.eye(BLINDING_WORD_COUNT)]) / factor
+    return rows.T @ rows
+
+
+def receive_upload(payload, masking, generator):
     """Return what an aggregator, the key holders and both together see of the values, in upload order."""
     header = MaskedHeader.parse(payload)
     indices, bits = FIRST_VALUE_WORD + np.arange(header.value_word_count), header.ring_bits
     words = gather_words(payload[PREFIX_SIZE_BYTES:], indices, bits)
     mask = sample_words(open_mask_seed(payload), indices, get_word_dtype(bits))
     query, mask_sample = run_range_check(payload, generator)
-    sums, _ = mask_sample.unmask_query(query)
+    # The blinding is correlated within a group, so the best linear test weighs the sums by its inverse.
+    sums = np.linalg.solve(compute_blinding_covariance(masking), mask_sample.unmask_query(query)[0])
     # The transpose of the sampling gives each sampled word its sum, with its sign.
     draws, sample_indices = draw_samples(header, query.seed, 0, SAMPLE_COUNT)
     terms = np.where(draws & 128, 1, -1) * sums[draws % BLINDING_WORD_COUNT] * (draws & SKIP_BIT == 0)
@@ -123,7 +132,7 @@ class Observer:
             payloads = [
                 Parties(job).encode_update(number, update, self._generator) for _ in range(UPLOAD_DRAW_COUNT)
             ]
-            views = np.stack([receive_upload(payload, self._generator) for payload in payloads], 1)
+            views = np.stack([receive_upload(payload, masking, self._generator) for payload in payloads], 1)
             views[2] -= expected.mean(0)
             self._upload_scores[:, trial] += (views.reshape(-1, views.shape[2]) @ filters.T).reshape(
                 3, UPLOAD_DRAW_COUNT, -1

@@ -9,6 +9,8 @@ const FIRST_STATISTICS_WORD = 96;
 const FIRST_VALUE_WORD = 160;
 const DRAW_COUNT = SAMPLE_COUNT + FIRST_VALUE_WORD - FIRST_STATISTICS_WORD;
 
+export const addValues = (values) => values.reduce((total, value) => total + value);
+
 export const generateKeystream = (seed, length) =>
   createCipheriv("aes-128-ctr", seed, Buffer.alloc(16)).update(Buffer.alloc(length));
 
@@ -35,11 +37,16 @@ export function computeCandidateSums(header, wordArrays) {
   });
 }
 
-/** Return the RMS of the largest candidate of each sum. */
-export function computeWorstRms(sums) {
-  const squares = new Float64Array(SUM_COUNT);
-  sums.forEach((sum, index) => (squares[index % SUM_COUNT] = Math.max(squares[index % SUM_COUNT], sum * sum)));
-  return Math.sqrt(squares.reduce((total, square) => total + square) / SUM_COUNT);
+/** Return the largest RMS that a selection gives the single sums, and the groups' normalised totals. */
+export function computeWorstRms(sums, groupSize) {
+  return [(group) => addValues(group.map((sum) => sum * sum)), (group) => addValues(group) ** 2].map((computeSquare) => {
+    const squares = new Float64Array(SUM_COUNT);
+    for (let start = 0; start < sums.length; start += groupSize) {
+      const square = computeSquare(sums.subarray(start, start + groupSize));
+      squares[start % SUM_COUNT] = Math.max(squares[start % SUM_COUNT], square);
+    }
+    return Math.sqrt(addValues(squares) / SUM_COUNT);
+  });
 }
 
 export function computeTagTable(maskedSums, ringBits, maskSeed) {

@@ -2,7 +2,7 @@
 
 import { createHash, randomBytes } from "node:crypto";
 
-import { computeCandidateSums, computeTagTable, computeWorstRms, generateKeystream, SUM_COUNT } from "./candidates.mjs";
+import { addValues, computeCandidateSums, computeTagTable, computeWorstRms, generateKeystream, SUM_COUNT } from "./candidates.mjs";
 import { sealEnvelope } from "./envelope.mjs";
 import { encodeLosses } from "./losses.mjs";
 import { arrangeForUpload, listTrainedIndices } from "./stripes.mjs";
@@ -12,6 +12,7 @@ const CHECK_WORDS = 64;
 const SUM_DEVIATION = Math.sqrt((1024 * 2) / 3);
 
 const computeBlindingFactor = (masking) => Math.max(1.5, 3 * masking.noise_multiplier);
+const getGroupSize = (masking) => masking.guarantee?.sum_group_size ?? 1;
 const computeNorm = (values) => Math.sqrt(values.reduce((sum, value) => sum + value * value, 0));
 
 /** Return numbers in (0, 1) that no server can predict. */
@@ -33,17 +34,32 @@ export function roundToLevels(values, maxNorm, { scale, max_level: maxLevel, cli
   }
 }
 
-function drawBlinding(masking) {
-  const [radii, angles] = [drawUniforms(SUM_COUNT), drawUniforms(SUM_COUNT)];
-  const deviation = computeBlindingFactor(masking) * SUM_DEVIATION * masking.clip_level;
-  return radii.map((uniform, index) =>
-    Math.round(deviation * Math.sqrt(-2 * Math.log(uniform)) * Math.cos(2 * Math.PI * angles[index])),
-  );
+function drawNormals(count) {
+  const [radii, angles] = [drawUniforms(count), drawUniforms(count)];
+  return radii.map((uniform, index) => Math.sqrt(-2 * Math.log(uniform)) * Math.cos(2 * Math.PI * angles[index]));
 }
 
-function computeMaxSumRms(masking) {
+/** Return the blinding words for SUM_COUNT standard `normals`. */
+export function computeBlinding(masking, normals) {
+  const [deviation, size] = [computeBlindingFactor(masking) * SUM_DEVIATION * masking.clip_level, getGroupSize(masking)];
+  return normals.map((normal, index) => {
+    const start = index - (index % size);
+    const mean = addValues(normals.slice(start, start + size)) / size;
+    return Math.round(deviation * (size > 1 ? 2 * (normal - mean) + Math.sqrt(8 / 26) * mean : normal));
+  });
+}
+
+/** Return the limits on the two results of computeWorstRms. */
+export function computeRmsLimits(masking) {
   const factor = computeBlindingFactor(masking);
-  return Math.max(Math.sqrt(2.88 * (factor ** 2 + 1)), 1.25 * factor + 2.4) * SUM_DEVIATION * masking.clip_level;
+  const ungroupedLimit = Math.max(Math.sqrt(2.88 * (factor ** 2 + 1)), 1.25 * factor + 2.4);
+  const limits = getGroupSize(masking) > 1 ? [2.75 * factor + 1.15, factor + 2.15] : [ungroupedLimit, ungroupedLimit];
+  return limits.map((limit) => limit * SUM_DEVIATION * masking.clip_level);
+}
+
+function passesEverySelection(sums, masking) {
+  const limits = computeRmsLimits(masking);
+  return computeWorstRms(sums, getGroupSize(masking)).every((rms, index) => rms <= limits[index]);
 }
 
 function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }, commitment) {
@@ -78,7 +94,7 @@ function packWords(words, ringBits) {
   return packed;
 }
 
-/** Return the header, and the bytes after the envelope. A committed update also has the RMS of its worst selection. */
+/** Return the header, and the bytes after the envelope. A committed update also has its candidate sums. */
 export function encodeWords(fields, { blinding, statistics, levels }, maskSeed, isCommitted) {
   const words = Int32Array.from([...blinding, ...new Int32Array(CHECK_WORDS), ...statistics, ...levels]);
   const maskedWords = maskWords(words, fields.ringBits, maskSeed);
@@ -87,7 +103,7 @@ export function encodeWords(fields, { blinding, statistics, levels }, maskSeed, 
   const header = encodeHeader(fields, createHash("sha256").update(packed).digest());
   const [sums, maskedSums] = computeCandidateSums(header, [words, maskedWords]);
   const body = Buffer.concat([packed, computeTagTable(maskedSums, fields.ringBits, maskSeed)]);
-  return { header, body, worstRms: computeWorstRms(sums) };
+  return { header, body, sums };
 }
 
 /** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the losses. */
@@ -101,9 +117,9 @@ export function encodeMaskedUpdate(delta, fields, { descriptor: { masking, spec 
   const statistics = encodeLosses(losses, masking, masking.guarantee ? drawUniforms(2) : undefined);
   let encoded;
   do {
-    const words = { blinding: drawBlinding(masking), statistics, levels };
+    const words = { blinding: computeBlinding(masking, drawNormals(SUM_COUNT)), statistics, levels };
     encoded = encodeWords(fields, words, maskSeed, Boolean(masking.guarantee));
-  } while (masking.guarantee && encoded.worstRms > computeMaxSumRms(masking));
+  } while (masking.guarantee && !passesEverySelection(encoded.sums, masking));
   const envelope = sealEnvelope(
     { mask_seed: maskSeed.toString("hex"), credential },
     { publicKey: masking.envelope_key.public_key, descriptorDigest, header: encoded.header },

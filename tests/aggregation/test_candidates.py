@@ -16,9 +16,15 @@ from fedlap.aggregation.masked_format import (
     MaskedHeader,
 )
 from fedlap.aggregation.range_candidates import compute_candidate_sums, select_candidates
-from fedlap.aggregation.range_check import compute_blinding_deviation, compute_max_sum_rms, sample_mask
+from fedlap.aggregation.range_check import (
+    compute_blinding,
+    compute_worst_rms,
+    passes_every_selection,
+    sample_mask,
+)
 from fedlap.codec.update import InvalidUpdateError
-from tests.support.masking import MaskedJob, create_range_query
+from fedlap.protocol.encoding import encode_message
+from tests.support.masking import MaskedJob, create_range_query, remove_sum_groups
 
 PARAMETER_COUNT = 3000
 DELTA = np.random.default_rng(1).standard_normal(PARAMETER_COUNT).astype(np.float32)
@@ -56,18 +62,73 @@ def test_key_holders_see_the_candidates_that_the_client_has_checked(ring_bits):
         assert sample.is_in_range(query, job.masking)
 
 
-def test_blinding_that_would_fail_a_selection_is_drawn_again(monkeypatch):
-    job, generate_normals = MaskedJob(PARAMETER_COUNT, privacy_epsilon=8), masked_encoder.generate_normals
+def create_private_job(is_grouped, **settings):
+    job = MaskedJob(PARAMETER_COUNT, **{"privacy_epsilon": 8} | settings)
+    if not is_grouped:
+        job.set_descriptor(replace(job.descriptor, masking=remove_sum_groups(job.masking)))
+    return job
+
+
+@pytest.mark.parametrize(
+    ("is_grouped", "normals"), [(False, [1.7] * 4), (True, [1.7] * 4), (True, [1.7, -1.7] * 2)]
+)
+def test_blinding_that_would_fail_a_selection_is_drawn_again(monkeypatch, is_grouped, normals):
+    job, generate_normals = create_private_job(is_grouped), masked_encoder.generate_normals
+    first_normals = np.tile(normals, BLINDING_WORD_COUNT // 4)
 
     def generate_large_first_blinding(seed, start, count):
-        return generate_normals(seed, start, count) if start else np.full(count, 1.7)
+        return generate_normals(seed, start, count) if start else first_normals
 
     monkeypatch.setattr(masked_encoder, "generate_normals", generate_large_first_blinding)
     payload, _ = job.encode_update(DELTA)
     sums = unmask_candidates(job, payload)
-    assert sums.mean() < 1.3 * compute_blinding_deviation(job.masking)
-    assert np.sqrt(np.mean(np.abs(sums).max(axis=0) ** 2.0)) <= compute_max_sum_rms(job.masking)
+    first_blinding = compute_blinding(job.masking, first_normals)
+    assert sums.mean(axis=0) @ first_blinding < 0.75 * first_blinding @ first_blinding
+    assert passes_every_selection(sums, job.masking)
     validate_payload(job, payload)
+
+
+def test_worst_rms_is_that_of_the_worst_selection():
+    generator = np.random.default_rng(0)
+    sums = generator.integers(-1000, 1000, (2, BLINDING_WORD_COUNT))
+    selections = np.repeat(list(np.ndindex((2,) * 8)), 4, axis=1)
+    groups = sums[selections, np.arange(BLINDING_WORD_COUNT)].reshape(-1, 8, 4)
+    expected = [np.mean(groups**2, axis=(1, 2)).max(), np.mean(groups.sum(axis=2) ** 2 / 4, axis=1).max()]
+    assert compute_worst_rms(sums, 4) == pytest.approx(np.sqrt(expected))
+    candidates = select_candidates(generator.bytes(16)).reshape(8, 4)
+    assert (candidates == candidates[:, :1]).all() and np.unique(candidates).size > 1
+
+
+def test_guarantee_without_sum_group_size_keeps_its_encoding_and_accepts_its_updates():
+    job = create_private_job(is_grouped=False)
+    assert b"sum_group_size" not in encode_message(job.descriptor)
+    for _ in range(20):
+        query, sample = query_payload(job, job.encode_update(DELTA)[0])
+        assert sample.is_in_range(query, job.masking)
+
+
+def measure_accepted_share(job, level_count, update_count):
+    """Return the share that passes of constant updates without blinding, each with its own commitment."""
+    payload, _ = job.encode_update(DELTA)
+    header, content = MaskedHeader.parse(payload), job.open_envelope(payload)
+    words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
+    words[FIRST_VALUE_WORD:], accepted_count = round(level_count * job.masking.clip_level), 0
+    for index in range(update_count):
+        content = replace(content, mask_seed=f"{index:032x}")
+        payload = encode_unchecked_words(
+            header, content, words, job.masking.envelope_key.public_key, job.digest
+        )
+        query, sample = query_payload(job, payload)
+        accepted_count += sample.is_in_range(query, job.masking)
+    return accepted_count / update_count
+
+
+@pytest.mark.parametrize("fleet_size", [99, 990])
+def test_update_at_the_limit_of_release_0_3_0_is_mostly_refused(fleet_size):
+    """That release accepted half of them. Five such clients of 99 ruin the job of harmful_updates.py."""
+    job = create_private_job(True, clients_per_round=99, rounds=40, fleet_size=fleet_size)
+    old_limit = (2.88 * (1 + (3 * job.masking.noise_multiplier) ** 2)) ** 0.5
+    assert measure_accepted_share(job, old_limit, 200) < 0.3
 
 
 def test_words_that_differ_from_the_commitment_are_refused():

@@ -16,7 +16,7 @@ from fedlap.codec.ring import centre_words
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.losses import MeasuredLoss
 from tests.aggregation.test_masked import PRODUCTION, release_round
-from tests.support.masking import MaskedJob
+from tests.support.masking import MaskedJob, remove_sum_groups
 
 PRIVATE_JOB = MaskedJob(10**8, **PRODUCTION)
 
@@ -231,7 +231,7 @@ def test_forged_digits_give_no_loss():
 @pytest.mark.parametrize("job", [MaskedJob(clients_per_round=2000), PRIVATE_JOB], ids=["exact", "noisy"])
 @pytest.mark.parametrize("old_count", [1, 30, 1000, 2000])
 def test_words_of_release_0_3_0_are_never_misread(job, old_count):
-    masking = job.masking
+    masking = remove_sum_groups(job.masking)
     levels = sum_words(masking, [(2.0, 2.0)] * (2000 - old_count))
     for old_loss in (0.0, 0.7, 2.0, 2.5, 9.0, math.inf):
         angle = 2 * math.atan(old_loss / 2.5)

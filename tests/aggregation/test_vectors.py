@@ -16,6 +16,7 @@ from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
+from fedlap.aggregation.range_check import compute_blinding, compute_rms_limits, compute_worst_rms
 from fedlap.aggregation.statistics import dither_losses, encode_losses
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_trained_values
@@ -73,6 +74,16 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
         assert compute_digest(packed).startswith(header.commitment)
         assert compute_tag_table(seed, masked_sums) == payload[header.tag_table_offset :]
         assert np.sqrt(np.mean(np.abs(sums).max(axis=0) ** 2.0)) == pytest.approx(vector["worst_rms"])
+        assert compute_worst_rms(sums, 1) == pytest.approx([vector["worst_rms"]] * 2)
+        assert compute_worst_rms(sums, 4) == pytest.approx(vector["worst_group_rms"])
+
+
+@pytest.mark.parametrize("vector", VECTORS["range_checks"])
+def test_blinding_and_limits(vector: dict) -> None:
+    guarantee = SimpleNamespace(sum_group_size=vector["guarantee"].get("sum_group_size"))
+    masking = SimpleNamespace(**vector | {"guarantee": guarantee})
+    assert compute_blinding(masking, (7 * np.arange(32) % 11 - 5) / 3).tolist() == vector["blinding"]
+    assert compute_rms_limits(masking) == pytest.approx(vector["limits"], abs=1e-3)
 
 
 @pytest.mark.parametrize("vector", PRIVACY["policy_checks"], ids=lambda vector: vector["name"])

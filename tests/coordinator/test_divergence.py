@@ -356,7 +356,9 @@ def test_one_client_with_large_words_does_not_pause_the_job(cohort_size, indices
     assert find_pause_with_one_faulty_client(job, words) is None
 
 
-@pytest.mark.parametrize(("cohort_size", "has_noise"), [(120, False), (2000, False), (2000, True)])
+@pytest.mark.parametrize(
+    ("cohort_size", "has_noise"), [(120, False), (2000, False), (1000, True), (2000, True)]
+)
 @pytest.mark.parametrize("indices", [slice(0, 16), slice(0, 64, 4), slice(2, 3), slice(21, 22)])
 @pytest.mark.parametrize(("later_loss", "is_diverged"), [(2.0, False), (5.0, True)])
 def test_invalid_words_neither_cause_nor_prevent_a_pause(
@@ -368,7 +370,7 @@ def test_invalid_words_neither_cause_nor_prevent_a_pause(
     assert (find_pause_with_one_faulty_client(job, words, later_loss) is not None) == is_diverged
 
 
-@pytest.mark.parametrize("cohort_size", [1500, 2000])
+@pytest.mark.parametrize("cohort_size", [1000, 1200, 1500, 2000])
 @pytest.mark.parametrize("losses", [(96.0,), (24.0, 48.0), (96.0, 192.0, 384.0, 768.0)])
 @pytest.mark.parametrize("removed_share", [0, 0.5, 1])
 def test_one_client_that_fills_several_high_bins_does_not_pause_the_job(cohort_size, losses, removed_share):
@@ -386,7 +388,7 @@ _UNBOUNDED = pytest.mark.xfail(
 
 @pytest.mark.parametrize(
     ("cohort_size", "has_noise"),
-    [(100, False), (200, False), (2000, True), pytest.param(200, True, marks=_UNBOUNDED)],
+    [(100, False), (200, False), (1000, True), (2000, True), pytest.param(200, True, marks=_UNBOUNDED)],
 )
 def test_one_client_that_forges_the_losses_of_many_does_not_pause_the_job(cohort_size, has_noise):
     job = self_pause.plan_job(cohort_size, has_noise)

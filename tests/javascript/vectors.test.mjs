@@ -8,11 +8,12 @@ import { join } from "node:path";
 import test from "node:test";
 
 import { Budget, computeMaxCost, computeRoundCost } from "../../examples/javascript/budget.mjs";
+import { computeWorstRms } from "../../examples/javascript/candidates.mjs";
 import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
 import { decodeBlock, decodeFloat, encodeFloat, roundHalfToEven } from "../../examples/javascript/floats.mjs";
 import { encodeLosses } from "../../examples/javascript/losses.mjs";
-import { encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
+import { computeBlinding, computeRmsLimits, encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
 import { arrangeForUpload } from "../../examples/javascript/stripes.mjs";
@@ -21,6 +22,7 @@ import { encodeUpdate } from "../../examples/javascript/update.mjs";
 const readVectors = (name) =>
   JSON.parse(readFileSync(new URL(`../../docs/vectors/${name}.json`, import.meta.url)));
 const parseHex = (text) => Buffer.from(text, "hex");
+const formatNumbers = (numbers) => numbers.map((number) => number.toFixed(3));
 const formatHex = (array) => Buffer.from(array.buffer).toString("hex");
 
 /** Return each value as [level, scale]. A 16-bit value has level 1. */
@@ -73,8 +75,11 @@ for (const vector of masked.updates) {
       statistics: encodeVector(vector),
       levels: arrangeForUpload(levels, fields.stripeCount),
     };
-    const { header, body, worstRms } = encodeWords(fields, words, parseHex(vector.content.mask_seed), "commitment" in fields);
-    assert.equal(worstRms?.toFixed(6), vector.worst_rms?.toFixed(6));
+    const { header, body, sums } = encodeWords(fields, words, parseHex(vector.content.mask_seed), "commitment" in fields);
+    if (vector.worst_rms) {
+      const expected = [vector.worst_rms, vector.worst_rms, ...vector.worst_group_rms];
+      assert.deepEqual(formatNumbers([1, 4].flatMap((size) => computeWorstRms(sums, size))), formatNumbers(expected));
+    }
     const key = Buffer.concat([parseHex("302e020100300506032b656e04220420"), parseHex(vector.ephemeral_private_key)]);
     const envelope = sealEnvelope(
       vector.content,
@@ -84,6 +89,14 @@ for (const vector of masked.updates) {
     assert.equal(Buffer.concat([header, envelope, body]).toString("hex"), vector.payload);
   });
 }
+
+test("blinding and limits of the range check", () => {
+  const normals = Array.from({ length: 32 }, (_, index) => (((7 * index) % 11) - 5) / 3);
+  for (const vector of masked.range_checks) {
+    assert.deepEqual(computeBlinding(vector, normals).map((word) => word + 0), vector.blinding);
+    assert.deepEqual(formatNumbers(computeRmsLimits(vector)), formatNumbers(vector.limits));
+  }
+});
 
 test("levels are unbiased, and within the limits whatever the update", () => {
   const masking = { scale: 0.5, max_level: 20, clip_level: 4 };
@@ -124,7 +137,7 @@ test("policy: a parameter outside its range is refused", () => {
   for (const changes of [{ ring_bits: 40 }, { ring_bits: "16" }, { max_level: 0.5 }, { scale: -1 }]) {
     assert.match(findViolation(changes) ?? "", /outside its range/);
   }
-  for (const changes of [{ statistics_share: 1e30 }, { held_out_share: 9 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
+  for (const changes of [{ statistics_share: 1e30 }, { held_out_share: 9 }, { sum_group_size: 2 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
     assert.match(findViolation({}, changes) ?? "", /outside its range/);
   }
 });

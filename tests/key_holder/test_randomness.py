@@ -37,13 +37,16 @@ def test_range_sums_have_blinding_that_follows_the_noise_and_that_the_mask_seed_
     job = MaskedJob(3000, privacy_epsilon=epsilon)
     factor = 1.5 if epsilon == "inf" else 3 * job.masking.noise_multiplier
     deviation, blinding, derived_blinding = factor * np.sqrt(2048 / 3) * job.masking.clip_level, [], []
-    for _ in range(100):
+    for _ in range(200):
         payload, contribution = job.encode_update(np.zeros(3000, np.float32))
         seed = bytes.fromhex(job.open_envelope(payload).mask_seed)
         query = create_range_query(payload, contribution.digest)
         blinding.extend(sample_mask(MaskedHeader.parse(payload), query.seed, seed).unmask_query(query)[0])
         derived_blinding.extend(generate_normals(seed, 0, BLINDING_WORD_COUNT))
-    assert np.std(blinding) == pytest.approx(deviation, rel=0.1)
+    # Independent Gaussians of this deviation would tell the key holders as much about a random direction.
+    groups = np.array(blinding, np.float64).reshape(-1, 4)
+    equivalent_deviation = np.linalg.inv(groups.T @ groups / len(groups)).diagonal().mean() ** -0.5
+    assert equivalent_deviation == pytest.approx(deviation, rel=0.1)
     assert abs(np.corrcoef(blinding, derived_blinding)[0, 1]) < 0.15
 
 

@@ -81,3 +81,12 @@ async def test_envelope_does_not_open_with_a_header_without_its_commitment(holde
     header = dataclasses.replace(MaskedHeader.parse(query.prefix), commitment="").encode()
     query = replace(query, prefix=header + query.prefix[len(header) :])
     assert await holders.send_queries([query]) == ["envelope"]
+
+
+async def test_credential_has_one_try_at_the_range_check(holders):
+    """An honest client is never refused, and each further try would let a harmful one send more."""
+    queries = [create_query(holders.create_update(index, subject="same"), bytes(16)) for index in range(4)]
+    queries[2] = replace(queries[2], tags=b"")
+    assert await holders.send_queries(queries[:3]) == ["accepted", "accepted", "values"]
+    await holders.restart()
+    assert await holders.send_queries([queries[3], queries[0]]) == ["repeated", "accepted"]

@@ -3,6 +3,8 @@
 import secrets
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
@@ -27,6 +29,11 @@ def create_range_query(payload, update_digest):
     sampler = RangeSampler(secrets.token_bytes(32))
     sampler.feed(payload)
     return sampler.create_query(update_digest)
+
+
+def remove_sum_groups(masking):
+    """Return `masking` with the range check of a job that an earlier release planned."""
+    return replace(masking, guarantee=masking.guarantee and replace(masking.guarantee, sum_group_size=UNSET))
 
 
 class MaskedJob:

@@ -26,6 +26,8 @@ _INVALID_DEVIATIONS = 6.0
 _MAX_RESIDUAL_DEVIATIONS = 10.3
 # To allow for a forged weight above this share of the cohort would hide real rises.
 _MAX_FORGED_SHARE = 0.2
+# A range check with groups has 8 tight sums, so words of this multiple of its limit pass once in 10.
+_GROUPED_WEIGHT_FACTOR = 1.5
 
 
 class _LossDecoder:
@@ -47,6 +49,8 @@ class _LossDecoder:
         self.bin_deviation = encoding.compute_statistics_deviation(masking) / client_norm
         self._word_deviation = encoding.compute_statistics_deviation(masking) / self._amplitude
         self._forged_weight = compute_max_statistics_norm(masking) / client_norm
+        is_grouped = masking.guarantee is not None and masking.guarantee.sum_group_size
+        self._max_forged_weight = self._forged_weight * (_GROUPED_WEIGHT_FACTOR if is_grouped else 1)
 
     def decode_levels(self, levels: NDArray[np.int64], update_count: int) -> MeasuredLoss:
         levels, index = self._remove_half_rings(levels, update_count), self._index
@@ -73,7 +77,7 @@ class _LossDecoder:
         if not self._tolerates_forgery(update_count):
             return None
         words = np.array([levels[::2], -levels[1::2]] if self._has_noise else [levels[::2]])
-        deviation = math.hypot(self._word_deviation, self._forged_weight)
+        deviation = math.hypot(self._word_deviation, self._max_forged_weight)
         max_totals = update_count * (np.arange(2) < self._loss_count) * self._amplitudes / self._amplitude
         return recover_bins(words / self._amplitude, deviation, max_totals)
 
@@ -109,7 +113,8 @@ class _LossDecoder:
         if count < max(_MIN_REPORT_COUNT, _COUNT_DEVIATIONS * count_deviation):
             return MeasuredLoss(None, detail)
 
-        forged_weight = self._forged_weight if self._forged_weight <= _MAX_FORGED_SHARE * count else 0.0
+        max_weight = _MAX_FORGED_SHARE * count
+        forged_weight = min(self._max_forged_weight, max_weight) if self._forged_weight <= max_weight else 0.0
         # One of two clients is half of the cohort, and no outlier.
         max_outlier_weight = max(MAX_OUTLIER_SHARE * count, float(count > 2.5))
         if forged_weight:

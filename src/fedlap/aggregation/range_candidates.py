@@ -26,6 +26,7 @@ from fedlap.aggregation.masked_format import (
 from fedlap.codec.kernels import Buffer
 from fedlap.codec.ring import Words, add_words, centre_words
 from fedlap.codec.sampling import UnsignedWords, add_candidate_samples, combine_draws
+from fedlap.protocol.privacy import SUM_GROUP_SIZE
 
 # Each sample joins a random sum. With a fixed, even number in each, an update with every word at half the
 # ring would pass, and with a fixed position, a client could confine its harm to one sum.
@@ -37,9 +38,12 @@ _TAGGED_FIELDS = struct.Struct("<BBI")
 
 
 def select_candidates(seed: bytes) -> NDArray[np.uint8]:
-    """Return the candidate of each sum that the aggregator's `seed` selects."""
-    draws: NDArray[np.uint8] = generate_words(seed, 0, BLINDING_WORD_COUNT, np.uint8)
-    return draws % np.uint8(CANDIDATE_COUNT)
+    """Return the candidate of each sum that the aggregator's `seed` selects.
+
+    A group's sums share one, because independent ones would double the worst total of an honest client.
+    """
+    draws: NDArray[np.uint8] = generate_words(seed, 0, BLINDING_WORD_COUNT // SUM_GROUP_SIZE, np.uint8)
+    return np.repeat(draws % np.uint8(CANDIDATE_COUNT), SUM_GROUP_SIZE)
 
 
 def _derive_draw_seed(header: MaskedHeader) -> bytes:

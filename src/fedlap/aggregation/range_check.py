@@ -4,6 +4,10 @@ The aggregator computes random sums of the masked words at positions that the cl
 holders compute the same sums of the mask, and judge the differences. The client has blinded each sum
 with noise, so that they tell the key holders next to nothing. See journal/range-check.md. Under a
 guarantee, range_candidates.py keeps the verdict from telling the aggregator anything.
+
+A harmful client omits the blinding and spends its allowance on values. So with a `sum_group_size` the total
+of each group has little blinding and a tight limit, and the differences within a group have more blinding,
+which keeps the key holders' information the same. See journal/bugs/E3-harmful-clients.md.
 """
 
 import hmac
@@ -11,6 +15,7 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.aggregation.keystream import SEED_SIZE_BYTES, generate_words, sample_words
 from fedlap.aggregation.masked_format import (
@@ -47,13 +52,21 @@ _BLINDING_PER_NOISE_MULTIPLIER = 3
 # The quantile of chi-squared with 32 degrees of freedom, over 32, that an honest update exceeds once in 1e7.
 _TOLERANCE = 2.88
 # The RMS of a committed update's worst selection exceeds this multiple of the blinding's deviation plus this
-# multiple of a sum's in few attempts. It is above _TOLERANCE only for a noise multiplier below 1.7.
+# multiple of a sum's in few attempts. Only a job without sum_group_size has this limit.
 _WORST_BLINDING_DEVIATIONS = 1.25
 _WORST_SUM_DEVIATIONS = 2.4
 # In a tighter ring, the sums of random bytes look like honest ones.
 _MIN_HALF_RING_DEVIATIONS = 5.44
 # A client can search for a commitment whose candidates are small.
 _COMMITTED_RING_FACTOR = 1.5
+# Factors on the blinding of the 24 differences and the 8 totals of groups. The information in a sum is
+# inversely proportional to its blinding's variance: 24 / 2^2 + 8 / (8 / 26) = 32.
+_DIFFERENCE_BLINDING_FACTOR = 2.0
+_TOTAL_BLINDING_FACTOR = math.sqrt(8 / 26)
+# Limits with groups, as multiples of compute_blinding_deviation and of a sum's deviation. The worst selection
+# of an honest client exceeds that on the totals in 0.2% of its attempts at most, and the other in 0.01%.
+_GROUP_TOTAL_LIMIT = (1.0, 2.15)
+_GROUP_SUM_LIMIT = (2.75, 1.15)
 
 
 def compute_blinding_deviation(masking: MaskingParameters) -> float:
@@ -65,20 +78,39 @@ def _compute_blinded_deviation(masking: MaskingParameters) -> float:
     return math.hypot(_SUM_DEVIATION * masking.clip_level, compute_blinding_deviation(masking))
 
 
-def compute_max_sum_rms(masking: MaskingParameters) -> float:
-    """Return the largest RMS of the blinded sums that passes."""
+def _get_group_size(masking: MaskingParameters) -> int:
+    return (masking.guarantee and masking.guarantee.sum_group_size) or 1
+
+
+def compute_blinding(masking: MaskingParameters, normals: NDArray[np.float64]) -> NDArray[np.int64]:
+    """Return the blinding words for BLINDING_WORD_COUNT standard `normals`."""
+    groups = normals.reshape(-1, _get_group_size(masking))
+    if _get_group_size(masking) > 1:
+        means = groups.mean(axis=1, keepdims=True)
+        groups = _DIFFERENCE_BLINDING_FACTOR * (groups - means) + _TOTAL_BLINDING_FACTOR * means
+    return np.rint(compute_blinding_deviation(masking) * groups.reshape(-1)).astype(np.int64)
+
+
+def compute_rms_limits(masking: MaskingParameters) -> tuple[float, float]:
+    """Return the limits on the two results of compute_worst_rms."""
+    deviations = (compute_blinding_deviation(masking), _SUM_DEVIATION * masking.clip_level)
+    if _get_group_size(masking) > 1:
+        return float(np.dot(_GROUP_SUM_LIMIT, deviations)), float(np.dot(_GROUP_TOTAL_LIMIT, deviations))
     limit = math.sqrt(_TOLERANCE) * _compute_blinded_deviation(masking)
-    worst_selection = (
-        _WORST_BLINDING_DEVIATIONS * compute_blinding_deviation(masking)
-        + _WORST_SUM_DEVIATIONS * _SUM_DEVIATION * masking.clip_level
-    )
-    return max(limit, worst_selection) if masking.guarantee else limit
+    if masking.guarantee:
+        limit = max(limit, _WORST_BLINDING_DEVIATIONS * deviations[0] + _WORST_SUM_DEVIATIONS * deviations[1])
+    return limit, limit
+
+
+def compute_max_sum_rms(masking: MaskingParameters) -> float:
+    """Return the RMS at which sums without blinding pass about half of the time."""
+    return min(compute_rms_limits(masking))
 
 
 def compute_min_half_ring(masking: MaskingParameters) -> float:
     if masking.guarantee is None:
         return _MIN_HALF_RING_DEVIATIONS * _compute_blinded_deviation(masking)
-    deviation = compute_max_sum_rms(masking) / math.sqrt(_TOLERANCE)
+    deviation = max(compute_rms_limits(masking)) / math.sqrt(_TOLERANCE)
     return _COMMITTED_RING_FACTOR * _MIN_HALF_RING_DEVIATIONS * deviation
 
 
@@ -87,9 +119,18 @@ def compute_max_statistics_norm(masking: MaskingParameters) -> float:
     return math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(masking)
 
 
+def compute_worst_rms(sums: Words, group_size: int) -> tuple[float, float]:
+    """Return the largest RMS that a selection gives the single sums, and the groups' normalised totals."""
+    groups = sums.astype(np.float64).reshape(len(sums), -1, group_size)
+    squares = np.array([np.square(groups).sum(axis=2), np.square(groups.sum(axis=2))])
+    sum_rms, total_rms = np.sqrt(squares.max(axis=1).sum(axis=1) / BLINDING_WORD_COUNT).tolist()
+    return sum_rms, total_rms
+
+
 def passes_every_selection(sums: Words, masking: MaskingParameters) -> bool:
     """`sums` has the unmasked, blinded sums, with one row per candidate."""
-    return bool(np.square(sums, dtype=np.float64).max(axis=0).mean() <= compute_max_sum_rms(masking) ** 2)
+    worst_rms = compute_worst_rms(sums, _get_group_size(masking))
+    return bool(np.less_equal(worst_rms, compute_rms_limits(masking)).all())
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,6 +16,8 @@ from fedlap.protocol.manifest import Contribution
 
 # Each refusal is another try at the range check.
 MAX_REFUSALS_PER_CREDENTIAL = 3
+# Under a guarantee an honest client has verified its sums, and a harmful one can search for a commitment.
+MAX_REFUSALS_WITH_GUARANTEE = 1
 # This bounds the record. An honest client needs another envelope after a resync or the loss of its directory.
 MAX_ENVELOPES_PER_CREDENTIAL = 32
 
@@ -48,6 +50,9 @@ class RoundLedger:
         self.envelope_counts: Counter[str] = Counter()
         """By subject. A subject that is listed has used this round of its budget."""
         self._refusal_counts: Counter[str] = Counter()
+        self._max_refusal_count = (
+            MAX_REFUSALS_WITH_GUARANTEE if descriptor.guarantee else MAX_REFUSALS_PER_CREDENTIAL
+        )
 
     def add_envelopes(self, envelopes: Iterable[CheckedEnvelope]) -> None:
         for envelope in envelopes:
@@ -65,7 +70,7 @@ class RoundLedger:
             envelope_count = self.envelope_counts[envelope.subject]
             if (
                 envelope_count >= MAX_ENVELOPES_PER_CREDENTIAL
-                or self._refusal_counts[envelope.subject] >= MAX_REFUSALS_PER_CREDENTIAL
+                or self._refusal_counts[envelope.subject] >= self._max_refusal_count
             ):
                 return CheckResult("repeated")
             if not envelope_count and not charge_round(envelope.subject):

@@ -1,13 +1,14 @@
 """What a client demands of a job, and the masking parameters that a job's descriptor fixes."""
 
 import math
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 
 from fedlap.protocol.encoding import Count, Message
 
 STRIPE_COUNT = 256
+SUM_GROUP_SIZE: Final = 4
 PRIVACY_DELTA = 1e-6
 DEFAULT_EPSILON = 8.0
 MAX_EPSILON = 100.0
@@ -103,6 +104,8 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     """The part of an update's cost that pays for its losses."""
     held_out_share: Annotated[float, msgspec.Meta(ge=0.5, le=0.8)] | msgspec.UnsetType = msgspec.UNSET
     """The held-out loss's part of that in an evaluation round. Unset is half, and is not encoded."""
+    sum_group_size: Literal[4] | msgspec.UnsetType = msgspec.UNSET
+    """The range check is tight on the total of each group of this many sums. Unset is 1, and not encoded."""
     fleet_size: Count = 0
     inherited_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
