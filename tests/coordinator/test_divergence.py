@@ -397,3 +397,19 @@ def test_one_client_that_forges_the_losses_of_many_does_not_pause_the_job(cohort
         change = encode_losses(job.masking, [loss]) - words
         weight = min(int(compute_max_statistics_norm(job.masking) / np.linalg.norm(change)), cohort_size)
         assert find_pause_with_one_faulty_client(job, words + weight * change) is None
+
+
+@pytest.mark.parametrize(
+    ("cohort_size", "train_losses", "held_out_losses"),
+    [(1000, (1.0, 2.0), (1.0, 1.0)), (1500, (2.5, 2.5), (2.5, 3.4))],
+)
+def test_allowance_for_a_forger_hides_no_rise_in_the_smallest_cohorts_that_have_it(
+    monkeypatch, cohort_size, train_losses, held_out_losses
+):
+    scenario = self_pause.Scenario(
+        *(self_pause.create_step(*item) for item in (train_losses, held_out_losses))
+    )
+    monkeypatch.setitem(self_pause.SCENARIOS, "rise", scenario)
+    for seed in range(3):
+        pause_round = self_pause.find_pause_round("rise", cohort_size, True, seed, round_count=110)
+        assert pause_round is not None and pause_round > self_pause.CHANGE_ROUND

@@ -27,7 +27,9 @@ _MAX_RESIDUAL_DEVIATIONS = 10.3
 # To allow for a forged weight above this share of the cohort would hide real rises.
 _MAX_FORGED_SHARE = 0.2
 # A range check with groups has 8 tight sums, so words of this multiple of its limit pass once in 10.
-_GROUPED_WEIGHT_FACTOR = 1.5
+_GROUPED_WEIGHT_FACTOR = 1.55
+# A margin of this share of the risen loss hides no rise that the default divergence_factor pauses for.
+_MAX_SHIFT_SHARE = 0.2
 
 
 class _LossDecoder:
@@ -125,6 +127,9 @@ class _LossDecoder:
         inliers = np.where(self.knots <= max_knot, bins, 0.0)
         mean, inlier_mean = self._compute_mean(bins), self._compute_mean(inliers)
         max_shift = sum_highest_losses(inliers, self.knots, forged_weight) / float(inliers.sum())
+        # Forged weight in the first two bins cannot cause such a rise in a cohort with a forged_weight.
+        if self._max_forged_weight > max_weight and not inliers[2:].any():
+            max_shift = min(max_shift, _MAX_SHIFT_SHARE * abs(inlier_mean))
         error = self.bin_deviation * float(np.linalg.norm(self.knots[bins != 0] - mean)) / count
         exact_mean = None if self._has_noise else self._read_exact_mean(digits, bins)
         if not self._has_noise:
