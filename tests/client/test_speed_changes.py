@@ -203,7 +203,6 @@ async def test_change_of_speed_does_not_show_that_a_trainer_without_set_cancel_e
     assert durations[0] == pytest.approx(durations[1], abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pace starts at a measured time")
 def test_delay_of_a_correction_is_not_in_the_pace():
     job, paces = MaskedJob().descriptor, []
     for start_time in (1.0, 1.01):
@@ -213,17 +212,6 @@ def test_delay_of_a_correction_is_not_in_the_pace():
         paces.append(pacer.finished_pace.train_seconds)
 
     assert paces[0] == pytest.approx(paces[1])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pacer omits the slot of the probe")
-def test_round_whose_deadline_is_shorter_than_the_probe_is_not_started():
-    job, probe_seconds = MaskedJob().descriptor, 2.0
-    pacer = Pacer(job, create_scheme(job, "0" * 64))
-    pacer.record_round_start(0.0)
-    progress = StepProgress(1, probe_seconds, 0.1, probe_seconds + 0.1, is_scheduled=True)
-    pacer.record_round_end(1, progress, progress.last_step_at)
-
-    assert not pacer.can_fit_step(0, probe_seconds / 2)
 
 
 @use_virtual_clock

@@ -167,6 +167,10 @@ class Executor:
     async def _train_round(self, operation: ops.TrainRound) -> object:
         loop, progress = asyncio.get_running_loop(), StepProgress()
 
+        def record_schedule(lead_seconds: float, min_round_seconds: float) -> None:
+            nonlocal progress
+            progress = progress._replace(lead_seconds=lead_seconds, min_round_seconds=min_round_seconds)
+
         def should_continue(step_count: int, end_time: float | None = None, min_step_count: int = 1) -> bool:
             nonlocal progress
             progress = progress.add_step(
@@ -180,6 +184,8 @@ class Executor:
             *(item.round, item.block, item.base_version, item.base_digest),
             *(operation.seed, should_continue, operation.scheme, operation.metadata),
             get_stop_time=lambda: self.training_stop_time,
+            correction_count=operation.correction_count,
+            record_schedule=record_schedule,
         )
         result = await self._learner.train_round(plan)
         step_seconds = progress.step_seconds if progress.step_count else operation.padding_step_seconds

@@ -198,6 +198,10 @@ class RoundPlan:
     """As far as it is known before the round. TrainedRound.encode_update gets the final one."""
     get_stop_time: Callable[[], float] = lambda: math.inf
     """Returns the monotonic time by which the last step must end. Any thread may call it."""
+    correction_count: int = 0
+    """The calls of write_block that count towards this round's pace."""
+    record_schedule: Callable[[float, float], None] = lambda lead_seconds, min_round_seconds: None
+    """Takes those fields of StepProgress from a fixed schedule, before the steps and after a change."""
 
 
 class TrainedRound(Protocol):

@@ -61,6 +61,7 @@ class SpeedProbe:
         self._start_time: float | None = None
         """It depends on the previous call, and so on the data. `duration_seconds` does not."""
         self.duration_seconds = 0.0
+        self._steps: StepTimes | None = None
 
     @property
     def is_due(self) -> bool:
@@ -75,7 +76,14 @@ class SpeedProbe:
         self._start_time = time.monotonic()
         steps = self._measure_steps()
         self.duration_seconds = time.monotonic() - self._start_time
+        self._steps = steps
         return steps
+
+    def has_passed_latest_end(self, previous_steps: StepTimes) -> bool:
+        """Return whether it would have ended behind the longest real step, at the old or the new speed."""
+        return self._steps is not None and all(
+            time.monotonic() >= self.compute_latest_end_time(steps) for steps in (previous_steps, self._steps)
+        )
 
     def compute_latest_end_time(self, steps: StepTimes) -> float:
         """Return when the probe with the result `steps` would have ended behind the longest real step."""

@@ -69,6 +69,10 @@ class FixedSchedule:
     _probe: tuple[SpeedProbe, Future[StepTimes | None]] | None = None
     _should_omit_probe: bool = False
     """The last probe took the time of its round's step, so the next round has none."""
+    _has_omitted_slot: bool = False
+    """The last round had no probe, because its deadline left no time for one."""
+    _available_seconds: float = 0.0
+    """For the probe and the steps of the last round."""
 
     @property
     def longest_call_seconds(self) -> float:
@@ -104,12 +108,26 @@ class FixedSchedule:
 
         If a probe shows that the round was too short, `plan` is reset to 0 steps, so that no update is sent.
         """
+        await self._apply_probe(is_round_complete=False)  # That of an earlier round, which closed early.
         local_steps = self.local_steps
-        step_seconds = self._compute_round_seconds(self.steps) / local_steps
-        jitter_seconds = add_jitter(step_seconds, local_steps) - step_seconds
-        # A shorter round could spend budget on zeros, so it misses its deadline instead.
-        min_step_count = math.ceil(self.longest_call_seconds / step_seconds)
-        start_time = time.monotonic() + self.probe_seconds
+        step_seconds, min_step_count, jitter_seconds = self._compute_steps()
+        min_round_seconds = self._compute_min_round_seconds()
+        self._available_seconds = self.probe_seconds + min_step_count * step_seconds
+        # A long probe that does not fit before the deadline alternates with the steps.
+        is_probe_late = self._is_probe_long and (
+            time.monotonic() + self.probe_seconds + min_round_seconds > plan.get_stop_time()
+        )
+        self._has_omitted_slot = is_probe_late and not self._has_omitted_slot
+        slot_seconds = 0.0 if self._has_omitted_slot else self.probe_seconds
+        start_time = time.monotonic() + slot_seconds
+        if not self._has_omitted_slot:
+            self._submit_probe()
+        if is_probe_late and not self._has_omitted_slot:
+            await sleep_until(start_time)
+            plan.should_continue(0, start_time)
+            return None
+        lead_seconds = plan.correction_count * self.write_seconds + slot_seconds
+        plan.record_schedule(lead_seconds, min_round_seconds)
 
         def should_continue(step_count: int) -> bool:
             """Keep time for the longest step, but at most half of a round that the deadline shortens."""
@@ -130,7 +148,6 @@ class FixedSchedule:
             return result
 
         cancel_event, step_count = threading.Event(), 0
-        self._submit_probe()
         future = self._submit_call(run_round, cancel_event)
         try:
             await sleep_until(start_time)
@@ -142,13 +159,31 @@ class FixedSchedule:
             future.cancel()
             cancel_event.set()
         result = self._get_result(future)
-        available_seconds = self.probe_seconds + max(step_count, min_step_count) * step_seconds
-        if await self._apply_probe(available_seconds, is_round_complete=step_count >= min_step_count):
+        self._available_seconds += max(step_count - min_step_count, 0) * step_seconds
+        if await self._apply_probe(is_round_complete=step_count >= min_step_count):
             plan.should_continue(0, time.monotonic())
             return None
+        # After a slowdown the next round must start, because only its pace can lengthen the deadlines.
+        plan.record_schedule(lead_seconds, min(min_round_seconds, self._compute_min_round_seconds()))
         if result is None and step_count:
             logger.warning("round %d has no result at its scheduled end, so its update is zero", plan.round)
         return result
+
+    @property
+    def _is_probe_long(self) -> bool:
+        return self.probe_seconds > self.steps.step_seconds + MARGIN_SECONDS
+
+    def _compute_steps(self) -> tuple[float, int, float]:
+        """Return the seconds of a reported step, the fewest steps of a round, and the seconds for jitter."""
+        step_seconds = self._compute_round_seconds(self.steps) / self.local_steps
+        # A shorter round could spend budget on zeros, so it misses its deadline instead.
+        min_step_count = math.ceil(self.longest_call_seconds / step_seconds)
+        return step_seconds, min_step_count, add_jitter(step_seconds, self.local_steps) - step_seconds
+
+    def _compute_min_round_seconds(self) -> float:
+        step_seconds, min_step_count, jitter_seconds = self._compute_steps()
+        slot_seconds = 0.0 if self._is_probe_long else self.probe_seconds
+        return slot_seconds + min_step_count * step_seconds + jitter_seconds
 
     def _compute_round_seconds(self, steps: StepTimes) -> float:
         reserve_seconds = add_margin(steps.longest_step_seconds + 2 * self.write_seconds) + MARGIN_SECONDS
@@ -162,7 +197,7 @@ class FixedSchedule:
             probe = SpeedProbe(self.measure_steps, _MAX_SLOWDOWN_FACTOR * seconds + MARGIN_SECONDS)
             self._probe = probe, self._submit_call(probe.measure_steps)
 
-    async def _apply_probe(self, available_seconds: float, is_round_complete: bool) -> bool:
+    async def _apply_probe(self, is_round_complete: bool) -> bool:
         """Follow a change of the device's speed. Return whether the round was too short for the longest step.
 
         The probe's start depends on the data, so neither the time of this check nor that of its return does.
@@ -172,7 +207,9 @@ class FixedSchedule:
         probe, future = self._probe
         is_due, is_end_bounded = probe.is_due, self.set_cancel_event is not None
         # Behind a bounded call, a probe outlasts a complete round only if that round was too short.
-        if not (is_due or (is_end_bounded and is_round_complete)):
+        if not (
+            is_due or (is_end_bounded and (is_round_complete or probe.has_passed_latest_end(self.steps)))
+        ):
             return False
         if not (future.done() or probe.is_slow or is_end_bounded):
             return False  # An earlier call may hang, and waiting for it would show that.
@@ -181,7 +218,7 @@ class FixedSchedule:
             self._probe = None
             return False
         factor = self._compute_round_seconds(steps) / self._compute_round_seconds(self.steps)
-        spare_seconds = available_seconds - steps.longest_step_seconds - 2 * self.write_seconds
+        spare_seconds = self._available_seconds - steps.longest_step_seconds - 2 * self.write_seconds
         speed_factor = steps.step_seconds / self.steps.step_seconds if self.steps.step_seconds else 1.0
         probe_seconds = min(
             probe.duration_seconds, max(steps.step_seconds, speed_factor * self.probe_seconds)

@@ -54,6 +54,8 @@ class ComputePath:
         """Verified checksum of each block of the trainer. None: provisional, or to be written again."""
         self._provisional_rounds: dict[int, int] = {}
         self._tainted_rounds: frozenset[int] = frozenset()
+        self.correction_count = 0
+        """Blocks that were written since the start of the round's pace."""
         self._started_at = self._round_started_at = self._reload_at = 0.0
         self._preparing_round: int | None = None
         self._evaluation_budget_seconds = 0.0
@@ -75,7 +77,9 @@ class ComputePath:
         self._started_at, version = now, assignment.base_version
         if self.example_count and self._preparing_round != assignment.round:
             self._preparing_round, self._round_started_at = assignment.round, now
+            self.correction_count = 0
         self.operation = self._choose_correction(version, assignment.round)
+        self.correction_count += isinstance(self.operation, WriteBlock)
         if self.operation is None and is_evaluation_round(self._chain.descriptor, assignment.round):
             # This includes version 0, the baseline by which the service detects a diverged job.
             self.operation, self._preparing_round = self._choose_evaluation(version), None

@@ -279,7 +279,8 @@ class JobState:
         seed = hashlib.sha256(f"{spec.seed}/{self._client_id}/{assignment.round}".encode()).digest()[:4]
         padding_seconds = self.pacer.step_seconds if self.chain.descriptor.guarantee else None
         return ops.TrainRound(
-            assignment, int.from_bytes(seed), spec.local_steps, self.scheme, metadata, padding_seconds
+            *(assignment, int.from_bytes(seed), spec.local_steps, self.scheme, metadata),
+            *(padding_seconds, self.compute.correction_count),
         )
 
     # Uploads

@@ -160,6 +160,7 @@ class TrainRound(Operation):
     padding_step_seconds: float | None = None
     """Unless None, steps for which the examples do not suffice are spent idle, so that no time shows their
     number. Each lasts as long as the round's real steps, or this long if it had none."""
+    correction_count: int = 0
 
 
 class EncodeUpdate(Operation):

@@ -61,6 +61,10 @@ class StepProgress(NamedTuple):
     """The times come from a fixed schedule, in which the round ends with its last step."""
     min_step_count: int = 1
     """These run even after the stop time. In a fixed schedule they last as long as one real step may."""
+    lead_seconds: float = 0.0
+    """In a fixed schedule, the scheduled time of the corrections and the probe before the steps."""
+    min_round_seconds: float = 0.0
+    """In a fixed schedule, the time that the next round needs before its stop time."""
 
     @property
     def is_skipped(self) -> bool:
@@ -81,7 +85,9 @@ class StepProgress(NamedTuple):
     def add_step(self, step_count: int, now: float, local_steps: int, stop_at: float) -> "StepProgress":
         """Record that `step_count` steps are finished at `now`. The last step must end by `stop_at`."""
         if step_count == 0:
-            return StepProgress(0, now, 0.0, now, stop_at > -math.inf)
+            return self._replace(
+                step_count=0, started_at=now, last_step_at=now, should_continue=stop_at > -math.inf
+            )
         first_step_seconds = now - self.started_at if step_count == 1 else self.first_step_seconds
         progress = self._replace(
             step_count=step_count, first_step_seconds=first_step_seconds, last_step_at=now
@@ -108,7 +114,7 @@ class Pacer:
         self._expected_steps = job.spec.local_steps
         """Fewer than local_steps if the last round of a plain job exhausted the client's examples."""
         self.step_seconds = 0.0
-        self._min_step_count = 1
+        self._min_round_seconds = 0.0
         self._finish_seconds = 0.0
         self._encode_seconds = (0.0, 0.0)
         self._started_at = 0.0
@@ -139,7 +145,7 @@ class Pacer:
     def reset_estimates(self) -> None:
         """Forget the estimates that only a trained round can correct."""
         self.upload_rate = RateEstimator()
-        self.step_seconds = self._finish_seconds = 0.0
+        self.step_seconds = self._finish_seconds = self._min_round_seconds = 0.0
         self.record_encoding(0.0)
 
     def compute_stop_time(self, block: int, deadline: float, transfer_seconds: float | None) -> float:
@@ -159,9 +165,8 @@ class Pacer:
         return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
-        step_seconds = add_jitter(self.step_seconds, self._job.spec.local_steps)
-        step_seconds += (self._min_step_count - 1) * self.step_seconds
-        return step_seconds <= self.compute_stop_time(block, remaining_seconds, None)
+        seconds = self._min_round_seconds or add_jitter(self.step_seconds, self._job.spec.local_steps)
+        return seconds <= self.compute_stop_time(block, remaining_seconds, None)
 
     def choose_width(
         self,
@@ -190,9 +195,14 @@ class Pacer:
         return self._scheme.widths[-1]
 
     def _project_pace(self, round_number: int, progress: StepProgress) -> None:
-        self.step_seconds, self._min_step_count = progress.step_seconds, progress.min_step_count
+        self.step_seconds, self._min_round_seconds = progress.step_seconds, progress.min_round_seconds
         remaining_seconds = self.step_seconds * max(self._expected_steps - progress.step_count, 0)
-        train_seconds = progress.last_step_at - self._started_at + remaining_seconds + self._finish_seconds
+        # Under a schedule the trainer's thread, and so the data, can delay the real start of the steps.
+        lead_seconds = (
+            progress.lead_seconds if progress.is_scheduled else progress.started_at - self._started_at
+        )
+        elapsed_seconds = lead_seconds + (progress.last_step_at - progress.started_at)
+        train_seconds = elapsed_seconds + remaining_seconds + self._finish_seconds
         self.pace = PaceReport(round_number, min(max(train_seconds, 1e-6), 1e7))
 
     def _estimate_delivery_seconds(self, block: int, width: int) -> float:
