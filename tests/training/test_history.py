@@ -1,10 +1,16 @@
 """The memorisation guard's losses across jobs."""
 
+import copy
+import math
+from types import SimpleNamespace
+
 import pytest
 import torch
 from msgspec.structs import replace
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training import update_rules
 from fedlap.training.examples import Example
 from fedlap.training.stored_model import StoredModel
 from fedlap.training.trainer import TransformersTrainer
@@ -101,7 +107,6 @@ def test_rollback_discards_the_first_losses_of_later_rounds(tmp_path, origins, k
     assert is_kept == [index < kept_count for index in range(3)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rollback discards first losses")
 def test_first_losses_of_a_diverged_round_do_not_shrink_later_steps(tmp_path):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
     job.load_trainer(trainer := TransformersTrainer(write_questions(tmp_path / "chats.jsonl", *"abcd")))
@@ -115,3 +120,78 @@ def test_first_losses_of_a_diverged_round_do_not_shrink_later_steps(tmp_path):
     trainer.start_round(0, 1)
 
     assert trainer.dataset.guard.compute_step_factor(batch, [healthy_loss]) == 1
+
+
+def load_trainer_with_losses(tmp_path, policy=None, **settings):
+    """Return a trainer whose losses per token come from the returned state, and its three examples."""
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy, **settings)
+    trainer = TransformersTrainer(write_questions(tmp_path / "chats.jsonl", *"abcd"))
+    job.load_trainer(trainer)
+    state = SimpleNamespace(stored_loss=3.0, held_out_loss=4.0, step_losses=[], pass_count=0)
+
+    def compute_mean_loss(examples):
+        state.pass_count += 1
+        return state.held_out_loss if examples[0] is trainer.dataset.held_out_example else state.stored_loss
+
+    def accumulate_gradients(batch, working_copy):
+        return [state.step_losses.pop(0) * len(batch[0].target_positions)]
+
+    trainer.model.compute_mean_loss = compute_mean_loss
+    trainer.model.accumulate_gradients = accumulate_gradients
+    trainer._history.held_out_reference = None
+    trainer.evaluate_held_out()
+    trainer.dataset.start_round(0)
+    return trainer, state, trainer.dataset.draw_batch(3)
+
+
+def train_steps(trainer, state, step_losses):
+    state.step_losses, state.pass_count = list(step_losses), 0
+    trainer.start_round(0, 0)
+    pass_counts = []
+    for call in [trainer.train_step] * len(step_losses) + [trainer.finish_round]:
+        assert call()
+        pass_counts.append(state.pass_count - sum(pass_counts))
+    return pass_counts
+
+
+def list_step_factors(trainer, examples, token_loss):
+    compute_step_factor = copy.deepcopy(trainer.dataset.guard).compute_step_factor
+    return [compute_step_factor([item], [token_loss * len(item.target_positions)]) for item in examples]
+
+
+@pytest.mark.parametrize("step_losses", [[3.0, 3.9, 3.6], [3.0, 30.0, 3.0], [3.0, math.inf, math.nan]])
+def test_steps_that_raise_the_loss_leave_the_first_losses_of_the_stored_weights(tmp_path, step_losses):
+    trainer, state, examples = load_trainer_with_losses(tmp_path)
+    train_steps(trainer, state, step_losses)
+
+    assert list_step_factors(trainer, examples, 3.0) == [1] * 3
+    assert max(list_step_factors(trainer, examples, 1.5)) < 0.01
+
+
+@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
+@pytest.mark.parametrize("is_evaluated", [False, True])
+@pytest.mark.parametrize(("stored_loss", "held_out_loss"), [(4.5, 6.0), (12.0, 12.0)])
+def test_first_losses_of_a_diverged_version_do_not_shrink_steps_after_its_recovery(
+    tmp_path, policy, is_evaluated, stored_loss, held_out_loss
+):
+    trainer, state, examples = load_trainer_with_losses(tmp_path, policy)
+    state.stored_loss, state.held_out_loss = stored_loss, held_out_loss
+    if is_evaluated:
+        trainer.evaluate_held_out()
+    train_steps(trainer, state, [stored_loss] * 3)
+    state.stored_loss, state.held_out_loss = 3.0, 4.0
+    trainer.evaluate_held_out()
+
+    assert list_step_factors(trainer, examples, 3.0) == [1] * 3
+    train_steps(trainer, state, [3.0] * 3)
+    assert max(list_step_factors(trainer, examples, 1.5)) < 0.01
+
+
+def test_checks_of_first_losses_fit_into_the_fixed_schedule(tmp_path, monkeypatch):
+    monkeypatch.setattr(update_rules, "_MAX_STATIC_BLOCK_RATE", 0)
+    trainer, state, _ = load_trainer_with_losses(tmp_path, PrivacyPolicy(min_sum_size=2))
+
+    assert train_steps(trainer, state, [3.0]) == [0, 0]
+    assert train_steps(trainer, state, [3.0, 4.0, 4.0]) == [0, 1, 0, 1]
+    train_steps(trainer, state, [3.0] * 3)
+    assert train_steps(trainer, state, [3.0] * 3) == [0] * 4

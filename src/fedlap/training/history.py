@@ -2,7 +2,6 @@
 
 import logging
 import math
-from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
@@ -49,14 +48,11 @@ class TrainingHistory(msgspec.Struct):
             self.job_ids.append(job.job_id)
         self.job_digest, self.model_digest = job_digest, model_digest
 
-    def record_first_rounds(self, keys: Iterable[bytes], round_number: int) -> None:
-        """Call it before the guard records the losses of the examples `keys`."""
-        for key in keys:
-            if key not in self.first_relative_losses:
-                self.first_rounds[key] = len(self.job_ids) - 1, round_number
+    def record_first_round(self, key: bytes, round_number: int) -> None:
+        self.first_rounds[key] = len(self.job_ids) - 1, round_number
 
     def _discard_later_losses(self, origin: str) -> None:
-        """The version `origin` has not learnt these examples, and their losses may be a diverged model's."""
+        """The version `origin` has not learnt these examples."""
         job_id, _, version = origin.rpartition("@")
         if job_id not in self.job_ids or not version.isdecimal():
             return

@@ -41,10 +41,25 @@ class MemorisationGuard:
         for key in self._first_relative_losses:
             self._first_relative_losses[key] *= factor
 
-    def compute_step_factor(self, batch: Sequence[Example], losses: Sequence[float]) -> float:
-        """Record the loss of each example of `batch`, and return the factor on its learning rate."""
+    def has_first_loss(self, example: Example) -> bool:
+        return example.key in self._first_relative_losses
+
+    def is_inflated(self, loss: float, true_loss: float) -> bool:
+        """Return whether `true_loss` would look memorised after a first loss of `loss`, which may be NaN."""
+        return not self._loss_ratio * loss <= true_loss
+
+    def record_first_loss(self, example: Example, loss: float, held_out_loss: float) -> None:
+        """`held_out_loss` is that of the same weights, which may be worse than the last evaluated ones."""
+        self._first_relative_losses.setdefault(example.key, loss / max(held_out_loss, self._held_out_loss))
+
+    def compute_step_factor(
+        self, batch: Sequence[Example], losses: Sequence[float], should_record: bool = True
+    ) -> float:
+        """Return the factor on the learning rate of `batch`. With `should_record`, keep its first losses."""
+        first_losses = self._first_relative_losses
+        get_first_loss = first_losses.setdefault if should_record else first_losses.get
         expected_loss = self._held_out_loss * sum(
-            self._first_relative_losses.setdefault(example.key, loss / self._held_out_loss)
+            get_first_loss(example.key, loss / self._held_out_loss)
             for example, loss in zip(batch, losses, strict=True)
         )
         loss, threshold = sum(losses), self._loss_ratio * expected_loss

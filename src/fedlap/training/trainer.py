@@ -22,6 +22,7 @@ from fedlap.training.causal_model import choose_compute_dtype, load_encoder
 from fedlap.training.chats import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.examples import Example, ExampleEncoder
+from fedlap.training.first_losses import MIN_DIVERGENCE_NATS, FirstLosses
 from fedlap.training.history import HistoryWriter, TrainingHistory, load_history
 from fedlap.training.isolated_encoder import IsolatedEncoder
 from fedlap.training.step_meter import StepMeter
@@ -31,7 +32,6 @@ from fedlap.training.working_copy import WorkingCopy
 
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
-_MIN_DIVERGENCE_NATS = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +40,7 @@ logger = logging.getLogger(__name__)
 class _Round:
     working_copy: WorkingCopy
     update_rule: UpdateRule
+    first_losses: FirstLosses
     loss_sums: list[tuple[Example, float]] = field(default_factory=list)
     """In training order, each from before its own step."""
 
@@ -182,7 +183,9 @@ class TransformersTrainer:
         element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
         working_copy = WorkingCopy(element_counts, self._job.stripe_count)
         self.model.add_stored_values(working_copy, 1)
-        return _Round(working_copy, create_update_rule(self._job, block, self.model, working_copy))
+        update_rule = create_update_rule(self._job, block, self.model, working_copy)
+        first_losses = FirstLosses(self._job, self.dataset, self._history, self.model.compute_mean_loss)
+        return _Round(working_copy, update_rule, first_losses)
 
     def train_step(self) -> bool:
         current = self._round
@@ -194,13 +197,16 @@ class TransformersTrainer:
             # The loss is a sum, so every token weighs the same; both update rules ignore its scale.
             losses = self.model.accumulate_gradients(batch, current.working_copy)
             current.loss_sums += zip(batch, losses, strict=True)
-            self._history.record_first_rounds((example.key for example in batch), self._round_number)
-            current.update_rule.apply_gradient(self.dataset.guard.compute_step_factor(batch, losses))
+            step_factor = self.dataset.guard.compute_step_factor(batch, losses, should_record=False)
+            current.update_rule.apply_gradient(step_factor)
+            current.first_losses.add_step(batch, losses)
         return True
 
     def finish_round(self) -> RoundResult:
         current, self._round = self._round, None
         assert current is not None
+        with self._hide_model_errors():
+            current.first_losses.record_losses(self._round_number, current.update_rule.moves_working_copy)
         if self._history_writer is not None:
             write = self._history_writer.save_history(self._history)
             if self._job.guarantee is None:  # The fixed schedule has no time for an fsync.
@@ -240,7 +246,7 @@ class TransformersTrainer:
         """
         examples, losses = zip(*loss_sums, strict=True)
         first_loss, last_loss = (losses[index] / len(examples[index].target_positions) for index in (0, -1))
-        min_initial_loss = (last_loss - _MIN_DIVERGENCE_NATS) / self._job.spec.divergence_factor
+        min_initial_loss = (last_loss - MIN_DIVERGENCE_NATS) / self._job.spec.divergence_factor
         # The first comparison is free, but between two examples. The second confirms it on one.
         if first_loss < min_initial_loss and self.model.compute_mean_loss(examples[-1:]) < min_initial_loss:
             return math.inf

@@ -15,6 +15,8 @@ _MAX_STATIC_BLOCK_RATE = 0.25
 
 
 class UpdateRule(Protocol):
+    moves_working_copy: bool
+
     def apply_gradient(self, step_factor: float) -> None:
         """Use the working copy's gradient, with the memorisation guard's `step_factor`."""
 
@@ -28,6 +30,8 @@ class AdamPath:
     Where the server multiplies updates, the steps are that much longer and the update is divided by as much.
     The later steps then correct an overshoot that the server's step would have.
     """
+
+    moves_working_copy = True
 
     def __init__(self, job: JobDescriptor, model: StoredModel, working_copy: WorkingCopy) -> None:
         self._step_scale = max(job.server_learning_rate, 1.0) if job.masking else 1.0
@@ -60,11 +64,13 @@ class GradientRoot:
             for tensor in job.layout.blocks[block].tensors
         ]
         self._total = torch.zeros_like(working_copy.gradient)
+        block_rate = job.server_learning_rate * job.stripe_count / STRIPE_COUNT
+        self.moves_working_copy = block_rate > _MAX_STATIC_BLOCK_RATE
 
     def apply_gradient(self, step_factor: float) -> None:
         job, working_copy = self._job, self._working_copy
         self._total.sub_(working_copy.gradient, alpha=step_factor)
-        if job.server_learning_rate * job.stripe_count / STRIPE_COUNT > _MAX_STATIC_BLOCK_RATE:
+        if self.moves_working_copy:
             step = self._convert_to_update(-working_copy.gradient).mul_(
                 2 * step_factor / job.spec.local_steps
             )
