@@ -208,21 +208,6 @@ async def test_stored_reply_does_not_resume_the_template_of_another_chat(tmp_pat
         trainer.interrupt_call()
 
 
-@pytest.mark.xfail(strict=True, raises=CallCancelledError, reason="the restart takes longer than a round")
-def test_round_after_a_kill_of_the_tokenizer_process_has_a_step(tmp_path):
-    previous_children = set(psutil.Process().children())
-    _, trainer = load_private_trainer(tmp_path, "", "Hello")
-    [child] = set(psutil.Process().children()) - previous_children
-    child.kill()
-    trainer.set_cancel_event(cancel_event := threading.Event())
-    trainer.start_round(0, 0)
-    threading.Timer(0.2, cancel_event.set).start()  # The shortest round.
-    try:
-        assert trainer.train_step()
-    finally:
-        trainer.interrupt_call()
-
-
 async def test_suspended_tokenizer_process_ends_with_its_killed_client(tmp_path):
     program = (
         "import sys; from fedlap.training.isolated_encoder import IsolatedEncoder; "

@@ -26,6 +26,11 @@ _SEGMENT_DTYPE = np.dtype(
 """`chat` is a row of the file's index. `example_count` is 1 until the segment has been tokenised."""
 
 
+def _get_next_position(segment: np.void) -> int:
+    """Modulo the segment's example count, it is the index of the example of the next draw."""
+    return int(segment["key"]) + int(segment["draw_count"]) + 1
+
+
 class ClientDataset:
     """Draws the least used examples first, and no example twice in a round."""
 
@@ -129,23 +134,55 @@ class ClientDataset:
         """Take one example from each segment in turn, so that a long chat does not fill a round."""
         example_counts, draw_counts = self._segments["example_count"], self._segments["draw_count"]
         initial_counts = draw_counts.copy()
+        drawn_keys: set[bytes] = set()
         while (rows := np.flatnonzero(draw_counts - initial_counts < example_counts)).size:
             pass_counts = draw_counts[rows] // example_counts[rows]
             for row in generator.permutation(rows[pass_counts == pass_counts.min()]):
+                if self._needs_restarting_encoder(row):
+                    yield from self._iterate_cached_examples(generator, drawn_keys)
+                    return
                 if example := self._load_example(row):
                     draw_counts[row] += 1
-                    self._history.trained_keys.add(int(self._index["key"][self._segments["chat"][row]]))
+                    drawn_keys.add(example.key)
+                    self._record_training(row)
                     yield example
                 else:
                     initial_counts[row] = draw_counts[row] - example_counts[row]
+
+    def _needs_restarting_encoder(self, row: int | np.integer) -> bool:
+        """Return False if no example is cached, because the round can then only wait."""
+        if not isinstance(self._encoder, IsolatedEncoder) or not self._cache:
+            return False
+        return self._get_cached_example(row) is None and self._encoder.continue_restart()
+
+    def _iterate_cached_examples(
+        self, generator: np.random.Generator, drawn_keys: set[bytes]
+    ) -> Iterator[Example]:
+        """A round that waited for the encoder's restart would have no result, but would cost budget."""
+        items = list(self._cache.items())
+        for index in generator.permutation(len(items)):
+            (segment_key, *_), example = items[index]
+            row = np.argmax(self._segments["key"] == segment_key)
+            if example.key not in drawn_keys and self._chat_file.read_line(
+                self._index[self._segments["chat"][row]]
+            ):
+                drawn_keys.add(example.key)
+                self._record_training(row)
+                yield example
+
+    def _record_training(self, row: int | np.integer) -> None:
+        self._history.trained_keys.add(int(self._index["key"][self._segments["chat"][row]]))
+
+    def _get_cached_example(self, row: int | np.integer) -> Example | None:
+        segment = self._segments[row]
+        key, count = int(segment["key"]), max(int(segment["example_count"]), 1)
+        return self._cache.get((key, count, _get_next_position(segment) % count))
 
     def _load_example(self, row: int | np.integer) -> Example | None:
         """Return a segment's next example, and record its number of them. A deleted chat has none."""
         segment = self._segments[row]
         chat_row, key = self._index[segment["chat"]], int(segment["key"])
-        position = key + int(segment["draw_count"]) + 1
-        count = max(int(segment["example_count"]), 1)
-        if example := self._cache.get((key, count, position % count)):
+        if example := self._get_cached_example(row):
             return example if self._chat_file.read_line(chat_row) else None
         if (chat := self._chat_file.read_chat(chat_row)) is None:
             return None
@@ -160,6 +197,7 @@ class ClientDataset:
         # about once per `capacity` draws.
         capacity = min(_MAX_CACHED_TOKENS // self._encoder.max_length, _MAX_CACHED_EXAMPLES)
         cached_count = min(count, -(-capacity * count // int(self._segments["example_count"].sum())))
+        position = _get_next_position(segment)
         for index in (offset % count for offset in range(position, position + cached_count)):
             self._cache.pop((key, count, index), None)
             self._cache[key, count, index] = examples[index]

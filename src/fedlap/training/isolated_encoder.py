@@ -9,6 +9,7 @@ import os
 import pickle
 import queue
 import resource
+import select
 import signal
 import subprocess
 import sys
@@ -56,6 +57,7 @@ class IsolatedEncoder:
         self.cancel_event = threading.Event()
         """Once it is set, encode_segment suspends the child process and raises CallCancelledError."""
         self._lock, self._is_closed, self._is_suspended = threading.Lock(), False, False
+        self._is_restarting = False
         self._pipe_thread = ThreadPoolExecutor(1, "fedlap-encoder")
         self._replies: dict[bytes, Future[Any]] = {}
         """By request. That of a cancelled call stays, so that a chat may take longer than one call."""
@@ -63,6 +65,18 @@ class IsolatedEncoder:
 
     def wait_until_ready(self) -> None:
         self._send_request(b"")
+
+    def complete_restart(self) -> None:
+        """Replace a killed process, and wait for seconds until it is ready. Only before the first chat."""
+        self._pipe_thread.submit(self._fetch_reply, b"").result()
+
+    def continue_restart(self) -> bool:
+        """Return whether the process has ended or is starting again, which runs until cancel_event is set."""
+        if self._is_restarting:
+            return True
+        if has_ended := self._process.poll() is not None:
+            self._pipe_thread.submit(self._replace_ended_process)
+        return has_ended
 
     def encode_segment(self, chat: Chat, segment: int) -> list[Example]:
         if self.cancel_event.is_set():
@@ -107,9 +121,8 @@ class IsolatedEncoder:
     def _fetch_reply(self, request: bytes) -> Any:
         """Repeat `request` if the process was killed, as by the OOM killer, rather than having crashed."""
         for _ in range(_MAX_ATTEMPT_COUNT):
-            if self._process.poll() is not None:
-                self._start_process()
             try:
+                self._replace_ended_process()
                 return self._send_request(request)
             except (OSError, EOFError, pickle.UnpicklingError):
                 self._process.kill()  # This does not change the status of a process that is exiting.
@@ -119,6 +132,23 @@ class IsolatedEncoder:
             if -exit_status not in (signal.SIGKILL, signal.SIGTERM):
                 return [], ["the chat template or the tokenizer crashes, or exceeds its memory limit"]
         return [], [f"the tokenizer's process was killed {_MAX_ATTEMPT_COUNT} times, as for lack of memory"]
+
+    def _replace_ended_process(self) -> None:
+        """The start takes seconds. It runs during all calls, also those that do not wait for it."""
+        if self._process.poll() is None:
+            return
+        self._is_restarting = True
+        try:
+            self._start_process()
+            self._write_request(b"")
+            assert self._process.stdout is not None
+            while not select.select([self._process.stdout], [], [], _CANCEL_POLL_SECONDS)[0]:
+                self._process.send_signal(signal.SIGSTOP if self.cancel_event.is_set() else signal.SIGCONT)
+            pickle.load(self._process.stdout)
+            with self._lock:
+                self._process.send_signal(signal.SIGSTOP if self._is_suspended else signal.SIGCONT)
+        finally:
+            self._is_restarting = False
 
     def _start_process(self) -> None:
         with self._lock:
@@ -134,14 +164,16 @@ class IsolatedEncoder:
                 process_group=0,  # A terminal's SIGINT is for the client.
             )
             self._finalizer: Any = weakref.finalize(self, _stop_process, self._process)
-            if self._is_suspended:
-                self._process.send_signal(signal.SIGSTOP)
 
     def _send_request(self, request: bytes) -> Any:
-        assert self._process.stdin is not None and self._process.stdout is not None
+        self._write_request(request)
+        assert self._process.stdout is not None
+        return pickle.load(self._process.stdout)
+
+    def _write_request(self, request: bytes) -> None:
+        assert self._process.stdin is not None
         pickle.dump(request, self._process.stdin)
         self._process.stdin.flush()
-        return pickle.load(self._process.stdout)
 
 
 def _stop_process(process: subprocess.Popen[bytes]) -> None:

@@ -92,7 +92,7 @@ class TransformersTrainer:
             step, error_name = str(error).partition(":")[0], type(error.__cause__).__name__
             raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
         self._history.select_job(job)
-        self._round_number = 1
+        self._round_number, self._has_started_calls = 1, False
         self.dataset = ClientDataset(self._chat_file, encoder, self._history)
         self._step_meter = StepMeter(self._time_synthetic_round, encoder.max_length)
         if isinstance(encoder, IsolatedEncoder):
@@ -104,7 +104,10 @@ class TransformersTrainer:
     def measure_steps(self) -> StepTimes:
         """Time the first block, whose backward pass is the longest. This reads no chat."""
         self._round = None  # That of a cancelled call.
-        return self._step_meter.measure_steps()
+        steps = self._step_meter.measure_steps()
+        if self._isolated_encoder is not None and not self._has_started_calls:
+            self._isolated_encoder.complete_restart()  # No chat can have caused a kill yet.
+        return steps
 
     def _time_synthetic_round(self, token_count: int) -> tuple[float, float]:
         """Return the seconds of a step on random tokens, and those of the whole round of that step."""
@@ -123,6 +126,7 @@ class TransformersTrainer:
 
     def set_cancel_event(self, event: threading.Event) -> None:
         """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError."""
+        self._has_started_calls = True
         if self._isolated_encoder is not None:
             self._isolated_encoder.cancel_event = event
 
@@ -218,7 +222,7 @@ class TransformersTrainer:
         return RoundResult(delta, len(current.loss_sums), train_loss, is_trained_only=True)
 
     def evaluate_held_out(self) -> float | None:
-        self.dataset.refresh_chats()
+        self.dataset.count_examples()  # This also caches an example, for rounds during an encoder's restart.
         return self._evaluate_held_out_example()
 
     @contextlib.contextmanager
