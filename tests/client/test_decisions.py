@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation import create_scheme
+from fedlap.aggregation.upload_margin import compute_planned_size
 from fedlap.client.compute.tensor_check import ModelCheck, compute_fingerprint
 from fedlap.client.state.catch_up import list_required_blobs, plan_catch_up
 from fedlap.client.state.pacing import Pacer, RateEstimator, StepProgress
@@ -68,6 +69,18 @@ def test_automatic_bits_fall_to_two_only_when_four_would_cost_steps() -> None:
     assert pacer.pace.train_seconds == pytest.approx(20.5)
     assert [pacer.choose_width(0, seconds, None) for seconds in (math.inf, 15.0, 10.9, -1.0)] == [4, 4, 2, 2]
     assert [pacer.can_fit_step(0, seconds) for seconds in (9.0, 6.5)] == [True, False]
+
+
+def test_late_masked_update_drops_only_stripes_that_would_delay_it_noticeably() -> None:
+    job, widths = MaskedJob(), []
+    for upload_seconds in (0.01, 1.0, 100.0):
+        pacer = Pacer(job.descriptor, job.scheme)
+        size_bytes = compute_planned_size(job.scheme, job.parameter_count, job.scheme.widths[0])
+        pacer.upload_rate.add_sample(size_bytes, upload_seconds, is_whole_body=True)
+        run_steps(pacer, [0.0, 1.0, 2.0])
+        widths.append(pacer.choose_width(0, -1.0, None))
+
+    assert job.scheme.widths[0] == widths[0] > widths[1] > widths[2] == job.scheme.widths[-1]
 
 
 def test_a_slow_processor_reserves_the_time_for_the_width_that_the_round_hides() -> None:

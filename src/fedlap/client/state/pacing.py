@@ -177,7 +177,11 @@ class Pacer:
     ) -> int:
         """Return the largest width that is in time, and that ends before the next round's upload starts."""
         train_seconds = self.pace.train_seconds if self.pace else 0.0
-        if transfer_seconds is not None and self._job.spec.overlap:
+        min_seconds = self._estimate_delivery_seconds(block, self._scheme.widths[-1])
+        if self._job.masking is not None and remaining_seconds < min_seconds:
+            # A late update counts mostly if the round needs it, and then its width is that of the release.
+            remaining_seconds = min_seconds + _JITTER_SHARE * train_seconds
+        elif transfer_seconds is not None and self._job.spec.overlap:
             remaining_seconds = min(remaining_seconds, max(transfer_seconds, train_seconds))
         width = self._find_width(block, remaining_seconds)
         if max_stripes is None or self._job.masking is None:
