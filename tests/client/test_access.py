@@ -12,7 +12,7 @@ from fedlap.client import access, events, serve_client
 from fedlap.client.access import TokenSource, create_profile_reader
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.device_messages import CHECK_IN_PATH
-from fedlap.protocol.errors import UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import ConflictError, UnauthenticatedError, UnavailableError
 from fedlap.storage.toml_files import write_toml_file
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
 from fedlap.transport.http_client import HttpClient
@@ -169,3 +169,17 @@ async def test_refused_credential_is_replaced_through_the_hook(job: TinyJob) -> 
     async with run_devices(peer), asyncio.timeout(120):
         await serve_client(profile, device.directory, TinyTrainer(), **options)
     assert device.client_id in await job.get_contributions(1)
+
+
+async def test_hook_replaces_a_credential_that_was_refused_before_a_restart(job: TinyJob) -> None:
+    await job.submit_job(rounds=3, secure_aggregation=True)
+    device, peer = job.create_devices()
+    expired_profile = create_access_profile(job.cluster.directory, "device", device.client_id, -86_400)
+    arguments = replace(device.profile, privacy=expired_profile.privacy), device.directory
+    async with run_devices(peer), asyncio.timeout(120):
+        with pytest.raises(ConflictError, match="credential has expired"):
+            await serve_client(*arguments, TinyTrainer(), stop_after_job=True)
+        await serve_client(
+            *arguments, TinyTrainer(), stop_after_job=True, refresh_token=lambda: device.profile
+        )
+    assert device.client_id in await job.get_contributions(3)

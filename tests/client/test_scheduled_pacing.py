@@ -6,7 +6,6 @@ import math
 import time
 
 import pytest
-from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
 from fedlap.client.executor import Executor

@@ -73,7 +73,7 @@ class TokenSource:
         self.enrolment: Enrolment | None = None
         """That of the hook's last profile."""
         self.is_credential_refused = False
-        """The last final answer to an upload was "envelope", and the hook has returned no other since."""
+        """The key holders' last verdict was "envelope", and the hook has returned no other since."""
         self._token = token
         self._hook = hook
         self._backoff = Backoff(*_RETRY_RANGE_SECONDS)

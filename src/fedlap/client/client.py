@@ -101,6 +101,8 @@ class Client:
                     handle.cancel()
             case ops.LimitTraining():
                 self._executor.training_stop_time = action.stop_at
+            case ops.RenewCredential():
+                self._executor.record_credential_refusal()
             case ops.Exit():
                 _resolve_future(self._exit, action.error)
             case _:

@@ -67,6 +67,10 @@ class Executor:
             # Only this server may refuse every token, so the machine tries another.
             raise UnavailableError(str(error)) from None
 
+    def record_credential_refusal(self) -> None:
+        if self._tokens is not None:
+            self._tokens.is_credential_refused = True
+
     def _report_enrolment(self) -> None:
         if self._tokens is not None and self._tokens.enrolment is not None:
             self._feed_input(ops.EnrolmentLoaded(self._tokens.enrolment))

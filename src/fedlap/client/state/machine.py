@@ -144,6 +144,8 @@ class ClientMachine:
         # The local clock and that of the key holders must agree, because either may be wrong.
         is_refused = compute_digest(credential.encode()) == self._refused_credential_digest
         is_expired = is_refused and has_expired(credential, snapshot.unix_time)
+        if is_expired:
+            self._actions.append(ops.RenewCredential())
         return PrivacyAccount(chain, self._enrolment, ledger, cluster_id, is_expired)
 
     # Ends of operations

@@ -232,6 +232,10 @@ class LimitTraining(NamedTuple):
     stop_at: float
 
 
+class RenewCredential(NamedTuple):
+    """The key holders have refused the expired credential, possibly before a restart."""
+
+
 class Exit(NamedTuple):
     """With stop_after_job: the client's part in a job is over, or failed with `error`."""
 
@@ -247,4 +251,4 @@ Input = (
     | UploadAnswered
     | ShutdownRequested
 )
-Action = Start | Cancel | LimitTraining | Exit | Event
+Action = Start | Cancel | LimitTraining | RenewCredential | Exit | Event
