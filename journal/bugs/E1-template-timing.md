@@ -72,14 +72,12 @@ The unloading takes 0.1 s and a garbage collection longer. A looping template no
 - "Other exceptions end the client" cannot hold for a round under a guarantee. A chat can cause the exception, and the operator sees that the uploads stop: one bit of its choice, outside epsilon. The exception is logged with its traceback.
 - The child process adds 0.25 GB to the trainer's memory. One operation of a template can hold the interpreter lock for ever, and a thread can be neither stopped nor limited in memory, so the template needs an interpreter of its own.
 
-**What is left,** each with an `xfail` test.
+**What no fix can remove,** each with an `xfail` test. Release 0.3.0 promised nothing here: its documents say that a crafted template or model can make the timing depend on the text.
 
 - **The timing of a trainer without `measure_steps`.** Every call that shows how long its steps take also reads private data. Take a device whose step lasts T with one data set and 2T with another, for an unknown T. A hidden upload time is the same
   for both and for every T, so it is a constant C, and every trainer with a step above C sends zeros for ever. Such trainers followed the documents of 0.3.0. The deadline is no such constant:
-  the first round has none, and later ones come from the clients' pace. Rounding times up to powers of two was rejected, because a template can encode a digit in the exponent. A `measure_steps` that returns two constants suffices.
+  the first round has none, and later ones come from the clients' pace. Rounding times up to powers of two was rejected, because a template can encode a digit in the exponent. Refusing private jobs would exclude them all. A `measure_steps` that returns two constants suffices.
 - **The processor's load.** A template is a program, so its running time depends on its input. Equal load for all inputs means running every round's whole time at full load, with equal use of caches and memory bandwidth, which no process can enforce on another program.
+  A list of permitted templates would not suffice: the tokenizer's work, a step's length and a mixture's choice of experts depend on the text too.
   The load is now confined to the calls' scheduled times. What an operator can read from it, for example from many check-ins to a device with one core, was not measured.
-- **Charged zeros while a killed child process restarts.** The first start is part of the load, and costs no round. A template decides from a chat how much memory the process holds, and so whether a device that is short of memory kills it.
-  The signal does not tell that kill from any other. If the client skipped or delayed a round after a kill, the operator would see one bit of a chat. So it must upload on time, and has only zeros unless examples are cached.
-  It must charge them too: the key holders count every update, and a ledger that omitted them would show their number in the time at which the client stops.
-  This does not bound the number of such rounds, which was 8 with the tiny model, and is the restart's seconds divided by a round's. A second, idle process would shorten it, but needs another 0.25 GB on a device that lacks memory, and was not tried.
+- **Charged zeros** if the child process is [killed before it has encoded a chat](new-zeros-during-encoder-restart.md).

@@ -13,7 +13,7 @@ Clearing them would bring the first bug back. The latest loss was rejected, beca
 
 **A second regression,** found by a third model tester. After a divergence, `--from JOB@0` kept first losses that the diverged working copy had inflated, so those chats looked memorised:
 their loss fell by 0.3 to 0.5 instead of 1.48. The history now holds the job and round of each first loss, which the trainer learns from the optional `set_round_number`.
-A continuation discards those recorded after its origin. If the client never loaded the origin's job, it keeps them all. Losses from a diverged round at or before the origin also stay, as they do within one job (an `xfail` test).
+A continuation discards those recorded after its origin. If the client never loaded the origin's job, it keeps them all. Inflated losses are [no longer recorded](new-inflated-first-losses.md).
 The tester's script passes, with a fall of 1.48 in one run.
 
 **Test.** `tests/training/test_history.py`. Its case of a continuation fails on 47fad43, with a step factor of 1. Both cases with another `max_length` fail with the first fix.

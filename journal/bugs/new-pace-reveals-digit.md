@@ -13,8 +13,9 @@ The cache's limit has no test.
 
 **The original script** passes. In two runs the largest excesses were 3 to 12 ms with the digit, and 4 to 14 ms without it.
 
-**What is left.** The trainer's thread still shares the interpreter lock with the event loop, and the pace includes the real time of the corrections before a round.
-What an operator can read from many delays of milliseconds, or from the times of garbage collections, was not measured. An `xfail` test shows the corrections' delay.
-No fix was tried: the times of the uploads show delays of the same event loop, so only a trainer in its own process would close the channel.
+**The same mistake at a round's start.** The pace included the real time of the corrections, which the trainer's thread can delay through the interpreter lock. It now counts their scheduled time and that of the probe.
+`test_delay_of_a_correction_is_not_in_the_pace` fails on fae4206. The pace thus omits the event loop's own milliseconds between those calls.
+
+**What is left.** The times of requests still show delays of the event loop, as part of the [device's load](E1-template-timing.md). What an operator can read from many delays of milliseconds was not measured.
 
 **Cost.** A private job omits the windows beyond 512 for each 16 replies, and the client logs that. The cache holds at most 4,096 examples. Not timed.

@@ -16,8 +16,7 @@ a deadline could shorten a round below one step; and a round that had closed bef
 - The probe's start depends on the chats, because the last real call may still run. So its result is read at a round's end, after a timeout that covers every smaller slowdown, and
   takes effect when the probe would have ended behind the longest step at the new speed. Neither time depends on its real start.
 - That bound needs calls that end. `set_cancel_event` ends a wait for the template, and suspends the child process, so a template can neither delay nor slow the probe.
-  For a trainer without that method the library does not wait for a probe that has not started. If such a trainer hangs while its device changes speed, the missing change shows (an `xfail` test).
-  No fix exists: the trainer has one thread, so no probe runs during the hang, and a schedule that never changes gives zeros for ever after a slowdown.
+  For a trainer without that method the library does not wait for a probe that has not started.
 - A round that the probe shows to have been too short, or that had no scheduled step, is not charged, and is trained again.
 - A round lasts at least as long as the longest call, and the client skips a round whose deadline is shorter.
 
@@ -27,12 +26,24 @@ And a probe that took longer than its slot, like one that times eight steps, cou
 - A round is skipped without a charge if the probe's duration and its longest step exceed it. If a probe of one typical step would not help, the schedule follows; otherwise the next round has no probe.
 - With `set_cancel_event` the probe's slot is one typical step. Without it a skip comes too late, so the slot is the shorter of two more calls during the load.
 - With `set_cancel_event` the probe is read at the end of its own round. It can be unfinished then only if the round was too short, so the wait shows nothing else.
-- Without that method the probe is still read after its timeout, so a few short rounds after a slowdown are charged (an `xfail` test). Before the timeout, an unfinished probe may be behind a call that the data prolongs, and a skip or a wait would show that.
+- Without that method the probe is still read after its timeout, so a few short rounds after a slowdown are charged.
 
 **A regression,** found by a model tester of the clients. For a while every trainer's slot was the duration of one call. A SIGSTOP during that call added its length to every round,
 and a probe of 20 steps missed every deadline. `pause_during_one_measurement` and `reserves_one_typical_step_for_a_long_probe` fail with that slot.
-Without `set_cancel_event`, a probe that exceeds the deadline still misses every round, at no charge, and the client trains them in vain (an `xfail` test):
-`can_fit_step` omits the slot. The pacer knows only the measured start of the steps, which a chat can delay, so a skip must not depend on it. Passing it the scheduled slot was not tried.
+
+**A probe that outlasts the deadline.** Without `set_cancel_event`, such a client trained every round and delivered none. A probe that is longer than a typical step and does not fit now alternates with the steps:
+one attempt only probes, at no charge, and the next only trains. With a probe of 2 s and a period of 1.9 s, a client process delivered every second round.
+The schedule also tells the pacer the time of its shortest round, with the slot of an ordinary probe, so a round that this would make late is not started. `client/test_scheduled_pacing.py` has both cases, which fail on fae4206.
+
+**What no fix can remove without `set_cancel_event`,** each with an `xfail` test. The library learns of a new speed only from `measure_steps`, which runs on the trainer's one thread, and it cannot end a running call.
+
+- *Charged rounds after a slowdown.* Consider the end of a round in four cases: (1) the old speed and a short chat, (2) the old speed and a chat that makes the previous call hang, (3) a slower device and a long chat,
+  whose previous call is still running, (4) that slower device and a short chat. In case 1 the client uploads on time. Case 2 differs only in the text, so it must too. The library cannot tell case 3 from case 2, so it uploads there.
+  Case 4 differs from case 3 only in the text, so it uploads as well, although its probe may have shown that no step fits. The timeout ends this after a few rounds.
+- *A change of speed shows a hang.* During a hang no probe runs, so the schedule cannot depend on the speed. To hide the hang, the schedule of a trainer that does not hang must not depend on it either.
+  That client would pay for zeros for ever after a slowdown.
+
+`set_cancel_event` removes both, and a trainer whose calls never exceed its longest step may leave its body empty.
 
 **Rejected.** A blocking measurement every few rounds takes 16 typical steps, and shows the remainder of the last real step. A probe on a second thread competes with the trainer's, so it measures the chats.
 

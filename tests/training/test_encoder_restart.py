@@ -20,6 +20,11 @@ def kill_encoder(trainer, should_block_restart=True):
     return encoder
 
 
+def kill_encoder_during_requests(trainer):
+    send_request = trainer.dataset._encoder._send_request
+    trainer.dataset._encoder._send_request = lambda request: kill_encoder(trainer) and send_request(request)
+
+
 def count_steps(trainer, timeout_seconds=20):
     """Train a round on all examples. Return their number, and the event that ends the round."""
     trainer.set_cancel_event(cancel_event := threading.Event())
@@ -81,9 +86,19 @@ async def test_all_chats_are_trained_after_the_restart(tmp_path):
     evaluate_model(trainer)
     encoder = kill_encoder(trainer, should_block_restart=False)
     count_steps(trainer)
-    await wait_until(lambda: not encoder.continue_restart())
+    await wait_until(lambda: not encoder._is_restarting)
 
     assert count_steps(trainer)[0] == 3
+
+
+def test_round_whose_request_the_kill_interrupts_has_a_result(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "a", "b")
+    evaluate_model(trainer)
+    kill_encoder_during_requests(trainer)
+    try:
+        assert count_steps(trainer)[0] == 1
+    finally:
+        trainer.interrupt_call()
 
 
 def test_deleted_chat_is_not_trained_during_the_restart(tmp_path):
@@ -110,8 +125,7 @@ def test_process_is_not_restarted_while_every_example_is_cached(tmp_path):
 )
 def test_round_has_a_step_although_the_first_chat_gets_the_process_killed(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
-    send_request = trainer.dataset._encoder._send_request
-    trainer.dataset._encoder._send_request = lambda request: kill_encoder(trainer) and send_request(request)
+    kill_encoder_during_requests(trainer)
     try:
         assert count_steps(trainer, timeout_seconds=0.2)[0] == 1
     finally:

@@ -11,7 +11,7 @@ from fedlap.training.chat_formats import Chat
 from fedlap.training.chats import ChatFile
 from fedlap.training.examples import SEGMENT_REPLY_COUNT, Example, ExampleEncoder
 from fedlap.training.history import TrainingHistory
-from fedlap.training.isolated_encoder import IsolatedEncoder
+from fedlap.training.isolated_encoder import EncoderRestartError, IsolatedEncoder
 from fedlap.training.memorisation import MemorisationGuard
 
 # The first usable and untrained chat from this index on is held out, for as long as the file has it.
@@ -24,11 +24,6 @@ _SEGMENT_DTYPE = np.dtype(
     [("key", np.int64), *((name, np.int32) for name in ("chat", "segment", "example_count", "draw_count"))]
 )
 """`chat` is a row of the file's index. `example_count` is 1 until the segment has been tokenised."""
-
-
-def _get_next_position(segment: np.void) -> int:
-    """Modulo the segment's example count, it is the index of the example of the next draw."""
-    return int(segment["key"]) + int(segment["draw_count"]) + 1
 
 
 class ClientDataset:
@@ -138,22 +133,18 @@ class ClientDataset:
         while (rows := np.flatnonzero(draw_counts - initial_counts < example_counts)).size:
             pass_counts = draw_counts[rows] // example_counts[rows]
             for row in generator.permutation(rows[pass_counts == pass_counts.min()]):
-                if self._needs_restarting_encoder(row):
+                try:
+                    example = self._load_example(row, should_await_restart=not self._cache)
+                except EncoderRestartError:
                     yield from self._iterate_cached_examples(generator, drawn_keys)
                     return
-                if example := self._load_example(row):
+                if example:
                     draw_counts[row] += 1
                     drawn_keys.add(example.key)
                     self._record_training(row)
                     yield example
                 else:
                     initial_counts[row] = draw_counts[row] - example_counts[row]
-
-    def _needs_restarting_encoder(self, row: int | np.integer) -> bool:
-        """Return False if no example is cached, because the round can then only wait."""
-        if not isinstance(self._encoder, IsolatedEncoder) or not self._cache:
-            return False
-        return self._get_cached_example(row) is None and self._encoder.continue_restart()
 
     def _iterate_cached_examples(
         self, generator: np.random.Generator, drawn_keys: set[bytes]
@@ -173,20 +164,17 @@ class ClientDataset:
     def _record_training(self, row: int | np.integer) -> None:
         self._history.trained_keys.add(int(self._index["key"][self._segments["chat"][row]]))
 
-    def _get_cached_example(self, row: int | np.integer) -> Example | None:
-        segment = self._segments[row]
-        key, count = int(segment["key"]), max(int(segment["example_count"]), 1)
-        return self._cache.get((key, count, _get_next_position(segment) % count))
-
-    def _load_example(self, row: int | np.integer) -> Example | None:
+    def _load_example(self, row: int | np.integer, should_await_restart: bool = True) -> Example | None:
         """Return a segment's next example, and record its number of them. A deleted chat has none."""
         segment = self._segments[row]
         chat_row, key = self._index[segment["chat"]], int(segment["key"])
-        if example := self._get_cached_example(row):
+        position = key + int(segment["draw_count"]) + 1
+        count = max(int(segment["example_count"]), 1)
+        if example := self._cache.get((key, count, position % count)):
             return example if self._chat_file.read_line(chat_row) else None
         if (chat := self._chat_file.read_chat(chat_row)) is None:
             return None
-        examples = self._encode_segment(chat, int(segment["segment"]))
+        examples = self._encode_segment(chat, int(segment["segment"]), should_await_restart)
         if self.held_out_example is not None:
             # Copies of a chat may differ in their metadata, or continue it.
             examples = list(filter(None, (item.exclude_replies(self.held_out_example) for item in examples)))
@@ -197,7 +185,6 @@ class ClientDataset:
         # about once per `capacity` draws.
         capacity = min(_MAX_CACHED_TOKENS // self._encoder.max_length, _MAX_CACHED_EXAMPLES)
         cached_count = min(count, -(-capacity * count // int(self._segments["example_count"].sum())))
-        position = _get_next_position(segment)
         for index in (offset % count for offset in range(position, position + cached_count)):
             self._cache.pop((key, count, index), None)
             self._cache[key, count, index] = examples[index]
@@ -205,7 +192,7 @@ class ClientDataset:
             del self._cache[cache_key]
         return examples[position % count]
 
-    def _encode_segment(self, chat: Chat, segment: int) -> list[Example]:
+    def _encode_segment(self, chat: Chat, segment: int, should_await_restart: bool) -> list[Example]:
         """Omit the held-out replies by their messages: a longer chat's windows start at other tokens."""
         reply_indexes = chat.reply_indexes[segment * SEGMENT_REPLY_COUNT :][:SEGMENT_REPLY_COUNT]
         if self.held_out_example is not None and (held_out := self._held_out_chat) is not None:
@@ -215,11 +202,12 @@ class ClientDataset:
                 if index not in held_out.reply_indexes[:SEGMENT_REPLY_COUNT]
                 or chat.messages[: index + 1] != held_out.messages[: index + 1]
             ]
-        return (
-            self._encoder.encode_segment(replace(chat, reply_indexes=reply_indexes), 0)
-            if reply_indexes
-            else []
-        )
+        if not reply_indexes:
+            return []
+        chat = replace(chat, reply_indexes=reply_indexes)
+        if isinstance(self._encoder, IsolatedEncoder):
+            return self._encoder.encode_segment(chat, 0, should_await_restart)
+        return self._encoder.encode_segment(chat, 0)
 
     def _find_held_out_example(self) -> tuple[int | None, Example | None]:
         """Return the key of the chat to hold out, and its example. The earlier choice comes first."""

@@ -48,6 +48,10 @@ runpy.run_module("{__name__}", run_name="__main__", alter_sys=True)
 """
 
 
+class EncoderRestartError(Exception):
+    """The child process has ended, and its replacement is not ready yet."""
+
+
 class IsolatedEncoder:
     """Encodes like the ExampleEncoder of `directory`. `max_length` is within the model's context length."""
 
@@ -70,15 +74,7 @@ class IsolatedEncoder:
         """Replace a killed process, and wait for seconds until it is ready. Only before the first chat."""
         self._pipe_thread.submit(self._fetch_reply, b"").result()
 
-    def continue_restart(self) -> bool:
-        """Return whether the process has ended or is starting again, which runs until cancel_event is set."""
-        if self._is_restarting:
-            return True
-        if has_ended := self._process.poll() is not None:
-            self._pipe_thread.submit(self._replace_ended_process)
-        return has_ended
-
-    def encode_segment(self, chat: Chat, segment: int) -> list[Example]:
+    def encode_segment(self, chat: Chat, segment: int, should_await_restart: bool = True) -> list[Example]:
         if self.cancel_event.is_set():
             raise CallCancelledError
         request = pickle.dumps((chat, segment))
@@ -86,7 +82,7 @@ class IsolatedEncoder:
             if len(self._replies) >= _MAX_PENDING_REQUEST_COUNT:
                 del self._replies[next(iter(self._replies))]
             self._replies[request] = self._pipe_thread.submit(self._fetch_reply, request)
-        self._wait_for_reply(request)
+        self._wait_for_reply(request, should_await_restart)
         windows, causes = self._replies.pop(request).result()
         for cause in causes:
             self.skipped_replies.record_cause(cause, chat.line_number)
@@ -98,18 +94,19 @@ class IsolatedEncoder:
             self._is_closed = True
             self._process.kill()
 
-    def _wait_for_reply(self, request: bytes) -> None:
+    def _wait_for_reply(self, request: bytes, should_await_restart: bool) -> None:
         """The process runs only during this call, also if the request of a cancelled call is pending."""
         reply = self._replies[request]
         if reply.done():
             return
         self._set_suspended(False)
         while not wait([reply], _CANCEL_POLL_SECONDS).done:
-            if self.cancel_event.is_set():
+            is_cancelled = self.cancel_event.is_set()
+            if is_cancelled or (self._is_restarting and not should_await_restart):
                 self._set_suspended(True)
                 if reply.cancel():
                     del self._replies[request]
-                raise CallCancelledError
+                raise CallCancelledError if is_cancelled else EncoderRestartError
         # Requests are served in order, and no cancelled one stays queued, so none is running now.
 
     def _set_suspended(self, is_suspended: bool) -> None:

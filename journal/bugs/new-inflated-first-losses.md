@@ -1,0 +1,32 @@
+# A diverged round made its chats look memorised
+
+**Found by** a model tester of the clients, as the rest of a [regression of the guard](new-continuation-resets-guard.md). Chats that were first trained in a round that diverged got steps near zero for good.
+
+**Cause.** The guard divided a chat's first loss, measured on the working copy, by a held-out loss from other weights, up to five rounds old. Whatever raised the loss in between stayed in the ratio:
+the round's own steps, a provisional block, or a diverged version.
+
+**Fix.** A round with new examples hands their losses to the guard at its end, after two checks of one forward pass each (`training/first_losses.py`).
+
+| Check | If it fails |
+|---|---|
+| The held-out loss of the stored weights is at most the last evaluated one | It becomes the divisor. Above `divergence_factor` times the lowest one plus 2 nats, nothing is recorded, and the examples stay new |
+| The highest loss of the round is within 10% of that example's loss on the stored weights | All new examples are measured on the stored weights. Under a guarantee only that one is recorded |
+
+No inflated loss is stored, so a client that never loaded a continuation's origin keeps only valid ones.
+Under a guarantee the passes run in the second step and at the round's end, each within the reserve of the schedule. A round of one step records nothing there; its update is normalised, so the guard has no effect on it.
+
+**Rejected.** Measuring every new example on the stored weights adds a third to each step of a first pass. Treating a sudden fall as a recovery also exempts fast memorisation.
+Discarding the whole round never starts the guard at a rate whose steps always raise some loss.
+
+**Limits.** A client that has never seen healthy weights, or has no held-out chat, cannot tell a diverged version from hard chats. A rollback still discards what it recorded there.
+
+**Tests.** In `training/test_history.py`, the former expected failure and 10 of the 12 cases of the three tests after it fail on fae4206.
+SmolLM2-135M trained 20 chats for two rounds. These are the mean step factors afterwards, on the unchanged model, in one run each:
+
+| `learning_rate` | 0.001 | 0.01 | 0.03 | 0.1 |
+|---|---|---|---|---|
+| fae4206 | 1 | 0.65 | 0.06 | 0.05 |
+| Now | 1 | 1 | 1 | 1 |
+
+**Cost.** Two forward passes per round that has new examples: 1 to 10% of the processor time of 20 steps, on a busy machine. A plain round whose steps inflated its losses took 55% longer.
+A private round that ends without a result records no first losses. No format changes.

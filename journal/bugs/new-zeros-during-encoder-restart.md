@@ -1,0 +1,20 @@
+# A private client paid for zeros while its tokenizer process restarted
+
+**Found by** a model tester of the clients. After one kill of the [child process](E1-template-timing.md), 8 to 10 updates of a tiny model were zeros, and each was charged.
+
+**Cause.** A step that drew an uncached example waited for the restart, which takes seconds. The round then ended without a result, also if earlier steps had finished.
+
+**Fix.** During a restart, the rest of a round draws from the cached examples. The restart runs during all rounds and evaluations, and is suspended between them.
+The first evaluation caches one example, also without a held-out chat. Before that call no chat can have caused a kill, so `measure_steps` waits for the restart. No scheduled time depends on a later kill.
+
+**Rejected.** An idle second process needs 0.25 GB on a device that lacks memory. A forked one shares its pages, so the kill would free nothing, and the system would kill both.
+
+**What no fix can remove.** A template decides from a chat how much memory the process holds, and so whether a device that is short of memory kills it. The signal does not tell that kill from any other.
+A client that skipped or delayed a round after it would show one bit of a chat, so it must upload on time. If the kill comes before any chat has been encoded, the client has no token to train on until the restart ends,
+and only zeros to send (an `xfail` test). It must charge them: the key holders count every update, and a ledger that omitted them would show their number in the time at which the client stops.
+
+The same holds if a change of the chat file during the restart leaves no cached example or no held-out chat that is still valid.
+
+**Tests.** `training/test_encoder_restart.py`. RESTARTBASE
+
+**Cost.** Rounds during a restart repeat cached examples, possibly only one, and share the processor with the restart. A client with fewer than four chats encodes one in its first evaluation. Not timed. No format changes.
