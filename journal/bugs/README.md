@@ -190,3 +190,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Clients that were revoked during a job still counted as budget supply](new-revoked-clients-count-as-supply.md)
 - [A stalled former member was never assigned again](new-former-member-never-assigned.md)
 - [A client gave up a job while `refresh_token` was bringing a new credential](new-refusal-overtakes-the-hook.md)
+- [A diverged round made its chats look memorised](new-inflated-first-losses.md)
+- [A late update narrowed its round to a quarter of the values](new-late-update-narrows-round.md)
+- [After a restart with an expired credential, `refresh_token` was never called](new-restart-skips-refresh-token.md)
+- [A private client stayed out of 15 rounds after a slowdown had ended](new-slow-return-after-slowdown.md)
+- [A private client paid for zeros while its tokenizer process restarted](new-zeros-during-encoder-restart.md)

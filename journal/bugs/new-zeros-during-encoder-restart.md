@@ -15,6 +15,7 @@ and only zeros to send (an `xfail` test). It must charge them: the key holders c
 
 The same holds if a change of the chat file during the restart leaves no cached example or no held-out chat that is still valid.
 
-**Tests.** `training/test_encoder_restart.py`. RESTARTBASE
+**Tests.** `training/test_encoder_restart.py`. Five of them were run on fae4206 and fail: a call waits for the restart, or the round lacks its examples.
+Two `fedlap client` processes with 3,000 chats and the tiny model ran 50 rounds, and one lost its child process. It sent 9 updates of zeros on fae4206, and none now, in one run each.
 
 **Cost.** Rounds during a restart repeat cached examples, possibly only one, and share the processor with the restart. A client with fewer than four chats encodes one in its first evaluation. Not timed. No format changes.
