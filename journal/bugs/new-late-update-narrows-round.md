@@ -8,4 +8,10 @@
 
 **Test.** `test_late_masked_update_drops_only_stripes_that_would_delay_it_noticeably` fails on fae4206, with 16 stripes instead of 64. The job with 103 clients was not repeated for this fix.
 
-**Cost.** A late update arrives up to 3% of a round later.
+**Cost.** A late update arrives up to 3% of a round later. The fleet model shows no cost. These are its mean `effective_ratio` and `counted_work` over the seeds 1 to 8:
+
+| Scenario | Before | After |
+|---|---|---|
+| `realistic` | 1.031, 0.961 | 1.030, 0.961 |
+| `slow_uplinks` | 1.054, 0.995 | 1.053, 0.995 |
+| `hard_fleet` | 1.071, 0.960 | 1.071, 0.960 |
