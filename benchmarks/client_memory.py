@@ -19,6 +19,7 @@ import sys
 import time
 from pathlib import Path
 
+import psutil
 from training_step import CAPABILITIES, write_chats
 
 from fedlap.protocol.job import create_schedule
@@ -39,7 +40,9 @@ def run_fedlap(*arguments: object) -> str:
 
 def read_peak_rss_gb(process_id: int) -> float:
     """Return the kernel's high-water mark, which includes mapped pages, or 0 after the exit."""
-    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+    lines = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
     return max((int(line.split()[1]) * 1024 / 1e9 for line in lines if line.startswith("VmHWM")), default=0)
 
 
@@ -91,10 +94,15 @@ def run_job(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
     for name, cpu in zip("ab", arguments.cpus, strict=True):
         clients[name] = stack.enter_context(start_client(arguments, name, cpu))
         stack.callback(clients[name].kill)
-    peaks = {name: {"peak_rss_gb": 0.0, "peak_disk_gb": 0.0} for name in clients}
+    peaks = {
+        name: dict.fromkeys(("peak_rss_gb", "tokenizer_rss_gb", "peak_disk_gb"), 0.0) for name in clients
+    }
     while running := [name for name, process in clients.items() if process.poll() is None]:
         for name in running:
-            values = (read_peak_rss_gb(clients[name].pid), measure_disk_gb(Path(name)))
+            child_gb = sum(
+                read_peak_rss_gb(child.pid) for child in psutil.Process(clients[name].pid).children()
+            )
+            values = (read_peak_rss_gb(clients[name].pid), child_gb, measure_disk_gb(Path(name)))
             peaks[name] = {
                 key: max(old, new) for (key, old), new in zip(peaks[name].items(), values, strict=True)
             }
