@@ -39,6 +39,15 @@ No noise-free twin was run, so the estimate of 36% is unchecked.
 | Training | 2.51 | 2.69 | 2.45 | 1.67 to 3.31 |
 | Held-out | 2.69 | 2.51 | 2.56 | 1.80 to 3.49 |
 
+## On one machine, with release 0.4.0
+
+One run on fae4206, with the same job and policy and 103 clients, on 32 cores and 128 GB. A client held 1.4 GB and its tokenizer 0.26 GB, so the clients ran with
+`MALLOC_MMAP_THRESHOLD_=1048576` and `MALLOC_ARENA_MAX=2`, which gave about 0.95 GB, beside 48 GB of compressed swap. Other work then took the memory, and the job was cancelled at version 7.
+Its export verified, and its held-out loss was 2.730, against 2.802.
+
+A period was 58 to 76 s, with 13 real steps an update. With three clients per core, their speed changed all the time: 118 of 1,019 rounds were trained again without a charge, and 3 gave zeros. A round needs 100 of
+the 103, so most waited for an extension. Two of them released only 25% of their values.
+
 ## Findings
 
 **The shown losses cannot show the gain at 100 clients.** Successive differences give them a deviation of 0.35 and 0.39, as

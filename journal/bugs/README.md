@@ -195,3 +195,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [After a restart with an expired credential, `refresh_token` was never called](new-restart-skips-refresh-token.md)
 - [A private client stayed out of 15 rounds after a slowdown had ended](new-slow-return-after-slowdown.md)
 - [A private client paid for zeros while its tokenizer process restarted](new-zeros-during-encoder-restart.md)
+- [Absent members hid a divergence](new-absent-members-hide-divergence.md)
+- [`job status` omitted clients that could not train](new-status-omits-unable-clients.md)

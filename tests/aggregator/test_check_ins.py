@@ -151,6 +151,13 @@ async def test_a_refusal_of_an_earlier_job_does_not_exclude_a_client(leader):
     assert [reply.is_invited for reply in replies] == [True, False]
 
 
+async def test_an_uninvited_client_without_examples_is_reported_to_the_leader(leader):
+    await exchange_reports(leader, job_state="running")
+    await send_check_in(leader, "other", is_available=False, has_examples=False)
+    reports = (await exchange_reports(leader)).reports
+    assert [(report.client_id, report.check_in.has_examples) for report in reports] == [("other", False)]
+
+
 def test_a_fleet_that_arrives_at_once_returns_at_the_set_rate():
     schedule = RetrySchedule()
     returns = collections.Counter(int(schedule.assign_retry_seconds(100.0, 0.0)) for _ in range(20_000))

@@ -229,6 +229,12 @@ def test_a_committed_round_with_a_diverged_majority_pauses_the_job(diverged_coun
     assert find_first_pause(history, resumed_version=resumed_version) == expected
 
 
+def test_absent_members_do_not_hide_the_diverged_majority_of_a_committed_round():
+    history = list_summaries([2.0] * 3, assigned_count=100, counted_count=20)
+    assert find_first_pause([replace(item, diverged_count=20) for item in history]) is None
+    assert find_first_pause([replace(item, diverged_count=49) for item in history]) == 1
+
+
 def test_a_private_job_that_release_0_3_0_found_diverged_stays_so():
     assert find_first_pause(list_summaries([1000.0] * 5), loss_error=0.3) == 3
 

@@ -1,11 +1,14 @@
+import pytest
 from msgspec.structs import replace
 
 from fedlap.cli.display import format_status
 from fedlap.coordinator.feedback.collector import FeedbackCollector
+from fedlap.coordinator.scheduling.round_machine import ClientsClassified, OutageReported, Reason
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal, LossReport, PaceReport
-from fedlap.protocol.operator_messages import JobStatus
+from fedlap.protocol.operator_messages import JobStatus, RefusalSummary
 from tests.coordinator.jobs import create_job, create_summary
+from tests.coordinator.test_round_machine import DEADLINE, create_machine
 
 
 def test_the_training_time_is_measured_and_not_projected():
@@ -67,3 +70,36 @@ def test_the_status_counts_clients_while_they_have_no_examples():
         client_refusals=feedback.summarise_refusals(),
     )
     assert "2 clients have no usable training examples" in format_status(status)
+
+
+def test_every_refusing_client_is_counted_and_hides_no_other_reason():
+    feedback = FeedbackCollector(create_job()[0])
+    refusals = [JobRefusal("policy", "epsilon")] * 11_000 + [JobRefusal("load_error", "no model")]
+    check_ins = [CheckIn("job", is_available=False, refusal=refusal) for refusal in refusals]
+    feedback.record_reports([ClientReport(str(index), item) for index, item in enumerate(check_ins)], (), 0)
+    assert feedback.summarise_refusals() == (
+        RefusalSummary("policy", 11_000, "epsilon"),
+        RefusalSummary("load_error", 1, "no model"),
+    )
+
+
+@pytest.mark.parametrize(
+    ("diverged_count", "healthy_count", "now", "outage", "expected"),
+    [
+        (5, 0, DEADLINE + 1, None, "5 of 5 clients reported a diverging loss in round 1"),
+        (4, 3, DEADLINE + 1, None, "4 of 7 clients reported a diverging loss in round 1"),
+        (4, 4, DEADLINE + 1, None, None),
+        (2, 0, DEADLINE + 1, None, None),
+        (5, 0, DEADLINE - 1, None, None),
+        (5, 0, DEADLINE + 1, Reason("aggregators_full", ""), None),
+    ],
+)
+def test_absent_members_do_not_hide_a_diverged_majority(diverged_count, healthy_count, now, outage, expected):
+    """The round has 12 members, and min_updates is 5."""
+    machine, store = create_machine(12), FeedbackCollector(create_job(clients_per_round=10)[0]).losses
+    machine.handle_event(ClientsClassified(set(machine.client_ids[12 - healthy_count :])), 0.0)
+    for client_id in machine.client_ids[:diverged_count]:
+        store.add_report(client_id, LossReport(1, is_diverged=True))
+    machine.decide_action(now)
+    machine.handle_event(OutageReported(outage), now)
+    assert store.find_diverged_round([machine], 0) == expected

@@ -112,6 +112,11 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     is_cohort_changing: bool = False
     """The previous round has other active clients, or the next planned cohort has other clients."""
 
+    @property
+    def present_count(self) -> int:
+        """The members that delivered an update or reported a divergence."""
+        return min(self.assigned_count, self.counted_count + self.diverged_count)
+
 
 class RefusalSummary(msgspec.Struct, frozen=True):
     """Clients that cannot take part in a job."""

@@ -96,7 +96,8 @@ class CheckInService:
         check_in = replies.normalise_check_in(request)
         is_invited = client_id in self._invited_ids
         has_leader = self._has_leader(replies.announcement)
-        if is_invited or check_in.refusal or check_in.losses or check_in.is_available:
+        has_obstacle = check_in.refusal is not None or not check_in.has_examples
+        if is_invited or has_obstacle or check_in.losses or check_in.is_available:
             self._record_report(client_id, token_id, check_in, is_invited)
         if not check_in.is_available:
             self._invited_ids.discard(client_id)

@@ -60,7 +60,7 @@ def assess_quality(job: JobStatus) -> Verdict:
     if job.accepted_version and job.latest_version < job.accepted_version + LATEST_COUNT:
         return Verdict("Not clear", "The job was resumed after its loss diverged.", "warning")
     for summary in job.history[-LATEST_COUNT:]:
-        if 2 * summary.diverged_count > summary.assigned_count or summary.held_out_detail.has_diverged:
+        if 2 * summary.diverged_count > summary.present_count or summary.held_out_detail.has_diverged:
             return Verdict("Not clear", f"Most losses of round {summary.round} were not finite.", "warning")
     if job.history and not train_curve.size and not held_out_curve.size:
         cause = "The privacy noise hides any loss." if job.loss_error else "No loss was reported."

@@ -9,14 +9,16 @@ from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RefusalSummary
 
-_MAX_REFUSAL_COUNT = 10_000
+_MAX_MESSAGES_PER_REASON = 10_000
 
 
 class FeedbackCollector:
     def __init__(self, job: JobDescriptor) -> None:
         self._job = job
-        self._refusals: dict[str, tuple[str, str]] = {}
-        """The reason and the message, by client."""
+        self._refusing_ids: defaultdict[str, set[str]] = defaultdict(set)
+        """By reason."""
+        self._messages: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        """By reason and client."""
         self._train_seconds: defaultdict[int, dict[str, float]] = defaultdict(dict)
         self.losses = LossReportStore(job)
 
@@ -27,12 +29,13 @@ class FeedbackCollector:
         last_round = version + self._job.open_round_count
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
-            self._refusals.pop(client_id, None)
-            if len(self._refusals) < _MAX_REFUSAL_COUNT:
-                if check_in.refusal is not None:
-                    self._refusals[client_id] = check_in.refusal.reason, check_in.refusal.message
-                elif not check_in.has_examples:
-                    self._refusals[client_id] = "no_examples", "the device has no usable training example"
+            for reason, client_ids in self._refusing_ids.items():
+                client_ids.discard(client_id)
+                self._messages[reason].pop(client_id, None)
+            if check_in.refusal is not None:
+                self._record_refusal(client_id, check_in.refusal.reason, check_in.refusal.message)
+            elif not check_in.has_examples:
+                self._record_refusal(client_id, "no_examples", "the device has no usable training example")
             if report.is_invited or client_id in known_ids:
                 for loss in check_in.losses:
                     if version - REPORT_WINDOW_ROUNDS <= loss.round <= last_round:
@@ -52,7 +55,14 @@ class FeedbackCollector:
     def summarise_refusals(self) -> tuple[RefusalSummary, ...]:
         """Return each reason with its most common message, which one client cannot choose."""
         summaries = []
-        for reason, count in Counter(reason for reason, _ in self._refusals.values()).most_common():
-            messages = Counter(message for cause, message in self._refusals.values() if cause == reason)
-            summaries.append(RefusalSummary(reason, count, messages.most_common(1)[0][0]))
-        return tuple(summaries)
+        for reason, client_ids in self._refusing_ids.items():
+            if client_ids:
+                counts = Counter(self._messages[reason].values())
+                message = max(counts, key=counts.__getitem__, default="")
+                summaries.append(RefusalSummary(reason, len(client_ids), message))
+        return tuple(sorted(summaries, key=lambda summary: -summary.client_count))
+
+    def _record_refusal(self, client_id: str, reason: str, message: str) -> None:
+        self._refusing_ids[reason].add(client_id)
+        if len(self._messages[reason]) < _MAX_MESSAGES_PER_REASON:
+            self._messages[reason][client_id] = message

@@ -77,8 +77,8 @@ def _limit_cohort_share(share: float, curve: LossCurve, summaries: Sequence[Roun
 def _find_diverged_majority(summaries: Sequence[RoundSummary], has_noise: bool) -> str | None:
     if not has_noise:
         for item in summaries[-REPORT_WINDOW_ROUNDS - 1 :]:
-            if 2 * item.diverged_count > item.assigned_count:
-                clients = f"{item.diverged_count} of {item.assigned_count} clients"
+            if 2 * item.diverged_count > item.present_count:
+                clients = f"{item.diverged_count} of {item.present_count} clients"
                 return f"{clients} reported a diverging loss in round {item.round}"
         return None
     latest = summaries[-LATEST_COUNT:]

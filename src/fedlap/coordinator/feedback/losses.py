@@ -54,10 +54,13 @@ class LossReportStore:
         """Return the reason to pause if most clients of an open round reported that it diverged."""
         for open_round in open_rounds:
             if open_round.number > accepted_version and (ids := self._diverged_ids.get(open_round.number)):
-                count, cohort_size = len(ids.intersection(open_round.client_ids)), len(open_round.client_ids)
+                diverged_ids, min_updates = ids.intersection(open_round.client_ids), self._job.min_updates
+                count, present_count = len(diverged_ids), len(diverged_ids | open_round.list_present_ids())
                 # Exactly half suffices if the other half cannot reach min_updates, as in a cohort of two.
-                if 2 * count > cohort_size or (2 * count == cohort_size and count < self._job.min_updates):
-                    clients = f"{count} of {cohort_size} clients"
+                is_blocking = 2 * count >= len(open_round.client_ids) > 0 and count < min_updates
+                # The bound by min_updates keeps a few clients from pausing the job while all others are away.
+                if is_blocking or 2 * count > max(present_count, min_updates):
+                    clients = f"{count} of {present_count} clients"
                     return f"{clients} reported a diverging loss in round {open_round.number}"
         return None
 

@@ -150,6 +150,12 @@ class RoundMachine:
         seconds = self.deadline - self.opened_at - self.plan.compute_seconds
         return round(min(max(seconds, 0.0), self.plan.period_seconds), 3)
 
+    def list_present_ids(self) -> set[str]:
+        """Return the members, but no inactive one once the round waits past its deadline for clients."""
+        if self.phase != "extended" or self._outage is not None:
+            return set(self.client_ids)
+        return set(self.client_ids) & {*self._clients.active_ids, *self.progress.delivered_ids}
+
     def get_end_time(self, now: float) -> float:
         """Return the time of the last delivery if the round is complete, else the deadline."""
         return min(now, self.deadline or now, self._last_delivery_at if self._is_complete() else now)
