@@ -32,7 +32,7 @@ from fedlap.aggregation.masked_format import (
 )
 from fedlap.aggregation.noise import compute_draw_deviation
 from fedlap.aggregation.range_candidates import SAMPLE_COUNT
-from fedlap.aggregation.range_check import compute_blinding, draw_samples
+from fedlap.aggregation.range_check import compute_blinding_deviation, correlate_blinding, draw_samples
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.sampling import SKIP_BIT
 from fedlap.codec.stripes import get_block_values
@@ -72,9 +72,8 @@ def compute_updates(job, block, gradients):
 
 @functools.cache
 def compute_blinding_covariance(masking):
-    factor = 1000  # It makes the rounding negligible.
-    rows = np.array([compute_blinding(masking, factor * row) for row in np.eye(BLINDING_WORD_COUNT)]) / factor
-    return rows.T @ rows
+    rows = np.array([correlate_blinding(masking, row) for row in np.eye(BLINDING_WORD_COUNT)])
+    return compute_blinding_deviation(masking) ** 2 * rows.T @ rows
 
 
 def receive_upload(payload, masking, generator):

@@ -53,7 +53,7 @@ export function computeBlinding(masking, normals) {
 export function computeRmsLimits(masking) {
   const factor = computeBlindingFactor(masking);
   const ungroupedLimit = Math.max(Math.sqrt(2.88 * (factor ** 2 + 1)), 1.25 * factor + 2.4);
-  const limits = getGroupSize(masking) > 1 ? [2.75 * factor + 1.15, factor + 2.15] : [ungroupedLimit, ungroupedLimit];
+  const limits = getGroupSize(masking) > 1 ? [2.75 * factor + 1.15, factor + 2.3] : [ungroupedLimit, ungroupedLimit];
   return limits.map((limit) => limit * SUM_DEVIATION * masking.clip_level);
 }
 

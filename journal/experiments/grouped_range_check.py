@@ -44,13 +44,15 @@ def compute_admitted_rms(limit, sum_count, refusal_count, update_count, commitme
 
 def measure_rejections(masking, generator, commitment_count=300, blinding_count=20_000):
     """Return the share of attempts that fail, and the chi-squared divergence of the commitments that pass."""
-    normals = generator.standard_normal((blinding_count, BLINDING_WORD_COUNT))
-    blindings = np.array([range_check.compute_blinding(masking, row) for row in normals])
+    normals = generator.standard_normal(blinding_count * BLINDING_WORD_COUNT)
+    blindings = range_check.compute_blinding_deviation(masking) * range_check.correlate_blinding(
+        masking, normals
+    )
     totals = blindings.reshape(blinding_count, -1, 4).sum(axis=2) / 2
     limit, rates = range_check.compute_max_sum_rms(masking), []
     for _ in range(commitment_count):
-        # The statistics words add 2.3% to the variance.
-        sums = generator.normal(0, 1.012 * SUM_DEVIATION, (CANDIDATE_COUNT, totals.shape[1]))
+        # The largest statistics words that the policy permits add 9% to the variance, and skipping takes 3%.
+        sums = generator.normal(0, 1.03 * SUM_DEVIATION, (CANDIDATE_COUNT, totals.shape[1]))
         worst = np.maximum(totals + sums.max(axis=0), -totals - sums.min(axis=0))
         rates.append(np.mean(np.square(worst).mean(axis=1) > limit**2))
     return np.mean(rates), np.var(rates) / (1 - np.mean(rates)) ** 2

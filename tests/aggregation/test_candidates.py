@@ -17,8 +17,9 @@ from fedlap.aggregation.masked_format import (
 )
 from fedlap.aggregation.range_candidates import compute_candidate_sums, select_candidates
 from fedlap.aggregation.range_check import (
-    compute_blinding,
+    compute_blinding_deviation,
     compute_worst_rms,
+    correlate_blinding,
     passes_every_selection,
     sample_mask,
 )
@@ -82,7 +83,7 @@ def test_blinding_that_would_fail_a_selection_is_drawn_again(monkeypatch, is_gro
     monkeypatch.setattr(masked_encoder, "generate_normals", generate_large_first_blinding)
     payload, _ = job.encode_update(DELTA)
     sums = unmask_candidates(job, payload)
-    first_blinding = compute_blinding(job.masking, first_normals)
+    first_blinding = compute_blinding_deviation(job.masking) * correlate_blinding(job.masking, first_normals)
     assert sums.mean(axis=0) @ first_blinding < 0.75 * first_blinding @ first_blinding
     assert passes_every_selection(sums, job.masking)
     validate_payload(job, payload)

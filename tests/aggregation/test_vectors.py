@@ -16,7 +16,12 @@ from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
-from fedlap.aggregation.range_check import compute_blinding, compute_rms_limits, compute_worst_rms
+from fedlap.aggregation.range_check import (
+    compute_blinding_deviation,
+    compute_rms_limits,
+    compute_worst_rms,
+    correlate_blinding,
+)
 from fedlap.aggregation.statistics import dither_losses, encode_losses
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_trained_values
@@ -82,7 +87,8 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
 def test_blinding_and_limits(vector: dict) -> None:
     guarantee = SimpleNamespace(sum_group_size=vector["guarantee"].get("sum_group_size"))
     masking = SimpleNamespace(**vector | {"guarantee": guarantee})
-    assert compute_blinding(masking, (7 * np.arange(32) % 11 - 5) / 3).tolist() == vector["blinding"]
+    blinding = correlate_blinding(masking, (7 * np.arange(32) % 11 - 5) / 3)
+    assert np.rint(compute_blinding_deviation(masking) * blinding).tolist() == vector["blinding"]
     assert compute_rms_limits(masking) == pytest.approx(vector["limits"], abs=1e-3)
 
 

@@ -10,7 +10,11 @@ from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
 from fedlap.aggregation.keystream import derive_seed, generate_normals, generate_words
 from fedlap.aggregation.noise import compute_max_norm
 from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
-from fedlap.aggregation.range_check import compute_blinding, passes_every_selection
+from fedlap.aggregation.range_check import (
+    compute_blinding_deviation,
+    correlate_blinding,
+    passes_every_selection,
+)
 from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.aggregation.statistics import count_losses, dither_losses, encode_losses
 from fedlap.codec.kernels import Floats, view_read_only
@@ -143,8 +147,11 @@ class MaskedEncoder(UpdateEncoder):
 
     def _encode_leading_words(self, attempt: int) -> bytes:
         count = layout.BLINDING_WORD_COUNT
+        blinding = correlate_blinding(
+            self._masking, generate_normals(self._blinding_seed, attempt * count, count)
+        )
         levels = (
-            compute_blinding(self._masking, generate_normals(self._blinding_seed, attempt * count, count)),
+            np.rint(compute_blinding_deviation(self._masking) * blinding).astype(np.int64),
             np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
             self._statistics,
         )

@@ -64,8 +64,8 @@ _COMMITTED_RING_FACTOR = 1.5
 _DIFFERENCE_BLINDING_FACTOR = 2.0
 _TOTAL_BLINDING_FACTOR = math.sqrt(8 / 26)
 # Limits with groups, as multiples of compute_blinding_deviation and of a sum's deviation. The worst selection
-# of an honest client exceeds that on the totals in 0.2% of its attempts at most, and the other in 0.01%.
-_GROUP_TOTAL_LIMIT = (1.0, 2.15)
+# of an honest client exceeds that on the totals in about 0.1% of its attempts, and the other in 0.01%.
+_GROUP_TOTAL_LIMIT = (1.0, 2.3)
 _GROUP_SUM_LIMIT = (2.75, 1.15)
 
 
@@ -82,13 +82,12 @@ def _get_group_size(masking: MaskingParameters) -> int:
     return (masking.guarantee and masking.guarantee.sum_group_size) or 1
 
 
-def compute_blinding(masking: MaskingParameters, normals: NDArray[np.float64]) -> NDArray[np.int64]:
-    """Return the blinding words for BLINDING_WORD_COUNT standard `normals`."""
-    groups = normals.reshape(-1, _get_group_size(masking))
-    if _get_group_size(masking) > 1:
-        means = groups.mean(axis=1, keepdims=True)
-        groups = _DIFFERENCE_BLINDING_FACTOR * (groups - means) + _TOTAL_BLINDING_FACTOR * means
-    return np.rint(compute_blinding_deviation(masking) * groups.reshape(-1)).astype(np.int64)
+def correlate_blinding(masking: MaskingParameters, normals: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the blinding for independent standard `normals`, in units of compute_blinding_deviation."""
+    if (group_size := _get_group_size(masking)) == 1:
+        return normals
+    means = normals.reshape(-1, group_size).mean(axis=1).repeat(group_size)
+    return np.asarray(_DIFFERENCE_BLINDING_FACTOR * (normals - means) + _TOTAL_BLINDING_FACTOR * means)
 
 
 def compute_rms_limits(masking: MaskingParameters) -> tuple[float, float]:
