@@ -73,9 +73,11 @@ async def test_regenerated_payload_is_the_same_from_any_offset(is_masked, width)
             assert data == expected[offset : offset + len(data)]
 
 
-@pytest.mark.parametrize("is_masked", [False, True])
-async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again(is_masked):
-    payload, _, _ = create_payload(MaskedJob(PARAMETER_COUNT, update_rms=1e-4), is_masked)
+@pytest.mark.parametrize(("is_masked", "width"), [(False, None), (True, None), (True, 256)])
+async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again(is_masked, width):
+    """With 256 stripes the update includes the padding of the block's last run."""
+    job = MaskedJob(PARAMETER_COUNT, update_rms=1e-4, **{"upload_bits": 16} if width else {})
+    payload, _, _ = create_payload(job, is_masked, width=width)
     for _ in range(2):
         assert compute_digest(b"".join([part async for part in iterate_payload(payload)])) == payload.digest
         assert len(payload._held_bytes) < 2000

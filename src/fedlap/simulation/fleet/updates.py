@@ -12,7 +12,7 @@ from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masked_encoder import MaskedEncoder
 from fedlap.aggregation.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata, UpdateTerms
 from fedlap.codec.kernels import Floats, Integers
-from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues
+from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues, get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor
@@ -72,6 +72,12 @@ def _list_upload_positions(trained: TrainedValues) -> Integers:
     return np.argsort(positions[::RUN_PARAMETERS])
 
 
+@functools.lru_cache(32)
+def _list_padding_words(parameter_count: int, stripe_count: int) -> Integers:
+    trained = get_trained_values(parameter_count, stripe_count)
+    return np.flatnonzero(~trained.arrange_for_upload(np.ones(trained.count, bool), stripe_count))
+
+
 class SyntheticPayload:
     """An UpdatePayload from the shipped encoder. The constructor blocks.
 
@@ -85,8 +91,13 @@ class SyntheticPayload:
         secret = secrets.token_bytes(32)
         self._recipe, self._encoder = recipe, scheme.create_encoder(metadata, secret)
         self.size_bytes, self._word_count = self._encoder.size_bytes, recipe.word_count
+        self._padding_words: Integers = np.zeros(0, np.int64)
+        """The words that encode_update has set to zero."""
         if isinstance(self._encoder, MaskedEncoder):
-            self._word_count = self._encoder.header.value_word_count
+            header = self._encoder.header
+            self._word_count = header.value_word_count
+            if delta is not None:
+                self._padding_words = _list_padding_words(header.parameter_count, header.stripe_count)
             # encode_update measures the norm. That of a large synthetic update is known.
             rms = _RMS_MARGIN * SYNTHETIC_UPDATE_RMS * recipe.step_share
             self._encoder.set_norm(rms * math.sqrt(self._word_count))
@@ -127,6 +138,8 @@ class SyntheticPayload:
 
     def _encode_chunk(self, chunk: int) -> bytes:
         values = self._recipe.generate_chunk(chunk)[: self._word_count - chunk * UPDATE_CHUNK_PARAMETERS]
+        chunks, offsets = np.divmod(self._padding_words, UPDATE_CHUNK_PARAMETERS)
+        values[offsets[chunks == chunk]] = 0
         return self._encoder.encode_chunk(chunk, values)
 
 
