@@ -8,4 +8,7 @@
 
 **Test.** `external_authority_leaves_all_files_with_its_last_certificate` found it in two files without the fix.
 
+**The opposite,** found by a model tester of operations: a profile that was issued during the move to a new authority lacked it, and failed once the certificates followed. Profiles and grants now have an authority
+that every node trusts, also before its first use. One in only some nodes, as for an external etcd, stays there. `new_profiles_trust_an_unused_authority_while_every_node_does` failed without the fix, and the script passes.
+
 **Cost.** A comment line in `ca.pem`. Copies that were made before this fix must be deleted by hand.

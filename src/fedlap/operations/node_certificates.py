@@ -1,6 +1,6 @@
 """The certificate files of node directories. Those that the operator supplied are never overwritten."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -25,12 +25,18 @@ def has_external_certificate(config: NodeConfig, authority: Authority) -> bool:
     return any(leaf.issuer not in own_names for leaf in _read_certificates(config.certificate_path)[:1])
 
 
-def build_trust_bundle(configs: Iterable[NodeConfig], authority: Authority) -> str:
-    """Return the authorities that verify all nodes: the cluster's, and those beside external certificates."""
+def build_trust_bundle(configs: Sequence[NodeConfig], authority: Authority) -> str:
+    """Return the authorities that verify all nodes: the cluster's, and those beside external certificates.
+
+    An authority that every node trusts is included too, because certificates from it are about to follow.
+    """
     certificates = load_certificates(authority.ca_certificate)
+    trusted_lists = [trusted for config in configs if (trusted := _read_certificates(config.ca_path))]
     for config in configs:
-        if has_external_certificate(config, authority):
-            certificates += _list_external_authorities(config, authority)
+        is_used = has_external_certificate(config, authority)
+        for each in _list_external_authorities(config, authority):
+            if is_used or all(each in trusted for trusted in trusted_lists):
+                certificates.append(each)
     return encode_certificates(certificates)
 
 
