@@ -234,6 +234,31 @@ def test_external_authority_leaves_all_files_with_its_last_certificate(
     assert {company.public in bundle for bundle in bundles} == {is_used_by_other_node}
 
 
+@pytest.mark.parametrize("is_in_every_node", [False, True])
+def test_new_profiles_trust_an_unused_authority_while_every_node_does(
+    tmp_path, run_command, is_in_every_node
+):
+    provision_cluster(tmp_path)
+    company, node_ids = (
+        create_certificate_authority(),
+        ["coordinator-1", "aggregator-1"][: 1 + is_in_every_node],
+    )
+    cluster_authority = load_config(tmp_path, "coordinator-1").ca_path.read_text()
+    for node_id in node_ids:
+        load_config(tmp_path, node_id).ca_path.write_text(cluster_authority + company.public)
+
+    def is_trusted():
+        return company.public in create_access_profile(tmp_path, "viewer", "user").ca_certificate
+
+    assert is_trusted() == is_in_every_node
+    run_command("cluster", "add-aggregator")
+    assert is_trusted() == is_in_every_node
+    for node_id in node_ids:
+        load_config(tmp_path, node_id).ca_path.write_text(cluster_authority)
+    run_command("cluster", "renew")
+    assert not is_trusted() and load_config(tmp_path, "aggregator-2").ca_path.read_text() == cluster_authority
+
+
 @pytest.mark.parametrize("renewed_name", ["cluster", "elsewhere"])
 async def test_operator_holds_the_keys_of_a_linked_key_holder_directory(tmp_path, renewed_name):
     directory = tmp_path / "cluster"
@@ -519,6 +544,13 @@ async def test_replacement_of_a_single_key_holder_keeps_the_recorded_revocations
         for token in (credential, grant.coordinator_token):
             with pytest.raises(UnauthenticatedError, match="revoked"):
                 node.verifier.verify_token(token)
+
+
+@pytest.mark.parametrize("key_holder_count", [1, 3])
+def test_replacement_of_a_single_key_holder_names_the_unrecorded_revocations(tmp_path, key_holder_count):
+    provision_cluster(tmp_path, key_holder_count=key_holder_count)
+    steps = changes.replace_node(tmp_path / "key-holders", "key-holder-1")
+    assert ("before release 0.4.0" in " ".join(steps)) == (key_holder_count == 1)
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "a.example"])

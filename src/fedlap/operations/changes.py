@@ -126,6 +126,12 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
         steps[0] += (
             " No other coordinator has the jobs and revocations, so first run `fedlap cluster restore`."
         )
+    if role == "key_holder" and len(topology.coordinators) == 1:
+        steps[0] += (
+            " No other key holder has the costs and revocations. If the old data directory survives, run "
+            "`fedlap key-holder merge` on it. Otherwise repeat the revocations from before release 0.4.0, "
+            "which this directory has not recorded."
+        )
     if role == "coordinator" and new_peer != old_peer:
         # The replacement can lead at once, and aggregators would need seconds to learn its address.
         steps = [
