@@ -22,6 +22,10 @@ A job now has a version vector, the number of batches of envelopes that each lea
 before the fork. The vector is part of a link's id, and is relayed. The 14 cases of `job_that_ran_in_two_merged_branches...` and `branch_with_the_same_costs...` failed without it.
 Rounds of 0.3.0 have no vector, so only their costs are compared.
 
+**One directory was not enough,** as a model tester of operations showed: that of the first key holder to stop lacked later costs and a revocation, and the command said to delete the others. Only a majority has every commit,
+so the command, `status` and the documents now ask for every directory. A stopped leader's uncommitted last batch would then look like a branch. The vector omits it if `committed.json` is one record behind;
+`uncommitted_batch_of_a_stopped_leader...` got double costs without that. The tester's script merges one directory whatever is printed, so it passes only with the other merges added.
+
 **Tests.** `tests/key_holder/test_merge.py`. The command is new, so they cannot run on the earlier code.
 
-**Cost.** A command that somebody must run: until then only the clients know those costs. A job's record has an optional field, of about 15 bytes per leader. A directory whose last batch was never committed looks like a branch, so merging it and a later one counts that job twice.
+**Cost.** A command that somebody must run: until then only the clients know those costs. A job's record has an optional field, of about 15 bytes per leader. If an uncommitted batch has a cost that no later directory has, its job counts twice.

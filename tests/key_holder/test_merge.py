@@ -12,7 +12,7 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.replication.messages import Lineage, Record
-from fedlap.replication.state_files import write_record
+from fedlap.replication.state_files import COMMITTED_FILE_NAME, write_record
 from fedlap.storage.blobs import BlobStore
 from tests.key_holder.service import run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS, check_clients, spend_budgets
@@ -193,6 +193,28 @@ async def test_branch_with_the_same_costs_as_the_own_one_is_added(tmp_path, is_r
                 await merge_history(LeaderClient(interim, "interim"), tmp_path / name)
             save_history(interim, tmp_path / "relay", "interim")
         await merge_history(LeaderClient(holders, "saved"), tmp_path / ("relay" if is_relayed else "first"))
+        assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+@pytest.mark.parametrize("names", [("stopped", "latest"), ("latest", "stopped")])
+async def test_uncommitted_batch_of_a_stopped_leader_does_not_double_its_job(tmp_path, names):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        await former.release_round(await former.accept_updates(2, 1), 1)
+        payload, blobs = former.record.payload, dict(former.record.blobs)
+        await former.accept_updates(2, 2)
+        save_history(former, tmp_path / "stopped")
+        write_record(
+            tmp_path / "stopped", Record(1, 0, (), payload, lineage=Lineage("saved")), COMMITTED_FILE_NAME
+        )
+        former.record.payload, former.record.blobs = payload, blobs
+        await former.restart()
+        await former.release_round(await former.accept_updates(2, 2), 2)
+        await end_job(former)
+        expected_costs = await get_client_costs(former)
+        save_history(former, tmp_path / "latest")
+    async with run_key_holders(POLICY, job_id="current", **SETTINGS) as holders:
+        for name in names:
+            await merge_history(LeaderClient(holders, "current"), tmp_path / name)
         assert await get_client_costs(holders) == pytest.approx(expected_costs)
 
 

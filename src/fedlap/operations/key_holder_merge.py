@@ -8,16 +8,19 @@ from collections.abc import AsyncIterator
 from math import inf
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedlap.key_holder.budgets import JobBudgets, read_archive, read_link
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import ForeignCosts
 from fedlap.protocol.log import LogLoader
-from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record
+from fedlap.replication.messages import Record
+from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, COMMITTED_FILE_NAME, read_record
 from fedlap.storage.blobs import BlobStore
 
 
@@ -48,10 +51,28 @@ async def merge_history(client: OperatorClient, data_directory: Path) -> tuple[i
                 f"so its costs would count twice. If {data_directory} is not the current data of a key "
                 "holder, merge it again once that job has ended"
             )
+    state = _omit_unconfirmed_batch(state, record, data_directory)
     job_costs = [item async for item in _read_costs(record.lineage.id, state, blobs)]
     for costs in job_costs:
         await client.merge_costs(costs)
     return len(job_costs), len(revocations)
+
+
+def _omit_unconfirmed_batch(state: KeyHolderState, record: Record, data_directory: Path) -> KeyHolderState:
+    """A stopped leader's last batch may be on no other disk. No release followed it, so it is no branch.
+
+    Only `batch_counts` omits it. Its costs still count.
+    """
+    try:
+        committed = read_record(data_directory, COMMITTED_FILE_NAME)
+    except IntegrityError:
+        return state
+    if (committed.lineage, committed.position) != (record.lineage, (record.epoch, record.index - 1)):
+        return state
+    for job_id, job in decode_state(committed.payload).jobs.items():
+        if job_id in state.jobs:
+            state = state.put_job(replace(state.jobs[job_id], batch_counts=job.batch_counts))
+    return state
 
 
 async def _read_costs(

@@ -22,8 +22,8 @@ class Wording:
 
 
 _KEY_HOLDER_RESET = (
-    "stop all key holders, move their data directories away, start them, `fedlap key-holder merge` an intact "
-    "one or repeat their revocations, cancel the job, and submit another --from it"
+    "stop all key holders, move their data directories away, start them, `fedlap key-holder merge` each "
+    "intact one or repeat their revocations, cancel the job, and submit another --from it"
 )
 WORDINGS = {
     "coordinator": Wording(
@@ -50,7 +50,7 @@ WORDINGS = {
         "ports",
         _KEY_HOLDER_RESET,
         _KEY_HOLDER_RESET,
-        " Either way, then run `fedlap key-holder merge` on a data directory of the dropped history, or "
+        " Either way, then run `fedlap key-holder merge` on every data directory of the dropped history, or "
         "clients regain the budget that they spent in it.",
         "stop all key holders, and start them on the data directories that belong to that of {}. Move one "
         "away if it has run beside the other history without halting",
