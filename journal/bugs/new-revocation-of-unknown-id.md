@@ -9,4 +9,7 @@
 
 **Test.** `revocation_of_an_id_that_no_credential_has_is_not_reported_as_a_revocation` got "Revoked" without the fix.
 
-**Cost.** One query of the registry.
+**A node's or a grant's subject,** found by a model tester of operations, also got "Revoked", although `subject:` spares nodes: a replacement has the same name, and so may a client. Both commands still add
+the entry for such a client, but exit with 1 and name the command that revokes the node. `subject_of_a_node_or_a_grant_is_not_reported_as_revoked` failed without the fix, and the script passes.
+
+**Cost.** One query of the registry. Revoking a client that has a node's name succeeds with exit status 1.

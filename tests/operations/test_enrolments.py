@@ -55,6 +55,26 @@ async def test_revocation_of_an_id_that_no_credential_has_is_not_reported_as_a_r
         assert await is_reported_as_revoked("token:aggregator-9.0")
 
 
+async def test_subject_of_a_node_or_a_grant_is_not_reported_as_revoked(tmp_path):
+    commands = [
+        ["token", "revoke", "--profile", str(tmp_path / "operator.toml")],
+        ["key-holder", "revoke", "--directory", str(tmp_path / "key-holders")],
+    ]
+    expected_commands = {
+        "aggregator-1": "cluster replace aggregator-1",
+        "key-holder-1": "key-holder replace key-holder-1",
+        "coordinators": "key-holder grant --replace",
+    }
+    async with run_servers(tmp_path) as operator:
+        enrol_client(tmp_path, "aggregator-1")
+        for command in commands:
+            for subject, expected_command in expected_commands.items():
+                result = await asyncio.to_thread(CliRunner().invoke, app, [*command, f"subject:{subject}"])
+                assert result.exit_code == 1 and "Revoked" not in result.stdout
+                assert expected_command in f"{result.output} {result.exception}"
+        assert (await operator.get_policy()).enrolled_count == 0
+
+
 async def test_an_expired_client_counts_only_once_it_is_enrolled_again(tmp_path):
     async with run_servers(tmp_path) as operator:
         enrol_client(tmp_path, "a")

@@ -144,11 +144,14 @@ def revoke_credential(
     """Refuse a client's credential, or a token of the key holders, permanently."""
     from fedlap.operations.enrolment_registry import is_credential_recorded, record_revocation
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
-    from fedlap.security.authority import is_generation_entry
+    from fedlap.security.authority import is_generation_entry, reject_node_subject
 
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
     )
+    record_revocation(directory, entry)
+    send_enrolled_count(directory)
+    reject_node_subject(entry)
     kind, _, token_id = entry.partition(":")
     if kind == "subject" or is_generation_entry(entry) or is_credential_recorded(directory, token_id):
         typer.echo(f"Revoked {entry}.")
@@ -158,8 +161,6 @@ def revoke_credential(
             f"The key holders now refuse the id {token_id}, but no recorded credential has it, so this may "
             "revoke no client. A client's credential has another id than its token: revoke subject:CLIENT_ID."
         )
-    record_revocation(directory, entry)
-    send_enrolled_count(directory)
 
 
 @app.command("jobs")
@@ -215,7 +216,10 @@ def merge_history(
         _DIRECTORY_HINT,
     )
     typer.echo(f"Merged the costs of {job_count} jobs, and {revocation_count} revocations.")
-    typer.echo(f"Now delete {data_directory} and the other copies of that history, which may hold keys.")
+    typer.echo(
+        "Also merge the other key holders' directories of that history, because this one may lack its latest "
+        "changes. Then delete them all, since they may hold keys."
+    )
 
 
 @app.command("rotate")

@@ -71,7 +71,10 @@ def revoke_token(
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
 ) -> None:
     """Refuse a token or a subject on all nodes, permanently."""
+    from fedlap.security.authority import reject_node_subject
+
     run_operator_call(profile, lambda client: client.add_revocation(entry))
+    reject_node_subject(entry)
     typer.echo(f"Revoked {entry}.")
 
 

@@ -15,14 +15,15 @@ from fedlap.security.certificates import (
 )
 from fedlap.security.roles import ROLES, NodeRole
 from fedlap.security.signing_keys import KeyPair, create_signing_key
-from fedlap.security.tokens import GRANT_NAME, TokenIssuer, TokenKey
+from fedlap.security.tokens import GRANT_NAME, GRANT_SUBJECTS, TokenIssuer, TokenKey
 
 KeyKind = Literal["certificate", "token", "identity"]
 """Only the key holders' authority has identity keys, which certify envelope keys."""
 RotationStep = Literal["add", "activate", "retire"]
 
+_NODE_ID_PATTERN = r"(?:coordinator|aggregator|key-holder)-\d+"
 _GENERATION_ENTRY = re.compile(
-    rf"(token:(?:{GRANT_NAME}|(?:coordinator|aggregator|key-holder)-\d+))\.(0|[1-9]\d?\d?)((?:\.[0-9a-f]{{8}})?)"
+    rf"(token:(?:{GRANT_NAME}|{_NODE_ID_PATTERN}))\.(0|[1-9]\d?\d?)((?:\.[0-9a-f]{{8}})?)"
 )
 
 
@@ -165,6 +166,24 @@ def create_authority(*, has_identity_key: bool = False) -> Authority:
 def is_generation_entry(entry: str) -> bool:
     """Return whether the revocation `entry` has the token id of a node or of a grant."""
     return _GENERATION_ENTRY.fullmatch(entry) is not None
+
+
+def reject_node_subject(entry: str) -> None:
+    """Raise InvalidInputError if the committed `entry` names a node or a grant, which no subject revokes."""
+    kind, _, subject = entry.partition(":")
+    if kind != "subject":
+        return
+    if subject in GRANT_SUBJECTS.values():
+        holder, command = "the key holders' grant", "key-holder grant --replace"
+    elif re.fullmatch(_NODE_ID_PATTERN, subject):
+        group = "key-holder" if subject.startswith("key-holder") else "cluster"
+        holder, command = "the node", f"{group} replace {subject}"
+    else:
+        return
+    raise InvalidInputError(
+        f"{holder} is not revoked: {entry} now refuses only clients and users of that name. "
+        f"Run `fedlap {command}` and the steps that it prints, which revoke its token id"
+    )
 
 
 def list_covered_entries(entry: str) -> list[str]:
