@@ -197,3 +197,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A private client paid for zeros while its tokenizer process restarted](new-zeros-during-encoder-restart.md)
 - [Absent members hid a divergence](new-absent-members-hide-divergence.md)
 - [`job status` omitted clients that could not train](new-status-omits-unable-clients.md)
+- [A client dropped a `stale` answer, and did not resync](new-stale-answer-dropped.md)

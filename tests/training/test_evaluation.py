@@ -2,11 +2,13 @@
 
 import json
 import shutil
+from unittest.mock import Mock
 
 import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
+from fedlap.protocol.errors import UnavailableError
 from fedlap.training.chats import read_chats
 from fedlap.training.evaluation import create_baseline, evaluate_model
 from tests.support.checkpoints import create_checkpoint, create_tokenizer, write_chats
@@ -66,6 +68,13 @@ def test_a_chat_that_is_skipped_for_the_loss_gives_no_sample(original, chat_path
     evaluation, _ = evaluate_directory(original, chat_path)
 
     assert [sample.prompt for sample in evaluation.samples] == ["Where is order 01?"]
+
+
+def test_an_ambiguous_name_is_refused_with_a_remedy_while_the_cluster_is_down(chat_path, monkeypatch):
+    monkeypatch.setattr("fedlap.cli.model.run_operator_call", Mock(side_effect=UnavailableError("no leader")))
+    (profile_path := chat_path.with_name("operator.toml")).touch()
+    result = CliRunner().invoke(app, ["eval", "gpt2", "--data", chat_path, "--profile", profile_path])
+    assert "OWNER/gpt2" in str(result.exception)
 
 
 def test_a_hub_name_is_no_job(original, chat_path, monkeypatch):

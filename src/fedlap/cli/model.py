@@ -15,6 +15,7 @@ from fedlap.cli.options import (
     require_extra,
     run_operator_call,
 )
+from fedlap.protocol.errors import UnavailableError
 
 if TYPE_CHECKING:
     from fedlap.operations.verification import Verification
@@ -104,7 +105,13 @@ def _is_job_reference(model: str, profile: Path) -> bool:
         return False
     if model.startswith("job-"):
         return True
-    jobs = run_operator_call(profile, lambda client: client.list_jobs()).jobs if profile.exists() else ()
+    try:
+        jobs = run_operator_call(profile, lambda client: client.list_jobs()).jobs if profile.exists() else ()
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"{model!r} is no directory, and the cluster of {profile} cannot say whether it is a job: "
+            f"{error}. Start the cluster, or name a hub model as OWNER/{model}"
+        ) from error
     return any(job.job_id == model.partition("@")[0] for job in jobs)
 
 

@@ -133,6 +133,9 @@ class Client:
     def _end_operation(self, ended: ops.Ended) -> None:
         if self._handles.pop(ended.operation, None) is not None:
             self._feed_input(ended)
+        elif isinstance(ended.operation, ops.SendUpdate) and ended.result and ended.result.status == "stale":
+            # It was cancelled after the answer, which no request repeats once the round is committed.
+            self.apply_upload_reply(ended.operation.update, ended.result)
 
 
 def _resolve_future(future: asyncio.Future[Any], outcome: object) -> None:
