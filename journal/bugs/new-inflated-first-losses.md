@@ -12,7 +12,8 @@ the round's own steps, a provisional block, or a diverged version.
 | The held-out loss of the stored weights is at most the last evaluated one | It becomes the divisor. Above `divergence_factor` times the lowest one plus 2 nats, nothing is recorded, and the examples stay new |
 | The highest loss of the round is within 10% of that example's loss on the stored weights | All new examples are measured on the stored weights. Under a guarantee only that one is recorded |
 
-No inflated loss is stored, so a client that never loaded a continuation's origin keeps only valid ones.
+No inflated loss is stored, so a client that never loaded a continuation's origin keeps only valid ones. Another model tester had shown that case with `--from` a good job, after a diverged one
+that the client could not relate to it: the loss fell by 0.3 to 0.6. Its script now gives 1.28, and 1.27 with clients that missed the good job, in one run each.
 Under a guarantee the passes run in the second step and at the round's end, each within the reserve of the schedule. A round of one step records nothing there; its update is normalised, so the guard has no effect on it.
 
 **Rejected.** Measuring every new example on the stored weights adds a third to each step of a first pass. Treating a sudden fall as a recovery also exempts fast memorisation.

@@ -195,3 +195,39 @@ def test_checks_of_first_losses_fit_into_the_fixed_schedule(tmp_path, monkeypatc
     assert train_steps(trainer, state, [3.0, 4.0, 4.0]) == [0, 1, 0, 1]
     train_steps(trainer, state, [3.0] * 3)
     assert train_steps(trainer, state, [3.0] * 3) == [0] * 4
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    "files",
+    [
+        ["abcd", "", "abcd"],
+        ["abcd", "ab", "dabc"],
+        ["abcd", "abce"],
+        ["abcd", "abc"],
+        ["abcd", "abc", "abce"],
+        ["abc", "abcd"],
+        ["abc", "", "abcd", "abce"],
+    ],
+    ids="-".join,
+)
+def test_change_of_the_held_out_chat_keeps_the_guard(tmp_path, monkeypatch, files, is_restarted):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    questions = {"a": "a", "b": "b", "c": "c", "d": "d" * 10, "e": "e" * 30}
+    chat_path, trainer, batch = tmp_path / "chats.jsonl", None, None
+    monkeypatch.setattr(StoredModel, "compute_mean_loss", lambda _, examples: len(examples[0].token_ids) / 10)
+    for names in files:
+        write_questions(chat_path, *map(questions.get, names))
+        if trainer is None or is_restarted:
+            trainer = TransformersTrainer(chat_path, history_path=tmp_path / "training.json")
+            job.load_trainer(trainer)
+        trainer.start_round(0, 0)
+        if batch is None:
+            batch = trainer.dataset.draw_batch(3)
+            assert trainer.dataset.guard.compute_step_factor(batch, [3.0] * 3) == 1
+        trainer.finish_round()
+
+    step_factors = [trainer.dataset.guard.compute_step_factor(batch, [loss] * 3) for loss in (2.75, 2.6, 1.5)]
+    assert step_factors == pytest.approx([1, (2.6 / 2.7) ** 12, (1.5 / 2.7) ** 12])
+    trainer.dataset.start_round(0)
+    assert len(trainer.dataset.draw_batch(4)) == 3

@@ -20,6 +20,7 @@ _HELD_OUT_INDEX = 3
 _MAX_CACHED_TOKENS = 2**20
 # Many more objects would start full garbage collections, which pause the event loop.
 _MAX_CACHED_EXAMPLES = 4096
+_NO_HELD_OUT_REFERENCE = b"", 1.0
 _SEGMENT_DTYPE = np.dtype(
     [("key", np.int64), *((name, np.int32) for name in ("chat", "segment", "example_count", "draw_count"))]
 )
@@ -60,7 +61,7 @@ class ClientDataset:
             raise
 
     def record_held_out_loss(self, loss: float) -> None:
-        """Record the loss on held_out_example. With another max_length the same chat has another example."""
+        """Record the loss on held_out_example. It changes with its chat, and with max_length."""
         assert self.held_out_example is not None
         self.guard.record_held_out_loss(loss)
         if not 0 < loss < math.inf:
@@ -223,11 +224,16 @@ class ClientDataset:
         return None, None
 
     def _set_held_out_example(self, key: int | None, example: Example | None) -> None:
-        if key != self._history.held_out_key:
-            self.guard.clear_losses()
-            self._history.held_out_reference = None
+        """The first losses stay. record_held_out_loss converts them if the example is another one."""
+        history = self._history
+        has_absolute_losses = history.held_out_key is None and bool(history.first_relative_losses)
+        if history.held_out_reference is None and (example is None or has_absolute_losses):
+            history.held_out_reference = _NO_HELD_OUT_REFERENCE
+        self.guard.assume_held_out_loss((history.held_out_reference or _NO_HELD_OUT_REFERENCE)[1])
         if example is not self.held_out_example:
             # Which examples are copies has changed.
             self._cache, self._usable_key = {}, None
             self._segments["example_count"] = np.maximum(self._segments["example_count"], 1)
-        self._history.held_out_key, self.held_out_example = key, example
+        if key is not None or history.held_out_key in self._index["key"]:  # An absent chat may return.
+            history.held_out_key = key
+        self.held_out_example = example

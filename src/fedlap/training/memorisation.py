@@ -31,10 +31,9 @@ class MemorisationGuard:
         """Record the loss on a fixed held-out example. Without one, every fall counts as memorisation."""
         self._held_out_loss, self.has_held_out_loss = max(_MIN_HELD_OUT_LOSS, loss), True
 
-    def clear_losses(self) -> None:
-        """Discard the recorded losses, which are relative to a held-out example that was replaced."""
-        self._held_out_loss, self.has_held_out_loss = 1.0, False
-        self._first_relative_losses.clear()
+    def assume_held_out_loss(self, loss: float) -> None:
+        """Use `loss` until one is recorded: the held-out example is new, or there is none."""
+        self._held_out_loss, self.has_held_out_loss = max(_MIN_HELD_OUT_LOSS, loss), False
 
     def scale_first_losses(self, factor: float) -> None:
         """`factor` is the loss on the previous held-out example, divided by that on the new one."""
