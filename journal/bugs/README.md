@@ -199,3 +199,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`job status` omitted clients that could not train](new-status-omits-unable-clients.md)
 - [A client dropped a `stale` answer, and did not resync](new-stale-answer-dropped.md)
 - [An absent chat file, or an edit of the held-out chat, erased the memorisation guard](new-held-out-change-erases-guard.md)
+- [A round that gave no update was never trained again](new-discarded-round-never-retried.md)

@@ -191,6 +191,22 @@ def test_divergence_and_last_loss_do_not_wait_for_the_held_check_in(deadlines, i
     assert [item.is_diverged for item in reports if item.round == 5] == [not is_finite] * is_sent
 
 
+@pytest.mark.parametrize("deadline_seconds", [60.0, None])
+@pytest.mark.parametrize("fields", [{"is_finite": False}, {"weight": 0}])
+def test_round_without_an_update_is_trained_again_if_it_stays_open(fields, deadline_seconds) -> None:
+    driver = start_measured_client()
+    driver.announce(4, {5: deadline_seconds})
+    driver.train_round(**fields)
+    assert not driver.list_running(ops.TrainRound)
+    driver.now += 45.0
+    driver.announce(4, {5: deadline_seconds})
+    assert driver.train_round() == 5
+    assert driver.get_running(ops.SendUpdate).update.round == 5
+    driver.now += 100.0
+    driver.announce(4, {5: deadline_seconds})
+    assert not driver.list_running(ops.TrainRound)
+
+
 def test_slow_upload_moves_once_and_then_sends_only_the_missing_ranges() -> None:
     driver = start_measured_client()
     driver.announce(4, {5: None})

@@ -8,6 +8,7 @@ from fedlap.protocol.device_messages import Assignment
 
 _MAX_ATTEMPTS_PER_ROUND = 3
 _MAX_CONSECUTIVE_SKIPS = 3
+_RETRY_SECONDS_WITHOUT_DEADLINE = 10.0
 
 
 class Assignments:
@@ -16,6 +17,8 @@ class Assignments:
         self._deadlines: dict[int, float] = {}
         self._attempt_counts: dict[int, int] = {}
         self._taken_rounds: set[int] = set()
+        self._retry_times: dict[int, float] = {}
+        """From these times on, taken rounds that gave no update may be trained again."""
         self._skip_count = 0
 
     def replace_assignments(self, assignments: Iterable[Assignment], now: float) -> bool:
@@ -49,7 +52,7 @@ class Assignments:
         """Return the oldest untrained, affordable assignment with a known base in which a step fits."""
         for number, assignment in self.by_round.items():
             if (
-                number not in self._taken_rounds
+                (number not in self._taken_rounds or now >= self._retry_times.get(number, math.inf))
                 and assignment.base_version <= latest_version
                 and can_afford(number)
                 and pacer.can_fit_step(assignment.block, self._deadlines[number] - now)
@@ -59,6 +62,7 @@ class Assignments:
 
     def take_round(self, round_number: int) -> None:
         self._taken_rounds.add(round_number)
+        self._retry_times.pop(round_number, None)
         self._attempt_counts[round_number] = self._attempt_counts.get(round_number, 0) + 1
         self._skip_count = 0
 
@@ -66,6 +70,12 @@ class Assignments:
         """Permit another attempt at a round whose update is lost, if its deadline allows."""
         if self._attempt_counts.get(round_number, 0) < _MAX_ATTEMPTS_PER_ROUND:
             self._taken_rounds.discard(round_number)
+
+    def postpone_round(self, round_number: int, now: float) -> None:
+        """Permit another attempt at a round that gave no update, but only in an extension, which needs it."""
+        deadline = self.get_deadline(round_number)
+        retry_time = now + _RETRY_SECONDS_WITHOUT_DEADLINE if deadline == math.inf else deadline
+        self._retry_times[round_number] = retry_time
 
     def reset_round(self, round_number: int) -> None:
         """Like release_round, after the cause of the earlier attempts' failure has gone."""

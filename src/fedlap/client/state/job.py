@@ -382,6 +382,8 @@ class JobState:
             reason = self._find_discard_reason(upload.round, encoding.result) or "corrupt_model"
             if reason == "corrupt_model":
                 self.assignments.release_round(upload.round)
+            elif reason != "round_closed":
+                self.assignments.postpone_round(upload.round, now)
             self._report_event(events.UpdateDiscarded(upload.round, reason))
             self._uploads.remove(upload)
             return
