@@ -19,3 +19,8 @@ Without it, its only usable chat is the duplicated one, so there is now no held-
 `Example.exclude_replies` now removes each whole reply that the held-out example has after the same tokens. Removing single shared tokens would have cut the first words off other replies
 to the same prompt. `the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat` fails without it.
 A continuation beyond `max_length` has windows that start elsewhere, so the shared replies are also found by their messages. `continues_a_long_chat` fails without that.
+
+**The reverse case,** from another model tester: after the held-out chat was deleted, a trained chat that had gained one exchange followed it, and `job status` reported a held-out loss of 1.58 instead of 2.97.
+Both the record's hash and the example's had changed. The history now also holds a hash of each drawn reply with the messages before it, and a chat that has such a reply is not chosen.
+A greeting before the first user message has none, because every chat may share it. `an_edited_record_of_a_drawn_chat_is_not_held_out` fails on fae4206, and the tester's script passes.
+This adds an optional field to `training.json`, of about 21 bytes per reply, and parses each chat once more at its first draw. A client whose chats all start with one trained exchange has no held-out chat.

@@ -137,6 +137,22 @@ def test_a_deleted_held_out_chat_is_followed_by_one_that_was_never_drawn(tmp_pat
     assert decode_reply(dataset.held_out_example) == "new"
 
 
+@pytest.mark.parametrize("greeting", [[], [{"role": "assistant", "content": "Hi"}]])
+@pytest.mark.parametrize("edit", ["continuation", "metadata"])
+def test_an_edited_record_of_a_drawn_chat_is_not_held_out(tmp_path, greeting, edit):
+    records = [{"messages": greeting + create_messages("?", reply)} for reply in ("a", "b", "c", "new")]
+    (path := tmp_path / "chats").write_text("".join(json.dumps(record) + "\n" for record in records[:3]))
+    dataset = create_dataset(path)
+    draw_replies(dataset, 9)
+    exchange = create_messages("?", "next") if edit == "continuation" else []
+    records.insert(3, {"messages": records[0]["messages"] + exchange, "metadata": {"id": 7}})
+
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+
+    dataset.refresh_chats()
+    assert decode_reply(dataset.held_out_example).endswith("new")
+
+
 def test_the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat(tmp_path):
     path = write_replies(tmp_path / "chats", ["a", "b", "held", "held out"])
     with path.open("a") as file:

@@ -10,7 +10,7 @@ import numpy as np
 from fedlap.training.chat_formats import Chat
 from fedlap.training.chats import ChatFile
 from fedlap.training.examples import SEGMENT_REPLY_COUNT, Example, ExampleEncoder
-from fedlap.training.history import TrainingHistory
+from fedlap.training.history import TrainingHistory, compute_reply_keys
 from fedlap.training.isolated_encoder import EncoderRestartError, IsolatedEncoder
 from fedlap.training.memorisation import MemorisationGuard
 
@@ -163,7 +163,12 @@ class ClientDataset:
                 yield example
 
     def _record_training(self, row: int | np.integer) -> None:
-        self._history.trained_keys.add(int(self._index["key"][self._segments["chat"][row]]))
+        history, chat_row = self._history, self._index[self._segments["chat"][row]]
+        if int(chat_row["key"]) not in history.trained_keys and (chat := self._chat_file.read_chat(chat_row)):
+            held_out_chat = self._held_out_chat if self.held_out_example else None
+            held_out_keys = compute_reply_keys(held_out_chat) if held_out_chat else set()
+            history.trained_reply_keys |= compute_reply_keys(chat) - held_out_keys
+        history.trained_keys.add(int(chat_row["key"]))
 
     def _load_example(self, row: int | np.integer, should_await_restart: bool = True) -> Example | None:
         """Return a segment's next example, and record its number of them. A deleted chat has none."""
@@ -216,6 +221,9 @@ class ClientDataset:
         for row in itertools.chain(index[index["key"] == history.held_out_key], index[_HELD_OUT_INDEX:]):
             is_eligible = row["reply_count"] and int(row["key"]) not in history.trained_keys
             chat = self._chat_file.read_chat(row) if is_eligible else None
+            is_new_choice = row["key"] != history.held_out_key
+            if chat and is_new_choice and not history.trained_reply_keys.isdisjoint(compute_reply_keys(chat)):
+                continue
             if chat and (examples := self._encoder.encode_segment(chat, 0)):
                 example = max(examples, key=lambda item: len(item.target_positions))
                 if example.key not in history.first_relative_losses:

@@ -1,5 +1,6 @@
 """What a client has trained on, as hashes. It outlives loads of the model and, with a file, restarts."""
 
+import hashlib
 import logging
 import math
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,6 +14,7 @@ from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.storage.durable import SECRET_FILE_MODE, replace_file
+from fedlap.training.chat_formats import Chat
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +35,8 @@ class TrainingHistory(msgspec.Struct):
     """The job `job_digest`, after those that it continues."""
     first_rounds: dict[bytes, tuple[int, int]] = msgspec.field(default_factory=dict)
     """The index in job_ids and the round at which each of first_relative_losses was recorded."""
+    trained_reply_keys: set[int] = msgspec.field(default_factory=set)
+    """The replies of all drawn chats. Unlike trained_keys they survive an edit of the record."""
 
     def select_job(self, job: JobDescriptor) -> None:
         """A continuation's model has already learnt the examples, so their first losses still apply."""
@@ -62,6 +66,17 @@ class TrainingHistory(msgspec.Struct):
                 del self.first_rounds[key]
                 self.first_relative_losses.pop(key, None)
         del self.job_ids[index + 1 :]
+
+
+def compute_reply_keys(chat: Chat) -> set[int]:
+    """Hash each reply with the messages before it. A greeting, which all chats may share, has no key."""
+    keys, digest, reply_indexes, has_question = set(), hashlib.sha256(), set(chat.reply_indexes), False
+    for index, message in enumerate(chat.messages):
+        digest.update(msgspec.json.encode((message["role"], message["content"])))
+        has_question |= message["role"] == "user"
+        if has_question and index in reply_indexes:
+            keys.add(int.from_bytes(digest.digest()[:8], signed=True))
+    return keys
 
 
 def load_history(path: Path) -> TrainingHistory:
