@@ -10,5 +10,6 @@
 
 **The opposite,** found by a model tester of operations: a profile that was issued during the move to a new authority lacked it, and failed once the certificates followed. Profiles and grants now have an authority
 that every node trusts, also before its first use. One in only some nodes, as for an external etcd, stays there. `new_profiles_trust_an_unused_authority_while_every_node_does` failed without the fix, and the script passes.
+Key holders that moved to their own authority halted masked jobs for the same reason, because a grant lacked it. That script passes too, and the manual now has the grant's step.
 
 **Cost.** A comment line in `ca.pem`. Copies that were made before this fix must be deleted by hand.

@@ -12,7 +12,7 @@ from http.client import HTTPSConnection
 import pytest
 
 from fedlap.operations.backup import create_backup, restore_backup
-from fedlap.operations.changes import rotate_key
+from fedlap.operations.changes import renew_credentials, rotate_key
 from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import (
@@ -26,6 +26,7 @@ from fedlap.protocol.node_messages import REGISTER_PATH
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, REVOCATIONS_PATH
 from fedlap.replication.state_files import read_record
 from fedlap.runtime.config import load_node_config
+from fedlap.security.certificates import create_certificate_authority, issue_certificate
 from fedlap.security.files import load_node_credentials
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import load_access_profile
@@ -214,6 +215,33 @@ async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
         )
         await wait_for_admission(cluster)
         assert await request_download(cluster, "user-79") == 401
+
+
+async def test_a_restore_keeps_later_revocations_if_no_ca_pem_has_the_cluster_s_authority(tmp_path):
+    async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
+        node_ids, company = ["coordinator-1", "aggregator-1"], create_certificate_authority()
+        certificate = issue_certificate(company, "company host", ["127.0.0.1"], is_client=True)
+        await wait_for_admission(cluster)
+        directory = cluster.get_node_directory("coordinator-1")
+        await asyncio.to_thread(create_backup, directory, tmp_path / "backup")
+        await cluster.operator.add_revocation("subject:former")
+        list_path = cluster.get_node_directory("aggregator-1") / "data/revocations.json"
+        await wait_until(lambda: list_path.exists() and "subject:former" in list_path.read_text())
+        await asyncio.to_thread(cluster.stop_nodes, node_ids)
+        for config in (load_node_config(cluster.get_node_directory(node_id)) for node_id in node_ids):
+            config.ca_path.write_text(company.public)
+            config.certificate_path.write_text(certificate.public)
+            config.key_path.write_text(certificate.private)
+        renew_credentials(cluster.directory)
+        shutil.rmtree(directory / "data")
+        await asyncio.to_thread(restore_backup, tmp_path / "backup", directory)
+        for node_id in node_ids:
+            cluster.start_node(node_id)
+        await cluster.reconnect_operator()
+        await cluster.operator.list_jobs()
+        assert (
+            await request_status(cluster, "coordinator-1", "/operator/v1/jobs", "operator", "former") == 401
+        )
 
 
 async def test_the_http_status_of_a_revocation_follows_the_lease_of_a_silent_aggregator(tmp_path):

@@ -109,7 +109,7 @@ class AggregatorRevocations:
         except (OSError, InvalidInputError) as error:
             logger.warning("%s is ignored: %s", self._path, error)
             return ()
-        authorities = self._node.config.ca_path.read_text() + self._node.credentials.retired_certificates
+        authorities = self._node.read_signing_authorities() + self._node.credentials.retired_certificates
         own_lists = tuple(
             item for item in lists if is_signed_by_cluster(item.entries, item.signature, authorities)
         )

@@ -45,6 +45,8 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     """Of replaced machines. A node with an empty disk must admit other nodes before it has a list."""
     revocations: tuple[str, ...] = ()
     """For a key holder: the entries that its directory has recorded, which thus outlive every disk."""
+    authority_certificates: str = ""
+    """The cluster's current authorities, which an operator's own ca.pem may lack. Empty before 0.4.0."""
     retired_certificates: str = ""
     """The former authorities. They verify only the revocation lists that aggregators have stored."""
 
@@ -131,6 +133,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             sample_key=self.sample_key if role == "aggregator" else None,
             revoked_token_ids=(*self.revoked_token_ids, *self.list_replaced_token_ids()),
             revocations=revocations,
+            authority_certificates=self.ca_certificate,
             retired_certificates=self.retired_certificates,
         )
 

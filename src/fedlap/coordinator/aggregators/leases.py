@@ -155,7 +155,7 @@ class LeaseKeeper:
             entries = [entry for entry in item.entries if entry not in known_entries]
             return replace(state, revocations=state.revocations.append(*entries))
 
-        authorities = self._node.config.ca_path.read_text()
+        authorities = self._node.read_signing_authorities()
         # A retired key may be stolen, so it counts only while a restored cluster collects the lists.
         if self._store.state.awaited_aggregator_ids is not None:
             authorities += self._node.credentials.retired_certificates
