@@ -3,6 +3,8 @@
 import https from "node:https";
 import { buffer } from "node:stream/consumers";
 
+const STALL_MEMORY_SECONDS = 600;
+
 /** A failed request. `status` is undefined if no complete and correct response arrived. */
 export class RequestError extends Error {
   constructor(message, status, reply = {}) {
@@ -27,15 +29,23 @@ export class Transport {
   #agent;
   /** The servers whose latest download failed, which are tried last. */
   #failedUrls = new Set();
+  /** By origin, the time at which the latest request timed out, unless a response has followed. */
+  #stallTimes = new Map();
 
   constructor(profile) {
     this.#agent = new https.Agent({ ca: profile.ca_certificate || undefined, keepAlive: true });
     this.token = profile.token;
   }
 
+  /** Return whether the server of `url` has been silent recently. Another attempt would cost a whole timeout. */
+  hasStalled(url) {
+    return performance.now() < (this.#stallTimes.get(new URL(url).origin) ?? -Infinity) + 1000 * STALL_MEMORY_SECONDS;
+  }
+
   /** Return the response, whose body is still to be read. `timeoutSeconds` limits each pause in the traffic. */
   sendRequest(method, url, { headers, body, timeoutSeconds }) {
     return new Promise((resolve, reject) => {
+      const { origin } = new URL(url);
       const options = {
         method,
         agent: this.#agent,
@@ -48,9 +58,13 @@ export class Transport {
         response.prependOnceListener("end", () => {
           if (!request.writableFinished) socket.on("error", reject).destroy();
         });
+        this.#stallTimes.delete(origin);
         resolve(response);
       });
-      request.on("timeout", () => request.destroy(new Error(`no progress for ${timeoutSeconds} s`)));
+      request.on("timeout", () => {
+        this.#stallTimes.set(origin, performance.now());
+        request.destroy(new Error(`no progress for ${timeoutSeconds} s`));
+      });
       request.on("error", reject);
       request.end(body);
     });
@@ -77,7 +91,8 @@ export class Transport {
       return Buffer.concat(chunks);
     };
     let lastError = new RequestError("no download server is known");
-    const orderedUrls = baseUrls.toSorted((first, second) => this.#failedUrls.has(first) - this.#failedUrls.has(second));
+    const hasFailed = (url) => this.#failedUrls.has(url) || this.hasStalled(url);
+    const orderedUrls = baseUrls.toSorted((first, second) => hasFailed(first) - hasFailed(second));
     for (const baseUrl of orderedUrls.flatMap((url) => [url, url])) {
       const [url, headers] = [baseUrl + path, size ? { Range: `bytes=${size}-` } : {}];
       try {

@@ -16,13 +16,15 @@ export class Upload {
     this.digest = computeDigest(payload);
   }
 
-  /** Make one attempt, and return the answer with the aggregator's `nodeId`. Each aggregator gets two. */
+  /** Make one attempt, and return the answer with the aggregator's `nodeId`. Each gets two, unless it stalls. */
   async sendUpdate(transport, clientId, aggregators, timeoutSeconds) {
     const computeRank = ({ node_id: nodeId, weight = 1 }) =>
       -Math.log1p(-parseInt(computeDigest(`${clientId}/${nodeId}`).slice(0, 8), 16) / 2 ** 32) / weight;
     const candidates = aggregators.toSorted(
       (first, second) =>
-        Boolean(first.is_draining) - Boolean(second.is_draining) || computeRank(first) - computeRank(second),
+        transport.hasStalled(first.url) - transport.hasStalled(second.url) ||
+        Boolean(first.is_draining) - Boolean(second.is_draining) ||
+        computeRank(first) - computeRank(second),
     );
     if (!candidates.length) throw new RequestError("no aggregator is known");
     const isRetry = this.#attemptCount > 0;

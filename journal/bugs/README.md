@@ -201,3 +201,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An absent chat file, or an edit of the held-out chat, erased the memorisation guard](new-held-out-change-erases-guard.md)
 - [A round that gave no update was never trained again](new-discarded-round-never-retried.md)
 - [A restore lost later revocations if `ca.pem` had only the operator's own authority](new-own-authority-drops-revocations.md)
+- [The JavaScript client waited two timeouts per update for a silent aggregator](new-javascript-silent-aggregator.md)

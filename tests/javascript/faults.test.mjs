@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import https from "node:https";
+import net from "node:net";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -104,6 +105,24 @@ test("a draining aggregator gets an update only after the others have failed", O
   await assert.rejects(sendUpdate(), /503/);
   await assert.rejects(sendUpdate(), /503/);
   assert.equal((await sendUpdate()).nodeId, "draining");
+});
+
+test("a silent aggregator costs one timeout, for this update and the next", OPTIONS, async (context) => {
+  const silentServer = net.createServer((socket) => socket.resume());
+  await once(silentServer.listen(0, "127.0.0.1"), "listening");
+  context.after(() => silentServer.close());
+  const url = await startServer(context, () => [200, { status: "received", incarnation: "1" }]);
+  const aggregators = [
+    { node_id: "silent", url: `https://127.0.0.1:${silentServer.address().port}`, weight: 1e12 },
+    { node_id: "working", url },
+  ];
+  const transport = new Transport(PROFILE);
+  context.after(() => transport.closeConnections());
+  const uploads = ["first", "second"].map((text) => new Upload({ ticket: "ticket" }, Buffer.from(text)));
+  await assert.rejects(uploads[0].sendUpdate(transport, "phone", aggregators, 0.2), /no progress/);
+  for (const upload of uploads) {
+    assert.equal((await upload.sendUpdate(transport, "phone", aggregators, 20)).nodeId, "working");
+  }
 });
 
 test("check-ins stay at a draining aggregator that answers", OPTIONS, async (context) => {
