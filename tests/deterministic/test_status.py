@@ -365,6 +365,22 @@ def test_aggregator_with_an_outdated_grant_is_named_without_a_job(expected_code)
     check_schedule(run_schedule, MASKED)
 
 
+@pytest.mark.parametrize("outage_seconds", [9.5, 20.0])
+def test_no_aggregator_is_named_when_the_key_holders_return(outage_seconds):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(2.0)
+        async with contextlib.AsyncExitStack() as stack:
+            for host in cluster.list_hosts("key-holder"):
+                await stack.enter_async_context(faults.kill(cluster, host))
+            await asyncio.sleep(outage_seconds)
+        for _ in range(40):
+            await asyncio.sleep(0.5)
+            assert "aggregator_cut_off" not in dict(await list_problems(cluster))
+
+    check_schedule(run_schedule, MASKED)
+
+
 async def start_drain(cluster, hold_seconds=0):
     """Hold a round before its seal, and drain an aggregator with its updates. Return the command's lines."""
     await cluster.start()

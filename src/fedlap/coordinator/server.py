@@ -155,7 +155,7 @@ class Coordinator:
             job = state.get_current_job()
             status = replace(
                 status,
-                aggregators=leader.pool.list_health(),
+                aggregators=tuple(map(self._key_holders.omit_outdated_problem, leader.pool.list_health())),
                 job=job and leader.describe_job(job, has_history=False),
                 queued_job_count=sum(job.phase == "queued" for job in state.jobs),
             )
