@@ -25,5 +25,6 @@ On 4d3e2e4 they fail, except that of concurrent copies, and that of `find_space_
 **Original scripts.** All five pass, also `--three`, and a copy of `repeated-submission-origin-expired` that sets `retained_job_count = 10`.
 
 **Cost.** A job is planned up to three times, and its model is hashed once more. A model is refused if the running job's remaining patches fit without it, and not with it.
-Beyond the next 16, they count with the mean size of the latest 16. A disk that is too small for them anyway reserves only the next 16, so that an open-ended job does not block every submission.
-`a_model_may_not_take_the_space_of_the_current_jobs_later_patches` was accepted with a reserve of 16 patches.
+Beyond the next 16, they count with the mean size of the latest 16. A disk that is too small for them anyway cannot reserve them all, or an open-ended job would block every submission.
+It first reserved only the next 16, so one model could halt a job that had space for thousands of rounds. The models of all queued jobs may now take a quarter of it; shared blobs count once per job.
+`a_model_may_not_take_the_space_of_the_current_jobs_later_patches` was accepted with a reserve of 16 patches, in all three cases that it refuses.

@@ -166,17 +166,27 @@ async def test_a_model_that_would_fill_the_disk_is_refused_before_it_is_stored(t
         assert (await operator.submit_job(JobSubmission("stored", SPEC, model))).phase == "queued"
 
 
-@pytest.mark.parametrize(("free_mebibytes", "is_refused"), [(500, False), (900, True), (1000, False)])
+@pytest.mark.parametrize(
+    ("free_mebibytes", "queued_count", "model_mebibytes", "is_refused"),
+    [
+        (500, 0, 10, False),
+        (900, 0, 10, True),
+        (1000, 0, 10, False),
+        (500, 0, 120, False),
+        (500, 0, 130, True),
+        (500, 2, 120, True),
+    ],
+)
 async def test_a_model_may_not_take_the_space_of_the_current_jobs_later_patches(
-    tmp_path, monkeypatch, free_mebibytes, is_refused
+    tmp_path, monkeypatch, free_mebibytes, queued_count, model_mebibytes, is_refused
 ):
-    """The job needs about 893 MiB. A disk of 500 MiB is too small with or without the model."""
+    """The job needs about 893 MiB. A disk of 500 MiB is too small anyway, and keeps three quarters."""
     descriptor, job = create_job(rounds=100)
     summary = replace(create_summary(1), patch_size_bytes=10 * 2**20)
     job = replace(job, phase="running", history=Log([summary]))
 
     async def load_descriptors(jobs):
-        return [(job, descriptor)]
+        return [(item, descriptor) for item in jobs]
 
     usage = shutil.disk_usage(tmp_path)._replace(free=free_mebibytes * 2**20)
     monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
@@ -184,8 +194,10 @@ async def test_a_model_may_not_take_the_space_of_the_current_jobs_later_patches(
         SimpleNamespace(config=SimpleNamespace(node_id="coordinator-1", coordinators=["coordinator-1"])),
         SimpleNamespace(store=BlobStore(tmp_path), load_descriptors=load_descriptors),
     )
+    queued_jobs = [create_job(f"queued-{index}", phase="queued")[1] for index in range(queued_count)]
+    state = service_state.ServiceState(jobs=(job, *queued_jobs))
     with pytest.raises(ConflictError, match="does not fit") if is_refused else contextlib.nullcontext():
-        await disk_space.require_local_space(service_state.ServiceState(), 10 * 2**20)
+        await disk_space.require_local_space(state, model_mebibytes * 2**20)
 
 
 @pytest.mark.parametrize(

@@ -22,6 +22,8 @@ SPACE_PATH = "/node/v1/disk-space"  # POST SpaceRequest -> SpaceReply
 MIN_RESERVE_BYTES = 4 * 2**20
 # The current job's next patches, each counted as a whole block. Later ones count like its latest ones.
 _RESERVED_PATCH_COUNT = 16
+# The job keeps this share of a disk that is too small for its patches, so that it does not block the queue.
+_MIN_PATCH_SPACE_SHARE = 0.75
 _MASTER_BYTES_PER_PARAMETER = 4
 _PEER_TIMEOUT_SECONDS = 2.0
 
@@ -113,13 +115,18 @@ class DiskSpace:
     async def _require_space(
         self, replies: Mapping[str, SpaceReply], state: ServiceState, working_bytes: int
     ) -> None:
-        """A disk with space for all patches of the current job must keep it, and any other for the next."""
+        """The current job keeps the space for all its patches, or else most of what a disk has."""
         next_bytes = await self._compute_reserve(state, _RESERVED_PATCH_COUNT)
         self._require_reserve(replies, max(next_bytes, working_bytes))
         total_bytes = await self._compute_reserve(state)
-        self._require_reserve(
-            {key: reply for key, reply in replies.items() if reply.free_bytes >= total_bytes}, total_bytes
-        )
+        queued = await self._blobs.load_descriptors(job for job in state.jobs if job.phase == "queued")
+        queued_bytes = sum(block.size_bytes for _, item in queued for block in item.layout.blocks)
+        for node_id, reply in replies.items():
+            if reply.free_bytes >= total_bytes:
+                self._require_reserve({node_id: reply}, total_bytes)
+            elif reply.free_bytes >= next_bytes:
+                share_bytes = int(_MIN_PATCH_SPACE_SHARE * (reply.free_bytes + queued_bytes))
+                self._require_reserve({node_id: reply}, min(share_bytes, total_bytes))
 
     def _require_reserve(self, replies: Mapping[str, SpaceReply], reserve_bytes: int) -> None:
         config = self._node.config
