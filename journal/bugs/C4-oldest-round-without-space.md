@@ -19,13 +19,22 @@ Three more ways to the same stall were found by reading:
 Not chosen: halving the stripes so that two rounds fit, which costs every round quality. A reserve alone is no guarantee, because the share of
 a dead aggregator arrives too. Dropping alone would renew the incarnation in most rounds of a job that the spools limit.
 
-**Limit.** Clients do not encode an update again. If the remaining aggregators cannot hold `min_updates` of those already encoded, the job waits and says so. It continues once one returns or gets more space.
-`a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stripes` shows that, and is expected to fail. No fix was attempted: a second, narrower encoding of one round
-changes the client's protocol, and needs its own privacy analysis.
+**Too little space for `min_updates`.** Updates were encoded for the spools of all aggregators. After the loss of one, the rest could not hold enough of them,
+and the job waited for good. A file is needed only to subtract its update. So while every spool is full below `min_updates`, each aggregator folds its accepted
+updates into all sums and deletes their files. A later read of such a file takes the path of a damaged one: the update is dropped and sent again, so no sum is wrong.
+The leader keeps and selects the merged copy of a duplicate.
+
+Not chosen: a second, narrower encoding. It needs a change in every client, another training run, and helps neither a plain job nor one at `min_stripes`.
+
+A selection omits a merged update if its client has delivered a better one elsewhere, or shares its credential. Two clients with one credential
+can repeat that in every attempt while the spools are too small. The job's reason then names the lack of spool space.
 
 **Tests.** `tests/aggregator/test_capacity.py` and `tests/coordinator/test_aggregator_disks.py`. On 4d3e2e4 the later round was admitted, the oldest
-was refused until the timeout, and the limits exceeded disks of 1 to 22 blocks.
+was refused until the timeout, and the limits exceeded disks of 1 to 22 blocks. Without merging, `a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stripes`,
+`plain_job_finishes_although_each_spool_holds_one_update` and `updates_are_gathered_at_an_aggregator_whose_spool_holds_one` stall.
+On real processes, with spools for 3 of 6 updates and one of two aggregators killed, a masked and a plain job committed nothing in 70 s, and now commit 6 versions in 5 and 13 s.
 
 **Original scripts.** All four pass, and `spool-deadlock --aggregator-loss`.
 
-**Cost.** On a spool below the documented size, the next round's uploads wait for the commit. `AggregatorStatus` and `ExchangeRequest` have one more field each.
+**Cost.** On a spool below the documented size, the next round's uploads wait for the commit. `AggregatorStatus` and `ExchangeRequest` have one more field each. Merging adds one to `AggregatorStatus`, `RoundProgress` and `FreezeReply`,
+and each merge delays the refused uploads by a retry.

@@ -15,7 +15,7 @@ from fedlap.protocol.device_messages import BLOB_PATH
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.layout import BlockLayout, ModelLayout
 from fedlap.storage.blobs import BlobWriter
-from tests.support.aggregators import run_aggregators
+from tests.support.aggregators import list_spool_files, run_aggregators
 from tests.support.cluster import wait_until
 
 # The spool holds four updates of 36,166 bytes.
@@ -129,6 +129,50 @@ async def test_full_spool_is_reported_until_the_leader_has_a_duplicate_dropped(l
     with pytest.raises(UnavailableError, match="another aggregator holds"):
         await leader.send_upload("a", 1, payload, method="GET")
     await send_until_received(leader, "e", 1, payload)
+
+
+async def merge_updates(leader, payloads, duplicate_ids=()):
+    for client_id, payload in payloads.items():
+        await send_until_received(leader, client_id, 1, payload)
+    await leader.exchange_messages(leader.urls[0], duplicate_ids={1: duplicate_ids})
+    return await wait_for_status(leader, lambda status: status.spool_bytes == 0)
+
+
+async def test_merged_updates_free_their_files_and_count_exactly_once(leader, tmp_path):
+    payloads = {name: leader.create_payload(1, seed) for seed, name in enumerate("abcdefgh")}
+    first_status = await merge_updates(leader, {name: payloads[name] for name in "ab"})
+    status = await merge_updates(leader, {name: payloads[name] for name in "abc"}, ("a",))
+    assert (status.incarnation, status.rounds[0].merged_count) == (first_status.incarnation, 3)
+    await wait_until(lambda: not list_spool_files(tmp_path))
+    for name in "defg":
+        await send_until_received(leader, name, 1, payloads[name])
+    seal = await leader.freeze_round(1)
+    await leader.select_updates(seal)
+    expected_mean = leader.compute_expected_mean([payloads[name] for name in "abcdefg"])
+    np.testing.assert_array_equal(await leader.reduce_mean(seal), expected_mean)
+    # Building this sum again would read fewer updates than the four subtractions.
+    seal = await leader.freeze_round(1)
+    seal.holders[leader.urls[0]] = [item for item in seal.contributions if item.client_id in "abc"]
+    await leader.select_updates(seal)
+    expected_mean = leader.compute_expected_mean([payloads[name] for name in "abc"])
+    np.testing.assert_array_equal(await leader.reduce_mean(seal), expected_mean)
+
+
+async def test_selection_without_a_merged_update_has_the_merged_updates_sent_again(leader):
+    payloads = {name: leader.create_payload(1, seed) for seed, name in enumerate("abc")}
+    first_status = await merge_updates(leader, payloads)
+    seal = await leader.freeze_round(1)
+    seal.holders[leader.urls[0]] = [item for item in seal.contributions if item.client_id != "a"]
+    await leader.select_updates(seal)
+    with pytest.raises(UnavailableError, match="lack of spool space"):
+        await leader.reduce_mean(seal)
+    status = await leader.get_status(leader.urls[0])
+    assert status.incarnation != first_status.incarnation and status.disk_problem is None
+    assert (status.rounds[0].new_client_ids, status.rounds[0].merged_count, status.spool_bytes) == ((), 0, 0)
+    for name in "bc":
+        await send_until_received(leader, name, 1, payloads[name])
+    _, mean = await leader.seal_round(1)
+    np.testing.assert_array_equal(mean, leader.compute_expected_mean([payloads["b"], payloads["c"]]))
 
 
 async def test_spool_limit_follows_the_free_disk_space(tmp_path, monkeypatch):

@@ -7,9 +7,11 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap import failpoints
 from fedlap.aggregation import create_scheme
+from fedlap.codec.update import compute_update_size
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.diagnosis import diagnose_cluster
@@ -67,7 +69,6 @@ async def test_job_status_names_the_spools_that_hold_no_update(tmp_path):
     assert "the 100 bytes that spool_limit_bytes allows" in status.reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients do not encode an update again")
 async def test_a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stripes(tmp_path, monkeypatch):
     spec = JobSpec(rounds=1, clients_per_round=4, min_updates=4, local_steps=4)
     async with run_servers(tmp_path / "probe") as operator:
@@ -99,6 +100,36 @@ async def test_a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stri
             operator, "tiny", lambda status: status.reason_code in ("aggregators_full", "finished")
         )
     assert status.reason_code == "finished"
+
+
+async def test_plain_job_finishes_although_each_spool_holds_one_update(tmp_path):
+    spec = JobSpec(rounds=2, clients_per_round=4, min_updates=4, local_steps=4, secure_aggregation=False)
+    spool_limit_bytes = compute_update_size(2**12, 4) * 3 // 2
+    async with (
+        run_servers(tmp_path, spool_limit_bytes=spool_limit_bytes) as operator,
+        run_clients(tmp_path, [TinyTrainer(step_seconds=0.01) for _ in range(4)]),
+    ):
+        await submit_tiny_job(
+            operator, tmp_path / "model", replace(spec, upload_bits=4), parameter_count=2**12
+        )
+        status = await wait_for_status(
+            operator, "tiny", lambda status: status.reason_code in ("aggregators_full", "finished")
+        )
+    assert [item.counted_count for item in status.history] == [4, 4]
+
+
+def test_merged_copy_of_a_duplicate_is_kept():
+    pool = AggregatorPool(
+        AggregatorRegistry(lambda identity: False),
+        SimpleNamespace(state=SimpleNamespace(draining_node_ids=())),
+    )
+    pool.incomplete_round = ("job", 1)
+    for node_id, merged_count in (("first", 0), ("second", 1)):
+        progress = RoundProgress(1, ("a", "b"), 0, merged_count=merged_count)
+        status = AggregatorStatus("1", (progress,), storage_problem="full", can_merge_updates=True)
+        pool.record_status(AggregatorAddress(node_id, "", "1"), "job", status)
+    assert pool.list_duplicate_ids("first") == {1: ("a",)}
+    assert pool.find_storage_outage() is None
 
 
 def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_that_needs_it():

@@ -43,6 +43,13 @@ def test_a_retry_on_two_aggregators_is_counted_once_with_its_most_steps():
     assert assign_contributions([full, other, third], replies) == {"one": [], "two": ["a", "b", "c"]}
 
 
+def test_duplicate_is_assigned_to_the_aggregator_that_has_merged_it():
+    first, second = create_contribution("a"), create_contribution("b")
+    reply = create_reply(first, second)
+    replies = {"one": replace(reply, merged_ids=frozenset("a")), "two": reply}
+    assert assign_contributions([first, second], replies) == {"one": ["a"], "two": ["b"]}
+
+
 def test_clients_with_one_credential_count_once():
     contributions = [create_contribution(f"client-{index}") for index in range(11)]
     shared_ids = {"client-0", "client-1", "client-2"}

@@ -4,7 +4,10 @@ import asyncio
 
 import pytest
 
+from fedlap.codec.update import compute_update_size
 from fedlap.coordinator.commit import sealer
+from fedlap.operations.provisioning import get_node_directory
+from fedlap.runtime.config import update_node_settings
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
 
@@ -55,6 +58,23 @@ def test_update_of_a_client_that_has_left_still_counts(lacked_counts, client_ind
         await cluster.wait_for_version(1)
 
     settings = Settings(rounds=1, client_count=2, clients_per_round=2, aggregator_count=2)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+    assert lacked_counts and 1 not in lacked_counts
+
+
+def test_updates_are_gathered_at_an_aggregator_whose_spool_holds_one(lacked_counts):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        aggregators = cluster.list_hosts("aggregator")
+        for host in aggregators:
+            async with faults.kill(cluster, host):
+                directory = get_node_directory(cluster.directory, host.name)
+                update_node_settings(directory, spool_limit_bytes=compute_update_size(8192, 8) * 3 // 2)
+        await cluster.start_job()
+        await cluster.start_clients()
+        await cluster.finish_job()
+
+    settings = Settings(rounds=3, client_count=2, clients_per_round=2, aggregator_count=2, upload_bits=8)
     assert not run_simulation(run_schedule, settings=settings).checker.violations
     assert lacked_counts and 1 not in lacked_counts
 

@@ -57,8 +57,15 @@ async def limit_disk_continuously(
                 state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
                 cache.set_limit(limits.cache_bytes)
         state.storage_problem = _find_storage_problem(state, cache, max_spool_bytes)
+        state.can_merge_updates = bool(_list_update_sizes(state))
         if state.catalog is catalog:
             await state.changed.wait_for_change(_INTERVAL_SECONDS)
+
+
+def _list_update_sizes(state: AggregatorState) -> list[int]:
+    """Return the sizes of the files of the oldest round's complete updates."""
+    uploads = state.rounds[min(state.rounds)].uploads.values() if state.rounds else ()
+    return [item.size_bytes for item in uploads if item.contribution is not None and not item.is_merged]
 
 
 def _find_storage_problem(state: AggregatorState, cache: FileCache, max_spool_bytes: int) -> str | None:
@@ -69,7 +76,7 @@ def _find_storage_problem(state: AggregatorState, cache: FileCache, max_spool_by
     start_time = time.monotonic() - _FAILURE_REPORT_SECONDS
     refused_bytes, refused_at = oldest_round.last_refusal
     needed_bytes = refused_bytes if refused_at > start_time else oldest_round.min_update_size_bytes
-    sizes = [upload.size_bytes for upload in oldest_round.uploads.values() if upload.contribution is not None]
+    sizes = _list_update_sizes(state)
     if sum(sizes) + needed_bytes > spool.limit_bytes:
         cause = "spool_limit_bytes" if spool.limit_bytes == max_spool_bytes else "the free disk space"
         return (

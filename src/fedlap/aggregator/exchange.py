@@ -76,6 +76,7 @@ class ExchangeService:
             for number, client_ids in message.duplicate_ids.items():
                 if (open_round := self._state.rounds.get(number)) is not None:
                     open_round.drop_duplicates(client_ids)
+                    open_round.request_merge()
             revocations = self._state.revocations
             if self._state.view is not None:
                 revocations.renew_lease(message.lease)

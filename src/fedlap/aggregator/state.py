@@ -54,6 +54,7 @@ class AggregatorState:
         self.fence = SealFence()
         self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes, self._renew_incarnation)
         self.storage_problem: str | None = None
+        self.can_merge_updates = False
         self.load = LoadMeter()
         self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
@@ -98,6 +99,7 @@ class AggregatorState:
             self.load.received_bytes + FileTransmission.total_sent_bytes,
             self.spool.limit_bytes,
             self.storage_problem,
+            self.can_merge_updates,
         )
 
     async def apply_view(self, view: ClusterView) -> None:

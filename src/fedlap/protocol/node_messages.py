@@ -70,6 +70,8 @@ class RoundProgress(Message, frozen=True):
     """Updates in the latest selection of any leader, or 0 before the first."""
     check_delay_seconds: float = 0.0
     """How long the oldest complete upload has awaited its range check."""
+    merged_count: int = 0
+    """This many updates, the first in arrival order, are only in the sums and take no spool space."""
 
 
 class AggregatorStatus(Message, frozen=True):
@@ -83,6 +85,8 @@ class AggregatorStatus(Message, frozen=True):
     spool_limit_bytes: int | None = None
     storage_problem: str | None = None
     """Why this aggregator's disk can take no further update of the oldest round."""
+    can_merge_updates: bool = False
+    """A merge would free spool space. It is measured together with `storage_problem`."""
     disk_problem: str | None = None
     """The failure of a probe of its disk."""
     coordinator_problem: str | None = None
@@ -121,7 +125,7 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     cursors: dict[int, int] = msgspec.field(default_factory=dict)
     """Per round, how many entries of the arrival order the leader already has."""
     duplicate_ids: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
-    """Per round that lacks space, the clients whose update is to be dropped because another holds one too."""
+    """Per round that lacks space, the updates that another aggregator holds too. The others are merged."""
 
 
 class ExchangeReply(Message, frozen=True):

@@ -40,6 +40,8 @@ class FreezeReply(Message, frozen=True):
     """For masked updates: the key holders' tag by update digest."""
     anonymous_ids: frozenset[str] = frozenset()
     """The clients whose ticket named no client."""
+    merged_ids: frozenset[str] = frozenset()
+    """The clients whose update this aggregator cannot subtract from its sums."""
 
 
 class Redirection(Message, frozen=True):

@@ -82,9 +82,11 @@ class SealService:
         state.changed.notify()
         self._metrics.seals.inc()
         contributions = tuple(open_round.contributions[client_id] for client_id in candidates)
-        anonymous_ids = candidates & open_round.anonymous_ids
+        anonymous_ids, merged_ids = candidates & open_round.anonymous_ids, candidates & open_round.merged_ids
         return create_response(
-            api.FreezeReply(state.incarnation, contributions, open_round.credential_tags, anonymous_ids)
+            api.FreezeReply(
+                state.incarnation, contributions, open_round.credential_tags, anonymous_ids, merged_ids
+            )
         )
 
     async def _handle_select(self, request: web.Request) -> web.Response:
@@ -109,6 +111,9 @@ class SealService:
         message = await read_message(request, api.RedirectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
         self._state.fence.unfreeze_round(self._require_lineage(message.label))
         self._get_round(message.label).redirect_clients(message.redirection)
+        if not message.redirection.client_ids and self._state.storage_problem:
+            # The other aggregators send their clients to this one.
+            self._get_round(message.label).request_merge()
         self._state.changed.notify()
         return create_response()
 

@@ -48,7 +48,10 @@ class Segment:
         with self._lock:
             sums = self._update_sums(uploads)
             if lost_count := len(uploads) - len(self.uploads):
-                raise UnavailableError(f"{lost_count} selected updates are damaged on this aggregator's disk")
+                raise UnavailableError(
+                    f"{lost_count} selected updates are damaged on this aggregator's disk, or lost their "
+                    "files for lack of spool space"
+                )
             return sums[start - self.start : stop - self.start].copy()
 
     def _update_sums(self, uploads: UploadSet) -> Sums:
@@ -59,7 +62,8 @@ class Segment:
         missing, surplus = uploads - self.uploads, self.uploads - uploads
         self.uploads = frozenset()
         is_rebuild_cheaper = len(missing) + len(surplus) > len(uploads)
-        if sums is None or is_rebuild_cheaper or not self._subtract_uploads(sums, surplus):
+        should_rebuild = is_rebuild_cheaper and not any(upload.is_merged for upload in uploads)
+        if sums is None or should_rebuild or not self._subtract_uploads(sums, surplus):
             # np.zeros would fault twice per page, because the fold reads before it writes.
             sums, missing = np.full(self.stop - self.start, 0, self._scheme.sum_dtype), uploads
         damaged = self._fold_uploads(sums, missing, +1)

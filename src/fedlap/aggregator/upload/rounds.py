@@ -15,10 +15,10 @@ import numpy as np
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import Sums, UpdateTerms
-from fedlap.aggregator.upload.accumulator import UploadSet, create_segments, plan_fold
+from fedlap.aggregator.upload.accumulator import Segment, UploadSet, create_segments, plan_fold
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue
-from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, Spool, SpooledUpload
+from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, MergedUploadError, Spool, SpooledUpload
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.device_messages import Ticket
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
@@ -68,6 +68,8 @@ class OpenRound:
         """The key holders answer that they do not serve the job, so no link delays `unchecked`."""
         self.contributions: dict[str, Contribution] = {}
         """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
+        self.merged_ids: set[str] = set()
+        """The clients whose update only the sums hold. They are the first of `contributions`."""
         self.same_base_contributions: Mapping[str, Contribution] = {}
         """The `contributions` of the other round with this base, also after that has closed."""
         self.anonymous_ids: set[str] = set()
@@ -90,7 +92,7 @@ class OpenRound:
         """The updates of all aggregators in the latest selection. It outlives the seal and its leader."""
         self.changed = ChangeSignal()
         """Notified when there may be bytes to fold, or an upload to check or to delete."""
-        self._has_unfolded_bytes = False
+        self._has_unfolded_bytes = self._is_merge_requested = False
         self._verdicts_recorded = ChangeSignal()
         self._spool = spool
         self._executor = executor
@@ -102,7 +104,7 @@ class OpenRound:
     @property
     def discarded_bytes(self) -> int:
         """The reservations that are about to end."""
-        return sum(upload.size_bytes for upload in self._discarded)
+        return sum(upload.reserved_bytes for upload in self._discarded)
 
     def is_freeze_recent(self) -> bool:
         return time.monotonic() < self.frozen_at + _SEAL_PROTECTION_SECONDS
@@ -117,6 +119,7 @@ class OpenRound:
             refusal_counts=dict(self.refusal_counts),
             sum_size_bytes=self.sum_count * self._scheme.sum_dtype.itemsize,
             selection_size=self.selection_size,
+            merged_count=len(self.merged_ids),
             check_delay_seconds=0.0
             if self.is_job_refused
             else now - next(iter(self.unchecked.values()), now),
@@ -218,13 +221,14 @@ class OpenRound:
 
     async def fold_continuously(self, is_frozen: Callable[[], bool]) -> None:
         """Fold arriving data while it is in the page cache, and delete discarded uploads."""
-        loop = asyncio.get_running_loop()
         interval_seconds = float(
             np.clip(_FOLD_INTERVAL_SECONDS_PER_SUM * self.sum_count, *_FOLD_INTERVAL_RANGE_SECONDS)
         )
         while True:
             await self.changed.wait_until(
-                lambda: self.transfers or self._has_unfolded_bytes or self._discarded
+                lambda: (
+                    self.transfers or self._has_unfolded_bytes or self._discarded or self._is_merge_requested
+                )
             )
             await asyncio.sleep(interval_seconds)
             discarded, self._has_unfolded_bytes = self._discarded.copy(), False
@@ -236,20 +240,47 @@ class OpenRound:
                     discarded = [] if self.is_freeze_recent() else discarded
                     break
                 if (uploads := plan_fold(segment, self.uploads.values())) is not None:
-                    try:
-                        await loop.run_in_executor(self._executor, segment.set_uploads, uploads)
-                    except (OSError, MemoryError):
-                        # The segment is now empty, and the next pass or the seal folds it again.
-                        logger.exception("fold failed", extra={"round": self.number})
-                    self._drop_damaged_uploads()
+                    await self._fold_segment(segment, uploads)
             # No later plan includes these.
             self._delete_uploads(discarded)
             del self._discarded[: len(discarded)]
+            if self._is_merge_requested:
+                self._is_merge_requested = False
+                await self._merge_updates(is_frozen)
+
+    def request_merge(self) -> None:
+        """Have the files of `contributions` deleted once the sums hold them, to admit further updates."""
+        self._is_merge_requested = True
+        self.changed.notify()
+
+    async def _merge_updates(self, is_frozen: Callable[[], bool]) -> None:
+        uploads = frozenset(self.uploads[key] for key in self.contributions.keys() - self.merged_ids)
+        for segment in self._segments:
+            if not uploads or (is_frozen() and self.is_freeze_recent()):
+                return
+            await self._fold_segment(segment, segment.uploads | uploads)
+        is_folded = all(uploads <= segment.uploads for segment in self._segments)
+        if is_folded and not any(upload.is_discarded for upload in uploads):
+            logger.info("the spool is full, so %d updates of round %d are merged", len(uploads), self.number)
+            self._spool.reserved_bytes -= sum(upload.reserved_bytes for upload in uploads)
+            for upload in uploads:
+                upload.is_merged = True
+                self.merged_ids.add(upload.client_id)
+            self._delete_uploads(uploads)
+
+    async def _fold_segment(self, segment: Segment, uploads: UploadSet) -> None:
+        try:
+            await asyncio.get_running_loop().run_in_executor(self._executor, segment.set_uploads, uploads)
+        except (OSError, MemoryError):
+            # The segment is now empty, and the next pass or the seal folds it again.
+            logger.exception("fold failed", extra={"round": self.number})
+        self._drop_damaged_uploads()
 
     def drop_uploads(self, uploads: Collection[SpooledUpload]) -> None:
         """Discard `uploads` even if they are complete, and have their clients send them again."""
         for upload in uploads:
             self.contributions.pop(upload.client_id, None)
+            self.merged_ids.discard(upload.client_id)
             self.unchecked.pop(upload, None)
             self._discard_upload(upload)
         if any(upload.contribution is not None for upload in uploads):
@@ -258,7 +289,7 @@ class OpenRound:
 
     def drop_duplicates(self, client_ids: Iterable[str]) -> None:
         """Free the space of the complete updates of `client_ids`, which another aggregator also holds."""
-        duplicate_ids = self.contributions.keys() & client_ids
+        duplicate_ids = (self.contributions.keys() & client_ids) - self.merged_ids
         self.redirections |= dict.fromkeys(duplicate_ids, "another aggregator holds this update")
         self.drop_uploads([self.uploads[client_id] for client_id in duplicate_ids])
 
@@ -309,8 +340,11 @@ class OpenRound:
             logger.error(
                 "the upload of %s to round %d is dropped: %s", upload.client_id, self.number, upload.error
             )
-            self.redirections[upload.client_id] = "this aggregator's disk damaged the upload"
-            self._spool.record_damage()
+            if isinstance(upload.error, MergedUploadError):
+                self.redirections[upload.client_id] = "this aggregator's spool had no space for the upload"
+            else:
+                self.redirections[upload.client_id] = "this aggregator's disk damaged the upload"
+                self._spool.record_damage()
         self.drop_uploads(damaged)
 
     def _discard_upload(self, upload: SpooledUpload) -> None:
@@ -335,7 +369,7 @@ class OpenRound:
             for upload in uploads:
                 upload.close()
 
-        self._spool.reserved_bytes -= sum(upload.size_bytes for upload in uploads)
+        self._spool.reserved_bytes -= sum(upload.reserved_bytes for upload in uploads)
         if uploads:
             # Freeing a file's page cache takes milliseconds.
             asyncio.get_running_loop().run_in_executor(None, close_uploads)

@@ -96,6 +96,10 @@ class UploadClosedError(Exception):
     """The upload was discarded, or its round closed."""
 
 
+class MergedUploadError(SpoolCorruptionError):
+    """The file of a merged upload was needed. The upload is dropped like a damaged one."""
+
+
 class SpooledUpload:
     """One payload. Its contiguous prefix is hashed and validated as it grows, and never changes.
 
@@ -126,6 +130,8 @@ class SpooledUpload:
         self.error: InvalidUpdateError | OSError | None = None
         """Why the upload can never count."""
         self.is_discarded = False
+        self.is_merged = False
+        """Only the round's sums hold it: it has no file and no reservation, so it cannot be subtracted."""
         self.sampler = sampler
         """Only a masked upload has one."""
         self._spool = spool
@@ -141,10 +147,17 @@ class SpooledUpload:
     def __len__(self) -> int:
         return self.size_bytes
 
+    @property
+    def reserved_bytes(self) -> int:
+        return 0 if self.is_merged else self.size_bytes
+
     def __getitem__(self, extent: slice) -> bytes | memoryview:
         """Raise SpoolCorruptionError, which also becomes `error`, or UnavailableError after `close`."""
         start, stop, _ = extent.indices(self.size_bytes)
         with self._lock:
+            if self.is_merged:
+                self.error = MergedUploadError(errno.ENOENT, "the sums that held it had to be built again")
+                raise MergedUploadError(*self.error.args)
             if self._file is None:
                 raise UnavailableError("an update was deleted while it was being read")
             if stop <= len(self._header):
@@ -177,8 +190,10 @@ class SpooledUpload:
             raise UploadClosedError
 
     def close(self) -> None:
+        """Delete the file. That discards the upload, unless it is merged."""
         with self._lock:
-            self.is_discarded = True
+            if not self.is_merged:
+                self.is_discarded = True
             file, self._file = self._file, None
         if file is not None:
             self._spool.delete_file(file, self.size_bytes)

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.census import ClientCensus
+from fedlap.coordinator.aggregators.latency import ExchangeLatencies
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS
@@ -63,6 +64,7 @@ class AggregatorPool:
         self.other_history_ids: set[str] = set()
         """The aggregators that refuse this leader for a later one, although a majority confirms it."""
         self.census = ClientCensus()
+        self.latencies = ExchangeLatencies()
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""
         self.timeout_seconds = UNMEASURED_SECONDS
@@ -77,6 +79,11 @@ class AggregatorPool:
     def live(self) -> dict[str, LiveAggregator]:
         """The aggregators that clients are told of, and whose updates count."""
         return {node_id: item for node_id, item in self.connected.items() if node_id not in self.evictions}
+
+    @property
+    def request_timeout_seconds(self) -> float:
+        """The stall timeout, or more while the exchanges show that the leader's link is congested."""
+        return max(self.timeout_seconds, self.latencies.compute_min_timeout())
 
     @property
     def draining_ids(self) -> set[str]:
@@ -111,7 +118,8 @@ class AggregatorPool:
 
     def find_storage_outage(self) -> Reason | None:
         """Return why no aggregator can store the updates that `incomplete_round` lacks, if that is so."""
-        if not (problems := self._list_storage_problems()):
+        problems = self._list_storage_problems()
+        if not problems or any(self.connected[node_id].status.can_merge_updates for node_id in problems):
             return None
         causes = "; ".join(f"{node_id}: {problem}" for node_id, problem in sorted(problems.items()))
         return Reason(
@@ -121,17 +129,15 @@ class AggregatorPool:
         )
 
     def list_duplicate_ids(self, node_id: str) -> dict[int, tuple[str, ...]]:
-        """Return what `node_id` must drop during a storage outage. The lowest id keeps its copy."""
+        """Return what `node_id` must drop if all spools are full. A merged copy stays, else the first."""
         if self.incomplete_round is None or node_id not in self._list_storage_problems():
             return {}
         job_id, number = self.incomplete_round
-        arrivals = {
-            key: item.arrivals[number]
-            for key, item, entry in self._list_rounds(job_id)
-            if entry.round == number
-        }
-        held_ids = set().union(*(client_ids for key, client_ids in arrivals.items() if key < node_id))
-        return {number: tuple(held_ids.intersection(arrivals.get(node_id, ())))}
+        held_ids: set[str] = set()
+        for key, item, entry in self._list_rounds(job_id):
+            if entry.round == number and key != node_id:
+                held_ids.update(item.arrivals[number][: None if key < node_id else entry.merged_count])
+        return {number: tuple(held_ids.intersection(self.connected[node_id].arrivals[number]))}
 
     def get_progress(self, job_id: str, round_number: int) -> ProgressReported:
         entries = [

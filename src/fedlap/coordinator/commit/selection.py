@@ -65,6 +65,11 @@ def assign_contributions(
     source_aggregator_ids = {
         item: node_id for node_id, reply in replies.items() for item in reply.contributions
     }
+    # An aggregator whose part lacks one of its merged updates loses all of them.
+    for node_id, reply in replies.items():
+        source_aggregator_ids |= {
+            item: node_id for item in reply.contributions if item.client_id in reply.merged_ids
+        }
     parts: dict[str, list[str]] = {node_id: [] for node_id in replies}
     for contribution in selection:
         parts[source_aggregator_ids[contribution]].append(contribution.client_id)

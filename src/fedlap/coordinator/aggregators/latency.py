@@ -1,0 +1,33 @@
+"""The least timeout of an exchange, from the durations of those with other aggregators. No I/O.
+
+If the leader's own link is congested, all exchanges are slow. Cancelling them would add TLS handshakes to
+that link, and would end every seal with the loss of an aggregator.
+"""
+
+# A new connection needs three round trips, and a congested link loses some of their packets.
+_TIMEOUT_FACTOR = 8
+_MAX_TIMEOUT_SECONDS = 60.0
+# Per exchange, so the peak of one seal outlasts a slow link's next pause, and a fast link forgets a stall.
+_PEAK_DECAY_FACTOR = 0.95
+
+
+class ExchangeLatencies:
+    def __init__(self) -> None:
+        self._peak_seconds: dict[str, float] = {}
+        self._answering_ids: set[str] = set()
+
+    def record_reply(self, node_id: str, duration_seconds: float) -> None:
+        previous_seconds = _PEAK_DECAY_FACTOR * self._peak_seconds.get(node_id, 0.0)
+        self._peak_seconds[node_id] = max(duration_seconds, previous_seconds)
+        self._answering_ids.add(node_id)
+
+    def record_failure(self, node_id: str) -> None:
+        self._answering_ids.discard(node_id)
+
+    def compute_min_timeout(self, node_id: str = "") -> float:
+        """Follow the fastest aggregator besides `node_id` that answers, else the peak of `node_id` itself."""
+        peak_seconds = min(
+            (self._peak_seconds[key] for key in self._answering_ids - {node_id}),
+            default=self._peak_seconds.get(node_id, 0.0),
+        )
+        return min(_TIMEOUT_FACTOR * peak_seconds, _MAX_TIMEOUT_SECONDS)
