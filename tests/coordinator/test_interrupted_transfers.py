@@ -5,7 +5,10 @@ import contextlib
 import random
 from urllib.parse import urlsplit
 
+import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from fedlap.operations.operator_client import OperatorClient
@@ -113,6 +116,37 @@ async def test_replica_resumes_a_download_after_an_outage_until_it_expires(tmp_p
         with pytest.raises(UnavailableError):
             await network.download_blob("coordinator-2", digest)
         await wait_until(lambda: not list(store.directory.iterdir()))
+
+
+async def test_replica_keeps_the_bytes_before_a_stall_and_then_waits_longer(tmp_path, monkeypatch):
+    offsets = []
+
+    async def send_one_part(request):
+        offsets.append(offset := request.http_range.start or 0)
+        response = web.StreamResponse(status=206, headers={"Content-Length": str(len(CONTENT) - offset)})
+        await response.prepare(request)
+        await response.write(CONTENT[offset:][:400])
+        if offset + 400 < len(CONTENT):
+            await asyncio.Event().wait()
+        return response
+
+    async def append_download(client, url, writer, timeout):
+        read_timeouts.append(timeout.sock_read)
+        await original_append(client, url, writer, timeout=aiohttp.ClientTimeout(sock_read=2.0))
+
+    read_timeouts, original_append = [], HttpClient.append_download
+    monkeypatch.setattr(HttpClient, "append_download", append_download)
+    provision_cluster(tmp_path, 3)
+    store, digest = BlobStore(tmp_path / "blobs"), compute_digest(CONTENT)
+    async with (
+        RawTestServer(send_one_part) as server,
+        open_node(get_node_directory(tmp_path, "coordinator-1")) as node,
+    ):
+        network = HttpNetwork(node, store)
+        network._replication_urls["coordinator-2"] = f"http://127.0.0.1:{server.port}"
+        await network.download_blob("coordinator-2", digest)
+    assert store.read_blob(digest) == CONTENT
+    assert (offsets, read_timeouts) == ([0, 400, 800], [5.0, 10.0, 20.0])
 
 
 async def test_partial_download_is_deleted_once_another_peer_has_sent_the_blob(tmp_path, monkeypatch):

@@ -13,11 +13,12 @@ from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import FedlapError, IntegrityError, UnavailableError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH, REGISTER_PATH
 from fedlap.runtime.node import NodeContext
-from fedlap.runtime.retry import Backoff
+from fedlap.runtime.retry import AdaptiveTimeout, Backoff
 from fedlap.storage.blobs import BlobStore
 
 _REGISTRATION_INTERVAL_SECONDS = 1.0
 _REGISTRATION_TIMEOUT_SECONDS = 2.0
+_MAX_REGISTRATION_TIMEOUT_SECONDS = 16.0
 # One pass over the coordinators per entry: the first skips a paused one quickly, the last allows a busy one.
 _STALL_TIMEOUTS_SECONDS = (0.5, 2.0, 8.0)
 # Nothing may fetch a blob again, so a failure is reported for only this long.
@@ -98,12 +99,14 @@ class CoordinatorClient:
         self._fetch_failure = message, time.monotonic()
         raise UnavailableError(message)
 
-    async def _send_registration(self, node_id: str, address: AggregatorAddress) -> None:
+    async def _send_registration(
+        self, node_id: str, address: AggregatorAddress, timeout_seconds: float
+    ) -> None:
         """A notice may have come from a former machine, so the configured URL is tried after a failure."""
 
         async def post_address(url: str) -> None:
             await self._http.request_json(
-                "POST", url + REGISTER_PATH, address, timeout_seconds=_REGISTRATION_TIMEOUT_SECONDS
+                "POST", url + REGISTER_PATH, address, timeout_seconds=timeout_seconds
             )
 
         url, configured_url = self._urls[node_id], self._configured_urls[node_id]
@@ -119,12 +122,19 @@ class CoordinatorClient:
     async def _register_with(self, node_id: str, address: AggregatorAddress) -> None:
         # Short delays at first, because the nodes of a cluster often start together.
         backoff = Backoff(max_seconds=_REGISTRATION_INTERVAL_SECONDS)
+        # On a congested link, a fixed timeout would cancel every TLS handshake, and start the next.
+        timeout = AdaptiveTimeout()
         while True:
+            start_time, seconds = time.monotonic(), timeout.get_seconds(_REGISTRATION_TIMEOUT_SECONDS)
             try:
-                await self._send_registration(node_id, address)
+                await self._send_registration(
+                    node_id, address, min(seconds, _MAX_REGISTRATION_TIMEOUT_SECONDS)
+                )
             except FedlapError as error:
+                timeout.record_duration(time.monotonic() - start_time)
                 self._registration_errors[node_id] = str(error)
                 await backoff.sleep()
             else:
+                timeout.record_duration(time.monotonic() - start_time)
                 self._registration_errors.pop(node_id, None)
                 await asyncio.sleep(_REGISTRATION_INTERVAL_SECONDS)

@@ -102,12 +102,12 @@ class RegistrationKeeper:
             await self._store.changed.wait_until(has_stopped, self._pool.timeout_seconds)
             return
         while not await self._store.changed.wait_until(
-            has_stopped, self._pool.timeout_seconds if descriptor.masking else None
+            has_stopped, self._pool.request_timeout_seconds if descriptor.masking else None
         ):
             # Every version that is committed before the request was released before it.
             version, timeout_seconds = (
                 self._store.state.get_job(job_id).latest_version,
-                self._pool.timeout_seconds,
+                self._pool.request_timeout_seconds,
             )
             try:
                 released_round = await self._key_holders.get_released_round(

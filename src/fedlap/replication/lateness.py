@@ -22,15 +22,21 @@ class LatenessWatch:
         if now > self._late_time + MEMORY_SECONDS:
             self.timeout_factor = 1
         if epoch != self._epoch:
-            if self._timeout_time > now - SUSPICION_SECONDS and self._late_time > now - SUSPICION_SECONDS:
+            if self._late_time > now - SUSPICION_SECONDS:
                 self.timeout_factor = min(2 * self.timeout_factor, MAX_TIMEOUT_FACTOR)
             self._epoch, self._timeout_time = epoch, -math.inf
 
     def record_late_heartbeat(self) -> None:
+        """A leader calls this for a late reply."""
         self._late_time = asyncio.get_running_loop().time()
 
     def record_timeout(self) -> None:
         self._timeout_time = asyncio.get_running_loop().time()
+
+    def is_congested(self) -> bool:
+        """Return whether heartbeats are still slow, although a slow leader has already been replaced."""
+        now = asyncio.get_running_loop().time()
+        return self.timeout_factor > 1 and now < self._late_time + SUSPICION_SECONDS
 
     def is_leader_suspected(self) -> bool:
         return asyncio.get_running_loop().time() < self._timeout_time + SUSPICION_SECONDS

@@ -37,6 +37,8 @@ from fedlap.runtime.tasks import run_all, run_until_first_exit
 HEARTBEAT_SECONDS = 0.2
 MAX_SILENT_HEARTBEATS = 15
 """Intervals, not seconds, so that a stall of the leader's own process does not count against its peers."""
+_MAX_REPLY_HEARTBEATS = 5
+"""A reply after more intervals is late."""
 MIN_DISK_STALL_SECONDS = 2.0
 """A leader resigns if its disk stalls for this long, and for DISK_STALL_TIMEOUTS of its `timeout_seconds`."""
 DISK_STALL_TIMEOUTS = 4
@@ -316,11 +318,13 @@ class Leadership:
             return self._confirmation_count > sent_count
 
         while True:
-            sent_count = self._confirmation_count
+            sent_count, silent_count = self._confirmation_count, self._silent_counts[peer_id]
             heartbeat = Heartbeat(self.epoch, self.lineage.id, self.timeout_seconds, self._committed_index)
             timeout_seconds = REQUEST_TIMEOUT_SECONDS * self._replica.lateness.timeout_factor
             reply = await try_request(self._replica.network, peer_id, heartbeat, timeout_seconds)
             if reply is not None and reply.is_recovered:
+                if self._silent_counts[peer_id] - silent_count > _MAX_REPLY_HEARTBEATS:
+                    self._replica.lateness.record_late_heartbeat()
                 self._silent_counts[peer_id] = 0
                 self._heartbeat_replies[peer_id] = reply
                 self.followers.record_reply(peer_id, reply, (self.epoch, heartbeat.committed_index))
@@ -364,6 +368,8 @@ class Leadership:
             max_seconds = self.extend_timeout(
                 "unreachable_from_followers", MAX_UNREACHABLE_HEARTBEATS * HEARTBEAT_SECONDS
             )
+            if self._replica.lateness.is_congested():
+                max_seconds = MAX_EXTENDED_TIMEOUT_SECONDS
             if unreachable_count > round(max_seconds / HEARTBEAT_SECONDS):
                 await self.resign(
                     Resignation("unreachable_from_followers", "the followers could not download from it")

@@ -31,7 +31,9 @@ from fedlap.transport.server import create_server_context, serve_https
 
 _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
 _QUERY_TIMEOUT_SECONDS = 3.0
-_STALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=3.0, sock_read=5.0)
+_CONNECT_TIMEOUT_SECONDS = 3.0
+_STALL_TIMEOUT_SECONDS = 5.0
+_MAX_TIMEOUT_FACTOR = 8
 
 
 def serve_peers(
@@ -125,13 +127,22 @@ class HttpNetwork:
                     self.partial_blobs.discard_writer(f"{other_id} {digest}")
 
     async def _copy_blob(self, url: str, writer: BlobWriter) -> None:
-        """Resume after every stall or reset, until an attempt makes no progress."""
+        """Resume after every stall or reset, until an attempt makes no progress.
+
+        A stall doubles the timeouts, because a congested link needs longer for one TLS record.
+        """
+        factor = 1
         while True:
             start_offset = writer.size_bytes
+            timeout = aiohttp.ClientTimeout(
+                sock_connect=factor * _CONNECT_TIMEOUT_SECONDS, sock_read=factor * _STALL_TIMEOUT_SECONDS
+            )
             try:
-                return await self._http.append_download(url, writer, timeout=_STALL_TIMEOUT)
+                return await self._http.append_download(url, writer, timeout=timeout)
             except (NotFoundError, IntegrityError):
                 raise
             except FedlapError as error:
                 if writer.size_bytes == start_offset:
                     raise UnavailableError(str(error)) from error
+                if isinstance(error.__cause__, TimeoutError):
+                    factor = min(2 * factor, _MAX_TIMEOUT_FACTOR)

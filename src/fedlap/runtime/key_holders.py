@@ -36,6 +36,7 @@ _CONNECT_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0)
 """Without the session's read timeout, which would end a request before its own, longer one."""
 # No round has this number, so the answer about it is short.
 _UNUSED_ROUND = 2**31 - 1
+_POLL_BACKOFF_FACTOR = 4
 _MAX_LEADER_POLL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
@@ -239,9 +240,13 @@ class KeyHolderClient:
 
         async def raise_when_replaced(url: str) -> bytes:
             nonlocal reports
+            interval_seconds = poll_seconds
             while True:
-                await asyncio.sleep(poll_seconds)
-                reports = await self.get_reports(poll_seconds)
+                await asyncio.sleep(interval_seconds)
+                reports = await self.get_reports(interval_seconds)
+                if not any(report.replica for report in reports):
+                    # This node's link may be congested, and the polls would take the request's bandwidth.
+                    interval_seconds *= _POLL_BACKOFF_FACTOR
                 leader_url = self.urls.get(_select_leader_id(reports) or "", url)
                 if leader_url != url:
                     raise UnavailableError(f"{url} did not answer, and does not lead", leader_url=leader_url)

@@ -26,10 +26,15 @@ async def read_limited(stream: aiohttp.StreamReader, max_size_bytes: int) -> byt
 async def copy_to_blob(stream: aiohttp.StreamReader, writer: BlobWriter) -> None:
     """Append the rest of `stream` to `writer`. Hashing and disk writes run in a worker thread."""
     batch = bytearray()
-    while chunk := await stream.readany():
-        batch += chunk
-        if len(batch) >= _WRITE_BATCH_BYTES:
-            await asyncio.to_thread(writer.write, batch)
-            batch = bytearray()
+    try:
+        while chunk := await stream.readany():
+            batch += chunk
+            if len(batch) >= _WRITE_BATCH_BYTES:
+                full_batch, batch = batch, bytearray()
+                await asyncio.to_thread(writer.write, full_batch)
+    except (aiohttp.ClientError, ConnectionError):
+        # The next attempt resumes after these bytes. A slow link may never fill a batch between two stalls.
+        await asyncio.to_thread(writer.write, batch)
+        raise
     if batch:
         await asyncio.to_thread(writer.write, batch)

@@ -116,12 +116,14 @@ class AggregatorChannels:
         while address := pool.registry.get_address(node_id):
             start_time = time.monotonic()
             timeout_seconds = max(pool.timeout_seconds, _MIN_TIMEOUT_SECONDS) / (2 if failure_count else 1)
+            timeout_seconds = max(timeout_seconds, pool.latencies.compute_min_timeout(node_id))
             try:
                 wait_seconds = await self._exchange_messages(
                     address, slow_timeout.get_seconds(timeout_seconds), timeout_seconds
                 )
             except FedlapError as error:
                 failure_count += 1
+                pool.latencies.record_failure(node_id)
                 await self._record_refusal(node_id, error)
                 is_timeout = isinstance(error.__cause__, TimeoutError)
                 has_other_answered = pool.answered_at > start_time
@@ -139,9 +141,12 @@ class AggregatorChannels:
                 self._supervisor.interrupt_runner(error)
                 await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             else:
+                # A longer duration may be a pause of this process.
+                pool.latencies.record_reply(node_id, min(time.monotonic() - start_time, timeout_seconds))
                 failure_count, slow_timeout = 0, AdaptiveTimeout()
                 pool.other_history_ids.discard(node_id)
                 await pool.changed.wait_for_change(wait_seconds)
+        pool.latencies.record_failure(node_id)
         pool.drop_aggregator(node_id, "its registration has expired, or its token is revoked")
 
     async def _record_refusal(self, node_id: str, error: FedlapError) -> None:

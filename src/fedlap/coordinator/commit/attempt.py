@@ -42,6 +42,7 @@ class AggregatorError(UnavailableError):
 class SealAttempt:
     """The methods raise AggregatorError. `on_slow_request` is called for each request that is overdue.
 
+    `short_timeout_seconds` is the stall timeout, extended on a congested link.
     `request_timeout` carries the duration of the longest request to the next attempt.
     """
 
@@ -51,6 +52,7 @@ class SealAttempt:
         aggregators: Mapping[str, LiveAggregator],
         label: api.SealLabel,
         stall_timeout_seconds: float,
+        short_timeout_seconds: float,
         request_timeout: AdaptiveTimeout,
         on_slow_request: Callable[[], None],
     ) -> None:
@@ -58,7 +60,8 @@ class SealAttempt:
         self._aggregators = dict(aggregators)
         self._label = label
         self._stall_timeout_seconds = stall_timeout_seconds
-        self._request_timeout_seconds = request_timeout.get_seconds(_REQUEST_TIMEOUTS * stall_timeout_seconds)
+        self._short_timeout_seconds = short_timeout_seconds
+        self._request_timeout_seconds = request_timeout.get_seconds(_REQUEST_TIMEOUTS * short_timeout_seconds)
         self._request_timeout = request_timeout
         self._longest_request_seconds = 0.0
         self._on_slow_request = on_slow_request
@@ -136,7 +139,7 @@ class SealAttempt:
             url = self._aggregators[node_id].address.url + path
             with contextlib.suppress(FedlapError):
                 await self._http.request_json(
-                    "POST", url, messages[node_id], timeout_seconds=self._stall_timeout_seconds
+                    "POST", url, messages[node_id], timeout_seconds=self._short_timeout_seconds
                 )
 
         await asyncio.gather(*map(send_notice, messages))

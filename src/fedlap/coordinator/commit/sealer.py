@@ -80,6 +80,7 @@ class Sealer:
             self._pool.live,
             label,
             self._pool.timeout_seconds,
+            self._pool.request_timeout_seconds,
             self._request_timeout,
             self._monitor.request_probe,
         )
@@ -113,7 +114,7 @@ class Sealer:
         check_digest = compute_check_digest(sums, chain.descriptor.get_masking().ring_bits)
         await self._request_release(chain, reference, selection, check_digest)
         await reach_step("release.recorded")
-        key_holders, timeout_seconds = self._node.key_holders, self._pool.timeout_seconds
+        key_holders, timeout_seconds = self._node.key_holders, self._pool.request_timeout_seconds
         return await unmask_sums(scheme, sums, selection, key_holders, reference, timeout_seconds)
 
     async def _select_updates(
@@ -185,7 +186,7 @@ class Sealer:
         check_digest: str,
     ) -> None:
         """After a timeout the selection may be recorded, so only a refusal clears the stored sums."""
-        key_holders, timeout_seconds = self._node.key_holders, self._pool.timeout_seconds
+        key_holders, timeout_seconds = self._node.key_holders, self._pool.request_timeout_seconds
         try:
             release = await key_holders.request_release(reference, selection, check_digest, timeout_seconds)
             if set(release.contributions) == set(selection):
@@ -200,7 +201,9 @@ class Sealer:
     async def _is_unreleased(self, reference: RoundReference) -> bool:
         try:
             return (
-                await self._node.key_holders.get_recorded_release(reference, self._pool.timeout_seconds)
+                await self._node.key_holders.get_recorded_release(
+                    reference, self._pool.request_timeout_seconds
+                )
                 is None
             )
         except ConflictError:

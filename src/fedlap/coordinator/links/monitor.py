@@ -231,6 +231,9 @@ class LinkMonitor:
                 probe = await self._prober.probe_links(longer_request, {}, {})
             if probe.has_leader_failed():
                 await self._leadership.resign(cause, follower_id)
+        else:
+            # On a congested link, continuous probes would take the bandwidth of the seal.
+            await asyncio.sleep(self._pool.latencies.compute_min_timeout())
         return Probe({}, own_request.timeout_seconds)
 
     def _explain_resignation(self, own_request: ProbeRequest, follower_id: str) -> Resignation:
