@@ -48,8 +48,10 @@ def test_measurement_before_the_first_call_waits_for_the_restart(tmp_path):
     encoder = kill_encoder(trainer, should_block_restart=False)
     trainer.measure_steps()
     encoder._command = ["sleep", "600"]
-
-    assert count_steps(trainer)[0] == 1
+    try:
+        assert count_steps(trainer)[0] == 1
+    finally:
+        trainer.interrupt_call()
 
 
 def test_measurement_does_not_show_a_kill_that_a_chat_may_have_caused(tmp_path):
