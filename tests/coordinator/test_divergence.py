@@ -153,6 +153,13 @@ def test_the_change_that_raises_the_loss_is_not_the_fifth_with_similar_losses():
     assert find_first_pause(history) is None
 
 
+@pytest.mark.parametrize("high_count", [3, 4, 6])
+def test_a_held_out_rise_after_five_similar_changes_pauses_if_its_values_arrive_together(high_count):
+    summaries = list_summaries([2.0] * 29 + [3.6] * high_count, "held_out_loss", counted_count=3)
+    history = [replace(item, is_cohort_changing=item.round % 3 == 2) for item in summaries]
+    assert "held-out loss rose" in (find_divergence(create_record(history)) or "")
+
+
 @pytest.mark.parametrize(
     ("first_count", "latest_count", "diverged_share", "is_paused"),
     [(40, 120, 0.35, False), (120, 40, 0.8, True)],

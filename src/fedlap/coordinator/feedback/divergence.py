@@ -140,8 +140,12 @@ def _find_held_out_rise(
     if curve.size - start < LATEST_COUNT:
         return None
     level = max(map(curve.get_level, {0, *range(max(start - LATEST_COUNT, 0), start)}))
-    min_share = _limit_cohort_share(min_share, curve, history)
-    share = max(HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1), min_share)
+    share, end = HELD_OUT_MARGIN_SHARE * (job.spec.divergence_factor - 1), curve.size
+    # Reports for several versions can arrive together. The rise itself must not count as a cohort's step.
+    min_end = max(curve.size - REPORT_WINDOW_ROUNDS, start + LATEST_COUNT)
+    while end > min_end and curve.losses[end - LATEST_COUNT - 1] > (1 + share) * level.loss:
+        end -= 1
+    share = max(share, _limit_cohort_share(min_share, curve.select_values(slice(end)), history))
     levels, name = {start: level}, curve.describe_loss("held-out loss")
     if start == 1 and curve.errors[0] > share * level.loss / 4 and curve.size > _POOLED_COUNT:
         # Version 0's loss is too noisy to show this margin, so the first ones together also stand for it.
