@@ -169,6 +169,7 @@ components:
           default: null
         is_available: {type: boolean, default: true}
         has_examples: {type: boolean, default: true}
+        is_credential_refused: {type: boolean, default: false}
         refusal:
           anyOf:
           - {$ref: '#/components/schemas/JobRefusal'}

@@ -38,7 +38,5 @@ A smaller cohort learns less, and its rotation downloads more. On 24 random flee
 Round 1 waits until up to 36% of the default fleet have checked in once: a new fleet that is online a third of the time waited 11 periods for a job of whole cohorts, and not at all with the default `min_updates`.
 No rule avoids both that wait and the waste, since a client that comes tonight and one that never comes have sent the same nothing. A stated `fleet_size` makes that choice, and starts at once.
 
-**Limits.** Clients that leave for good after they were counted can still exhaust a job, which then [says so](C10-spent-budgets-not-reported.md). And a cohort of up to about six that cannot shrink does not rotate by budget:
-4 of 4 a round, with 6 of 16 clients running, stops at round 21 of 24, and with forced rotation at 23. `one_client_more_than_its_smallest_cohort` is expected to fail.
-The script `privacy/spent-budgets-not-reported-after-wipe` has the same settings (24 rounds of 4, sums of 4, 6 of 16 clients, no `fleet_size`), and exits with an error unless that job starts, spends its budgets and stops.
-The test requires that it does not, so no scheduler satisfies both. A fix needs that script to state `fleet_size = 16` first.
+**Limits.** Clients that leave for good after they were counted can still exhaust a job, which then [says so](C10-spent-budgets-not-reported.md).
+So can [a few more than the fewest clients that open round 1](C10-small-cohorts-spend-budgets.md), which is now rare.

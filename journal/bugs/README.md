@@ -53,6 +53,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Jobs were planned with budget that was already spent](C10-budget-that-does-not-exist.md)
 - [The default `fleet_size` counted the wrong clients](C10-fleet-size-miscounts.md)
 - [A job that waited for spent budgets did not say so](C10-spent-budgets-not-reported.md)
+- [A job that just enough clients could pay for spent its budgets and stopped](C10-small-cohorts-spend-budgets.md)
 - [Clients missed a job's end, or all later jobs](C11-client-misses-job-end.md)
 - [The JavaScript client crashed, exited or looped](C12-javascript-client.md)
 - [The download cache kept an aggregator's old address](C13-cache-keeps-old-address.md)
@@ -202,3 +203,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A round that gave no update was never trained again](new-discarded-round-never-retried.md)
 - [A restore lost later revocations if `ca.pem` had only the operator's own authority](new-own-authority-drops-revocations.md)
 - [The JavaScript client waited two timeouts per update for a silent aggregator](new-javascript-silent-aggregator.md)
+- [A held-out rise was missed beside a member that was often absent](new-batched-reports-hide-rise.md)
+- [Round 1 stayed in `measuring` after its cohort had left](new-deserted-round-stays-measuring.md)
+- [Clients that the key holders had revoked still counted as budget supply](new-refused-credentials-count-as-supply.md)

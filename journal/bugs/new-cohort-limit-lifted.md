@@ -6,7 +6,7 @@
 
 **Fix.** Only clients beyond the job's stored `present_count` set the rate of arrivals. While no rate is known, the limit assumes that count, or `fleet_size` in a new job. Each member's unpaid open rounds are subtracted.
 
-**Limit.** A new scheduler has no budget reports, so the first cohort that it plans is not limited.
+A new scheduler has no budget reports, so its first cohort still had no limit. The limit is now also computed just before each selection, and the test of failovers includes those cohorts.
 
 **Tests.** `failovers_do_not_lift_the_cohort_limit` and `a_short_job_whose_clients_have_spent_part_of_their_budgets` fail without the fix, by jobs that stop. Both testers' jobs now finish.
 

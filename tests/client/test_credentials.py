@@ -83,6 +83,25 @@ def test_no_round_is_charged_while_the_credential_is_refused(recovery: str) -> N
     assert driver.train_round() == 2
 
 
+@pytest.mark.parametrize("recovery", ["accepted", "renewed"])
+def test_client_reports_a_refused_credential_beyond_its_backoff(recovery: str) -> None:
+    def is_refusal_reported() -> bool:
+        driver.announce(0, {1: None})
+        return get_request(driver).is_credential_refused
+
+    driver = start_upload()
+    assert not is_refusal_reported()
+    driver.end(ops.SendUpdate, REFUSAL)
+    driver.now += 3600
+    assert is_refusal_reported()
+    if recovery == "accepted":
+        driver.end(ops.Sleep)
+        driver.end(ops.SendUpdate, UploadReply("received", "i0"))
+    else:
+        driver.feed(ops.EnrolmentLoaded(NEW_ENROLMENT))
+    assert not is_refusal_reported()
+
+
 def test_refused_credential_that_has_expired_makes_the_client_refuse_masked_jobs_until_it_is_renewed():
     credential = jwt.encode({"sub": "client", "exp": -time.time()}, None, "none")
     driver = start_upload(replace(ENROLMENT, credential=credential))

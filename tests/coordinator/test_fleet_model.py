@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.fleet_model.__main__ import run_model
+from benchmarks.fleet_model.client import Client
 from benchmarks.fleet_model.service import Assumptions, Service
 from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
@@ -80,7 +81,6 @@ def test_a_job_that_its_clients_cannot_pay_for_spends_nothing_and_its_remedy_fin
     assert run_default_fleet(share, **settings, fleet_size=fleet_size).job.phase == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cohort that cannot shrink does not rotate")
 def test_a_job_with_one_client_more_than_its_smallest_cohort_finishes_or_spends_nothing():
     random.seed(1)
     scenario = Scenario(
@@ -94,6 +94,39 @@ def test_a_job_with_one_client_more_than_its_smallest_cohort_finishes_or_spends_
         client.stop_process(1e9)
     service.run_job()
     assert service.job.latest_version in (0, 24)
+
+
+def run_partial_fleet(rounds, block_count, population, present_count, cohort_size, min_updates):
+    random.seed(1)
+    scenario = Scenario(
+        rounds=rounds,
+        model=ModelTable(block_count=block_count, block_parameters=100_000),
+        fleet=FleetTable(population=population, clients_per_round=cohort_size, train_seconds=12.0),
+        job={"fleet_size": None, "min_updates": min_updates},
+    )
+    service = Service(scenario, Assumptions())
+    for client in list(service.clients.values())[present_count:]:
+        client.stop_process(1e9)
+    service.run_job()
+    return service
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        pytest.param((24, 2, 12, 4, 3, 2), id="one spare client"),
+        pytest.param((40, 12, 16, 6, 4, 4), id="whole cohorts"),
+        pytest.param((60, 12, 24, 6, 4, 2), id="half cohorts"),
+        pytest.param((10, 4, 1000, 240, 200, None), id="first cohorts could spend half of the budgets"),
+    ],
+)
+def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):
+    assert run_partial_fleet(*settings).job.phase == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the supply ignores the cost of a repeat")
+def test_a_job_whose_budgets_pay_for_one_pass_finishes_or_spends_nothing():
+    assert run_partial_fleet(6, 4, 140, 9, 7, 3).job.latest_version in (0, 6)
 
 
 @pytest.mark.parametrize(
@@ -139,7 +172,46 @@ def test_failovers_do_not_lift_the_cohort_limit_of_a_fleet_that_barely_pays_for_
     service.run_job()
     assert len(service.figures.faults) == 2
     assert service.job.phase == "finished"
-    assert max(item.assigned_count for item in service.job.history[8:20]) < 16
+    assert max(item.assigned_count for item in service.job.history[4:30]) < 16
+
+
+def test_refused_credentials_lower_the_cohort_limit(monkeypatch):
+    random.seed(1)
+    scenario = Scenario(
+        rounds=60,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=200, clients_per_round=20, train_seconds=12.0),
+        job={"fleet_size": None},
+    )
+    service = Service(scenario, Assumptions())
+    revoked_ids, refused_ids = set(list(service.clients)[44:100]), set()
+    start_upload, start_round, create_check_in = (
+        Client.start_upload,
+        Client._start_round,
+        Client.create_check_in,
+    )
+
+    def refuse_upload(client, number, *arguments):
+        if client.client_id in revoked_ids and number > 2:
+            refused_ids.add(client.client_id)
+        else:
+            start_upload(client, number, *arguments)
+
+    def skip_round(client, session):
+        if client.client_id not in refused_ids:
+            start_round(client, session)
+
+    def report_refusal(client):
+        return replace(create_check_in(client), is_credential_refused=client.client_id in refused_ids)
+
+    monkeypatch.setattr(Client, "start_upload", refuse_upload)
+    monkeypatch.setattr(Client, "_start_round", skip_round)
+    monkeypatch.setattr(Client, "create_check_in", report_refusal)
+    for client in list(service.clients.values())[100:]:
+        client.stop_process(1e9)
+    service.run_job()
+    assert service.job.phase == "finished"
+    assert f"refuse the credentials of {len(refused_ids)} clients" in service.scheduler.reason.message
 
 
 def test_revocations_during_a_job_lower_the_cohort_limit():

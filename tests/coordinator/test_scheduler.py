@@ -320,6 +320,20 @@ def test_a_job_that_no_client_can_pay_for_names_the_budget_and_the_remedy(has_co
     assert "10 clients have too little privacy budget left" in message and "real fleet_size" in message
 
 
+@pytest.mark.parametrize(("present_count", "expected_code"), [(0, "below_min_updates"), (11, "measuring")])
+def test_round_1_is_below_min_updates_if_its_members_leave_without_a_pace(present_count, expected_code):
+    fleet = ScheduledFleet(11)
+    scheduler = Scheduler(fleet.descriptor, fleet.job, 0.0)
+    reports = [ClientReport(key, CheckIn("job", 0, 0), True) for key in fleet.contributions]
+    scheduler.decide_action(0.0)
+    assert scheduler.reason.code == "measuring"
+    for now in range(1, 121):
+        scheduler.invitations.record_reports(reports if now == 1 else reports[:present_count], now)
+        scheduler.refresh_plans(now)
+        scheduler.decide_action(now)
+        assert scheduler.reason.code == (expected_code if now > 10 else "measuring")
+
+
 def test_members_whose_deliveries_close_each_round_are_not_stalled():
     fleet = ScheduledFleet(11)
     for _ in range(8):

@@ -81,6 +81,8 @@ class CheckIn(Message, frozen=True):
     """False if is_available is False only for lack of examples in job_id. Another job may find some."""
     refusal: JobRefusal | None = None
     """Sent with is_available = False, in every check-in for as long as the cause lasts."""
+    is_credential_refused: bool = False
+    """The key holders answered "envelope", and have accepted no update with this credential since."""
     is_invited: bool = False
     """The previous reply was an invitation, so the client is told of the job's end."""
     suspension_seconds: Seconds = 0.0

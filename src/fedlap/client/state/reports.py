@@ -1,5 +1,7 @@
 """What a client says about its job in a check-in. These queries change nothing."""
 
+import math
+
 from fedlap.client.state import operations as ops
 from fedlap.client.state.job import JobState
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
@@ -29,6 +31,7 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
         is_available=refusal is None and job.compute.example_count != 0,
         has_examples=job.compute.example_count != 0,
         refusal=refusal,
+        is_credential_refused=job.credential_retry_at > -math.inf,
         is_invited=is_invited,
         contributed_rounds=job.contributed_rounds,
         budget=job.privacy.create_report(),

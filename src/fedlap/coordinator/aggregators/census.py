@@ -16,9 +16,8 @@ _RETENTION_SECONDS = 7 * 86_400.0
 def is_unable_to_train(check_in: CheckIn) -> bool:
     """A refusal for a spent privacy budget has a budget report, and does not count."""
     refusal = check_in.refusal
-    return not check_in.has_examples or (
-        refusal is not None and (refusal.reason != "policy" or check_in.budget is None)
-    )
+    has_obstacle = refusal is not None and (refusal.reason != "policy" or check_in.budget is None)
+    return has_obstacle or check_in.is_credential_refused or not check_in.has_examples
 
 
 def _get_count_time(job: JobRecord) -> float:

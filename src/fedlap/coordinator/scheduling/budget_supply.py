@@ -143,7 +143,15 @@ class BudgetSupply:
             client_counts[self._affordable_counts[client_id]] -= 1
             client_counts[max(self._affordable_counts[client_id] - unpaid_count, 0)] += 1
         client_count = self.known_count + self._predict_arrivals(round_count)
-        return self._estimate_update_count(client_counts, round_count, client_count) / round_count
+        limit = self._estimate_update_count(client_counts, round_count, client_count) / round_count
+        job = self._job
+        if job.spec.fleet_size is not None or self._inherited_count or len(self._known_counts) >= 2:
+            return limit
+        # The first cohorts precede any rate of arrivals. They spend only the surplus of describe_shortage.
+        client_count = max(self.known_count, self.present_count)
+        update_count = self._estimate_update_count(client_counts, round_count, client_count)
+        surplus_count = update_count - round_count * job.min_updates
+        return min(limit, job.min_updates + surplus_count / (job.open_round_count + 1))
 
     def _estimate_update_count(
         self, client_counts: Counter[int], round_count: int, client_count: float, loading_count: int = 0

@@ -13,9 +13,9 @@ from fedlap.coordinator.scheduling.planner import (
     compute_stall_timeout,
 )
 from fedlap.coordinator.scheduling.selection import (
-    BUDGET_LEAD_ROUNDS,
     CatchUpBudget,
     can_afford,
+    compute_budget_lead,
     count_required_clients,
 )
 from fedlap.coordinator.state.service_state import JobRecord
@@ -50,6 +50,8 @@ class Invitations:
         self._member_ids: set[str] = set()
         self._exhausted_ids: set[str] = set()
         """Clients that have reported too little privacy budget for the oldest open round."""
+        self._refused_ids: set[str] = set()
+        """Clients that have reported that the key holders refuse their credential."""
         self._excluded_until: dict[str, int] = {}
         self._invitation_counts: Counter[str] = Counter()
         """Since the latest version."""
@@ -70,7 +72,7 @@ class Invitations:
         self._sample_count = 0
         """Further invitations that only measure the supply."""
         self.is_budget_limited = False
-        """The privacy budgets shrink the cohort, so clients with more budget replace its members."""
+        """The budgets cannot pay for the planned cohort, so clients with more budget replace members."""
         self._replaceable_counts: list[int] = []
         """Then the members' affordable rounds, descending. Each invitation removes the last one."""
         self.readiness = ClientReadiness()
@@ -101,8 +103,8 @@ class Invitations:
     @property
     def lacks_privacy_budget(self) -> bool:
         """Whether some clients cannot pay for the oldest open round, and too few of the invited ones can."""
-        exhausted_ids = self._exhausted_ids
-        return bool(exhausted_ids) and len(self.clients.keys() - exhausted_ids) < self._job.min_updates
+        paying_ids = self.clients.keys() - self._exhausted_ids - self._refused_ids
+        return bool(self._exhausted_ids) and len(paying_ids) < self._job.min_updates
 
     def list_unassigned_ids(self) -> tuple[str, ...]:
         return tuple(self.clients.keys() - self._member_ids)
@@ -115,6 +117,8 @@ class Invitations:
         ]
         if self._exhausted_ids:
             parts.append(f"{len(self._exhausted_ids)} clients have too little privacy budget left")
+        if self._refused_ids:
+            parts.append(f"the key holders refuse the credentials of {len(self._refused_ids)} clients")
         if self.budget.saturation:
             parts.append("busy aggregators limit the catch-up traffic")
         return "; ".join(parts)
@@ -141,6 +145,10 @@ class Invitations:
                 self._exhausted_ids.discard(client_id)
             else:
                 self._exhausted_ids.add(client_id)
+            if check_in.is_credential_refused:
+                self._refused_ids.add(client_id)
+            else:
+                self._refused_ids.discard(client_id)
             if not check_in.is_available:
                 if client is not None and not client.has_delivered:
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
@@ -166,6 +174,7 @@ class Invitations:
         self.supply.record_revocations(client_ids)
         self.withdrawn_ids |= self._member_ids & client_ids
         self._exhausted_ids.difference_update(client_ids)
+        self._refused_ids.difference_update(client_ids)
         for client_id in client_ids:
             self.clients.pop(client_id, None)
 
@@ -268,8 +277,8 @@ class Invitations:
         for client_id in released_ids:
             self.clients.pop(client_id, None)
 
-    def limit_cohort_size(self, cohort_size: int, cohort_limit: int) -> None:
-        self.cohort_size, self.is_budget_limited = min(cohort_size, cohort_limit), cohort_limit < cohort_size
+    def limit_cohort_size(self, cohort_size: int, is_budget_limited: bool) -> None:
+        self.cohort_size, self.is_budget_limited = cohort_size, is_budget_limited
         counts = sorted(map(self.supply.get_affordable_count, self._member_ids & self.clients.keys()))
         self._replaceable_counts = counts[::-1] if self.is_budget_limited else []
 
@@ -305,7 +314,8 @@ class Invitations:
             self._sample_count -= 1
             return True
         counts = self._replaceable_counts
-        if counts and self.supply.get_affordable_count(report.client_id) >= counts[-1] + BUDGET_LEAD_ROUNDS:
+        lead_rounds = compute_budget_lead(self._job, self.latest_version + self._job.open_round_count + 1)
+        if counts and self.supply.get_affordable_count(report.client_id) >= counts[-1] + lead_rounds:
             counts.pop()
             return True
         return self.budget.try_spend(report.check_in, self.latest_version)

@@ -107,8 +107,11 @@ def compute_first_cohort_size(job: JobDescriptor) -> int:
 
 
 def compute_min_cohort_size(job: JobDescriptor, delivery_share: float) -> int:
-    """Return the smallest size that is expected to deliver min_updates."""
-    return math.ceil(_MIN_SELECTION_FACTOR * job.min_updates / max(delivery_share, 1 / MAX_SELECTION_FACTOR))
+    """Return the smallest size that is expected to deliver min_updates.
+
+    It rounds down, because the budgets may not pay for a spare member, which is a quarter of a cohort of 4.
+    """
+    return math.floor(_MIN_SELECTION_FACTOR * job.min_updates / max(delivery_share, 1 / MAX_SELECTION_FACTOR))
 
 
 def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:

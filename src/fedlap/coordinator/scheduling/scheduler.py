@@ -44,7 +44,9 @@ class Scheduler:
         """Lower if the privacy budgets would otherwise end before the job."""
         self._outage: Reason | None = None
         self._previous_end = -math.inf
-        self._next_refresh_at = now
+        self._started_at = self._next_refresh_at = now
+        self._lacks_members = False
+        """Fewer than min_updates members of the oldest open round are present or have delivered."""
         if job.latest_version >= max(job.resumed_version, 1) and descriptor.spec.overlap:
             last = job.history[-1]
             self._previous_end = min(last.committed_unix_seconds - last.commit_seconds, now)
@@ -55,8 +57,9 @@ class Scheduler:
         invitations = self.invitations
         if self.open_rounds:
             code, message = self.open_rounds[0].reason
-            # A round whose members cannot pay gets no report of a pace, and so no deadline.
-            if code != "below_min_updates" and not (code == "measuring" and invitations.lacks_privacy_budget):
+            # A round whose members have left or cannot pay gets no report of a pace, and so no deadline.
+            is_blocked = code == "measuring" and (self._lacks_members or invitations.lacks_privacy_budget)
+            if code != "below_min_updates" and not is_blocked:
                 return Reason(code, message)
             code, message = "below_min_updates", f"{message}; {invitations.describe_readiness()}"
         elif self._outage:
@@ -120,6 +123,12 @@ class Scheduler:
         active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
         for open_round in self.open_rounds:
             open_round.handle_event(events.ClientsClassified(active_ids, set(invitations.withdrawn_ids)), now)
+        # A new scheduler has no reports at first.
+        if self.open_rounds and now > self._started_at + invitations.stall_timeout_seconds:
+            oldest = self.open_rounds[0]
+            present_ids = active_ids.union(client.client_id for client in readiness.stalled)
+            member_ids = present_ids.intersection(oldest.client_ids).union(oldest.progress.delivered_ids)
+            self._lacks_members = len(member_ids) < self.descriptor.min_updates
         return has_changed
 
     def plan_next_cohort(self, now: float) -> CohortChange:
@@ -127,6 +136,8 @@ class Scheduler:
         job, newest = self.descriptor, self.open_rounds[-1]
         if newest.number == job.spec.rounds:
             return CohortChange()
+        # A new scheduler had no budget reports when it last computed the limit.
+        self._update_cohort_limit()
         readiness = self.invitations.classify_clients(self.estimator.patch_size_bytes, now)
         invitations = self.invitations
         supply = invitations.supply if invitations.is_budget_limited else None
@@ -151,7 +162,7 @@ class Scheduler:
         delivered_ids = {key for item in self.open_rounds for key in item.progress.delivered_ids}
         self.invitations.apply_record(job, released_ids, bool(new_cohorts), delivered_ids)
         if new_cohorts:
-            self._limit_cohort_size(job.cohorts)
+            self._update_cohort_limit()
         self.refresh_plans(now, is_forced=True)
 
     def list_reasons(self) -> tuple[str, ...]:
@@ -159,24 +170,27 @@ class Scheduler:
             return ()
         reasons = (*self.plan.reasons, self.invitations.describe_readiness())
         if self.invitations.is_budget_limited:
-            reasons += (f"the privacy budgets of the clients limit the cohort to {self._cohort_limit}",)
+            cohort_size = self.invitations.cohort_size
+            reasons += (f"the privacy budgets of the clients limit the cohort to {cohort_size}",)
         return reasons
 
-    def _compute_cohort_limit(self, open_cohorts: Sequence[Cohort]) -> int:
-        job = self.descriptor
+    def _update_cohort_limit(self) -> None:
+        job, invitations = self.descriptor, self.invitations
+        open_cohorts = [Cohort(item.number, item.client_ids) for item in self.open_rounds]
         round_count = job.spec.rounds - max((cohort.round for cohort in open_cohorts), default=0)
-        limit = self.invitations.supply.compute_cohort_limit(round_count, open_cohorts)
+        limit = invitations.supply.compute_cohort_limit(round_count, open_cohorts)
         min_size = compute_min_cohort_size(job, self.estimator.delivery_share)
-        return max(int(min(limit, job.max_cohort_size)), min_size)
-
-    def _limit_cohort_size(self, open_cohorts: Sequence[Cohort]) -> None:
-        self._cohort_limit = self._compute_cohort_limit(open_cohorts)
+        self._cohort_limit = max(int(min(limit, job.max_cohort_size)), min_size)
         if self.plan is not None:
-            self.invitations.limit_cohort_size(self.plan.cohort_size, self._cohort_limit)
+            # A cohort that is already at min_size must rotate by budget too.
+            planned_size = self.plan.cohort_size
+            invitations.limit_cohort_size(min(planned_size, self._cohort_limit), limit < planned_size)
 
     def _plan_first_cohorts(self, now: float) -> CohortChange:
-        job, client_ids = self.descriptor, self.invitations.choose_first_cohort(now)
-        client_ids = client_ids and client_ids[: self._compute_cohort_limit(())]
+        job = self.descriptor
+        if client_ids := self.invitations.choose_first_cohort(now):
+            self._update_cohort_limit()
+            client_ids = client_ids[: self._cohort_limit]
         numbers = range(1, min(job.open_round_count, job.spec.rounds) + 1)
         return CohortChange(tuple(Cohort(number, client_ids) for number in numbers if client_ids))
 

@@ -26,8 +26,9 @@ _STANDBY_SHARE = 0.05
 _SLOWNESS_EXPONENT = 3.0
 # So even the slowest client contributes to 40% as many rounds as a fast one.
 _MAX_SLOWNESS_PENALTY = 2.5
-BUDGET_LEAD_ROUNDS = 4
-"""If budgets limit the cohort, a client replaces a member that can pay for this many rounds fewer."""
+_MAX_BUDGET_LEAD_ROUNDS = 4
+# The lead is budget that the last rounds cannot use, so it falls by one per this many of them.
+_ROUNDS_PER_LEAD_ROUND = 4
 
 
 class CatchUpBudget:
@@ -70,6 +71,11 @@ def can_afford(job: JobDescriptor, check_in: CheckIn, rounds: Iterable[int]) -> 
     return sum(costs) <= budget.remaining_cost
 
 
+def compute_budget_lead(job: JobDescriptor, number: int) -> int:
+    """If budgets are scarce, a client replaces a member of round `number` with this many rounds less."""
+    return min(1 + max(job.spec.rounds - number, 0) // _ROUNDS_PER_LEAD_ROUND, _MAX_BUDGET_LEAD_ROUNDS)
+
+
 def count_required_clients(cohort_size: int) -> int:
     """Return the size of the cohort with its standby clients."""
     return cohort_size + int(_STANDBY_SHARE * cohort_size + math.sqrt(cohort_size) / 2)
@@ -94,7 +100,7 @@ def select_cohort(
 
     def rank_client(client: InvitedClient) -> tuple[bool, float]:
         if supply is not None:
-            lead_rounds = (BUDGET_LEAD_ROUNDS - 1) * (client.client_id in member_ids)
+            lead_rounds = (compute_budget_lead(job, number) - 1) * (client.client_id in member_ids)
             return False, -supply.get_affordable_count(client.client_id) - lead_rounds
         slowness = 0.0 if client.offset is None else max(client.offset - median_offset, 0.0)
         penalty = min(math.exp(_SLOWNESS_EXPONENT * slowness), _MAX_SLOWNESS_PENALTY)
