@@ -47,7 +47,7 @@ value, such as 512 windows or 64 s, is a choice.
 | Long chats are split, and no text is dropped | Under a guarantee 16 replies give at most 512 windows, and a chat beyond the memory limit is skipped, with a warning | A template can produce any amount of output for one chat and none for another. Without a limit, the client's [pace](bugs/new-pace-reveals-digit.md) or [death](bugs/E1-template-timing.md) shows which it has |
 | Unknown short fields only warn | Their record's reply is skipped | `"day": "Sunday"` is a label in one file and the reply's input in another, and [no reply may lose its input](bugs/D4-dropped-chat-text.md) |
 | A tokenizer's files are exported | Those that Transformers reads by name | `tokenizer_corpus.jsonl` can be a tokenizer's file or [a private one](bugs/B9-checkpoint-files.md), and every client gets the assets |
-| A fourth envelope in a round is refused | The 33rd, or any after three failed range checks | Clients may lose everything. One that has done so three times [needs a fourth](bugs/C8-three-envelopes.md), and the round may need it |
+| A fourth envelope in a round is refused | The 33rd, or any after three failed range checks, or one with noise | Clients may lose everything. One that has done so three times [needs a fourth](bugs/C8-three-envelopes.md), and the round may need it |
 | Status shows each round's losses | A held-out loss only for measured versions. Below about 150 clients, noise usually hides the training loss of those rounds | An unmeasured version has no loss, and 0.3.0 showed [another's](bugs/D2-held-out-loss-of-other-weights.md). Both losses share one norm, so the precision that the [self-pause](bugs/D3-self-pause-misses.md) needs of one is taken from the other |
 | The self-pause judges the cohort's loss | Without up to a tenth of outliers | One client can give [a mean](bugs/D1-masked-loss-not-mean.md) any value, and one client must not pause a job |
 | Clients that are silent for ten periods are replaced | Successive replacements get longer | With any fixed timeout, a fleet whose clients all need longer [closes no round](bugs/C8-rounds-stay-open.md) |
@@ -66,10 +66,10 @@ value, such as 512 windows or 64 s, is a choice.
 
 | In 0.3.0 | Now | Recorded in |
 |---|---|---|
-| The range check refuses about 3 times the limit | With noise at least 4.3 times, and a fifth more after a search | [The verdict](bugs/E2-range-verdict.md) |
+| The range check refuses about 3 times the limit | With a noise multiplier below 1, 3.8 to 5.3 times, and more after a search. Above it, less than in 0.3.0 | [Harmful clients](bugs/E3-harmful-clients.md) |
 | An invited client gets the final version | For an hour into the next job, and not after that job too has been replaced. `--stop-after-job` then gives an error. 0.3.0 gave it only until the next job started | [The job's end](bugs/C11-client-misses-job-end.md) |
 
 ## Others
 
 - That an honest update fails the range check once in 1e7 had been dropped, although it holds without noise. It is back in [privacy.md](../docs/privacy.md#a-masked-round).
-- Nothing proves that these must stay, so they are [known issues](../README.md#known-issues): the harm of a few clients, a forged loss among 930 to 1,500 clients a round, and a small cohort that spends its budgets.
+- Nothing proves that these must stay, so they are [known issues](../README.md#known-issues): the harm of a few clients and a forged loss, which only a range proof would remove, and a small cohort that spends its budgets.

@@ -53,7 +53,7 @@ that flip signs now raise the regression's loss from 0.028 to 0.39. Without nois
 Jobs without noise keep B = 1.5.
 
 The same trial run then gave 0.496 ± 0.012. For the full runs, the formula predicts 0.516 and 0.511 for the key holders at 2,000 and 100 clients. The runs gave 0.544 and 0.515, from 576 draws each. The first is 2.5 standard errors high.
-The masked uploads, which hold no information, scattered from 0.483 to 0.516. I did not repeat the run.
+The masked uploads, which hold no information, scattered from 0.483 to 0.516. [A run with more draws](bugs/H-range-check-auc.md) gave 0.516 ± 0.004.
 
 ## Not measured
 

@@ -53,7 +53,7 @@ With noise, the aggregator now only selects among the client's candidates: [E2](
 | A fresh seed at each aggregator | Chosen first. Two queries about one update cancel its blinding: [privacy-review.md](privacy-review.md) |
 | An HMAC of the envelope, under a secret that all aggregators share | Chosen; the secret follows from their grant. The key holders record the first verdict with the update's digest. The same update through another aggregator gets that verdict, unexamined; other bytes under the same envelope are refused |
 
-Since a second query gets the first verdict, it is no decryption oracle. A credential gets three refusals a round,
+Since a second query gets the first verdict, it is no decryption oracle. A credential gets three refusals a round, or [one with noise](bugs/E3-harmful-clients.md),
 which bounds a harmful client's tries.
 
 The check row is verified exactly, by digest. Otherwise one client could put a single wrong value there, which

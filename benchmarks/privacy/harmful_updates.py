@@ -33,7 +33,7 @@ from fedlap.protocol.layout import BlockLayout, ModelLayout
 CLIENT_COUNT, ROUND_COUNT, STEP_COUNT, BATCH_SIZE, LEARNING_RATE, SEEDS = 99, 40, 20, 8, 3e-3, (1, 2, 3)
 SHAPES = ((17, 64), (65, 16))  # The last row of each is the bias.
 # A harmful masked update's RMS, over that at which the range check refuses about half.
-RMS_FACTORS = (0.65, 0.8, 1.0, 1.3)
+RMS_FACTORS = (0.65, 0.8, 0.9, 1.0, 1.3)
 SCHEMES = {
     "plain": {"secure_aggregation": False},
     "no noise": {},

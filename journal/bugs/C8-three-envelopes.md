@@ -4,7 +4,7 @@
 
 **Cause.** The limit on tries at the range check also counted accepted envelopes.
 
-**Fix.** A credential has three refusals a round. A second limit of 32 envelopes bounds the record. A harmful client gains no try, and with noise a further verdict
+**Fix.** A credential has three refusals a round, or [one with noise](E3-harmful-clients.md). A second limit of 32 envelopes bounds the record. A harmful client gains no try, and with noise a further verdict
 [reveals nothing](E2-range-verdict.md).
 
 **Test.** `test_one_credential_has_three_tries_at_the_range_check` in `tests/key_holder/test_release.py` gets `repeated` for the fourth envelope on 4d3e2e4.

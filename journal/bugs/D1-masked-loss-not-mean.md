@@ -19,9 +19,9 @@ Not chosen: one clipped linear value, which shows 30 as the limit; digits alone,
 in every cohort, which would switch the self-pause off below about 500 clients under the default noise; more weight in the range check, which
 tells the key holders more about each loss. A first decoder missed widely spread losses at 100 clients in 11 of 200 jobs, because no single bin stood out.
 
-**Still open.** Under a guarantee the range check lets one client weigh 35 times the noise multiplier. If it forges a *consistent* histogram, it
-can pause a job of fewer than about 1,500 updates a round, and without noise of fewer than 100. The held-out loss needs up to twice as many.
-No decoder can tell that sum from a real rise; it takes a proof of the words' range. The strict xfail of
+**Still open.** Under a guarantee the range check lets one client weigh 23 times the noise multiplier. If it forges a *consistent* histogram, it
+can pause a job of fewer than about 1,100 updates a round, or 1,500 through the held-out loss, and without noise of fewer than 100.
+[No decoder can tell](new-forged-losses-in-large-cohorts.md) that sum from a real rise; it takes a proof of the words' range. The strict xfail of
 `one_client_that_forges_the_losses_of_many_does_not_pause_the_job` shows it. In such a cohort, one client can also blank a round's losses.
 
 **Negative losses.** The first bin holds them as 0, so the self-pause missed a rise from -4 to -1. Without noise it now takes the digits' mean if most inliers are in that bin;
@@ -35,7 +35,7 @@ only because it was no mean.
 in `test_reported_losses.py`, which fails on 4d3e2e4. The first file needs the new decoder, so it cannot run there. [D3](D3-self-pause-misses.md) has the rates on both.
 It replaces the three tests of the half circle in `test_masked.py`.
 
-**Original scripts.** All five pass, and `n8_one_client_pauses_job` with 200 clients.
+**Original scripts.** All five pass, and `n8_one_client_pauses_job` with 200 clients. Since the tighter range check, that script needs [a change](E3-harmful-clients.md).
 
 **Cost.** New masked jobs have descriptor format 4, which clients of 0.3.0 refuse. At a loss of 2.5, a linear mean is noisier than the angle. By calculation, for 300 rounds
 and a fleet of ten cohorts, the error is about 0.6 instead of 0.55 at 100 clients, and 0.08 instead of 0.07 at 2,000. In evaluation rounds it is 1.4 times that. Without noise

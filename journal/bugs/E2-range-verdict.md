@@ -44,8 +44,10 @@ and 4,000 blindings each, for Gaussian updates and the most concentrated ones th
 | Key holder | 0.4 ms, 0.3 ms | 0.8 ms, 0.7 ms |
 
 An update grows by 4,096 bytes and a query by 128. Emulated clients pay the client's cost too. Below a noise multiplier of 1.7 the limit is wider, by up to 40%.
-By calculation, 2^40 hashes per update let a harmful client raise its RMS by 19%, or triple its few unsampled values, which worsens [E3](E3-harmful-clients.md). So the smallest ring with noise is 1.5 times as wide, which
+By calculation, 2^40 hashes per update let a harmful client raise its RMS by 19%, or triple its few unsampled values, which [E3](E3-harmful-clients.md) has since offset with a tighter check. So the smallest ring with noise is 1.5 times as wide, which
 affects only jobs of few values or little noise.
+
+With the tighter check, at most 1e-3 of the attempts fail, and the divergence is at most 1.2e-6 of the cost (`journal.experiments.grouped_range_check`).
 
 The first encoder made about 1,500 calls that release the interpreter lock. Seven clients in one process then missed deadlines of half a second, so one kernel now sums all candidates.
 

@@ -1,23 +1,31 @@
-# F: three limits on `aggregation_error` were dropped
+# F: three limits on `aggregation_error` were dropped, and the main job misses its own (open)
 
 **Found by** a model reviewer of the history. Commit 6ee3f56 removed them when the scenarios moved to the private scheme. A missed goal also left the exit code of
 `run_scenarios.py` at 0.
 
-**Cause.** The figure excludes the noise, but under a guarantee it includes a change of scale. Each update is scaled to the clipping norm and the divisor is
-`clients_per_round`, so surplus updates lengthen the step, and stripes that slow clients omit get a shorter one. A divisor by senders would amplify those stripes' noise.
+**Fix.** All three limits are back, and a missed goal gives exit code 1. `rescaled_aggregation_error` fits one factor to each range of stripes with the same senders, and so measures rounding and sampling alone. The main job limits it too.
 
-| Shortened run, on an overloaded machine | `aggregation_error` | `rescaled_aggregation_error` | Old limit |
+| Shortened run, on an overloaded machine | `aggregation_error` | `rescaled_aggregation_error` | Limit |
 |---|---|---|---|
 | `wide`: 4 rounds, 2,600 clients, blocks of 100,000 | 0.037 | 0.003 | 0.05 |
-| `main_job`: 5 rounds, 8,000 clients, blocks of 100,000, no faults | 0.156 | 0.022 | 0.06 |
+| `main_job`: 8 rounds, 8,000 clients, blocks of 100,000, no faults | 0.164 | 0.022 | 0.06 |
 
-**Fix.** `wide` and `full_size` have their limit of 0.05 again. The main job **misses its old limit**, by the scheme's design. That limit now applies to
-`rescaled_aggregation_error`, which fits one factor to each range of stripes with the same senders, and so measures rounding and sampling as before. The unscaled figure
-has the new limit 0.2. A missed goal gives exit code 1.
+**Why the main job misses it.** The measure is right: it subtracts the noise, and the system does shorten the step. Under a guarantee each update is scaled to 0.8 of a typical norm, and the divisor is
+`clients_per_round`. In that run 36% of the clients sent the last stripe. A calculation from its updates' widths and steps gives:
+
+| Divisor | Scale | Error without noise | RMS of the noise, relative |
+|---|---|---|---|
+| `clients_per_round`, as shipped | 0.8 | 0.159 | 1 |
+| The same | 1 | 0.143 | 1.25 |
+| The stripe's senders | 0.8 | 0.050 | 3.0 |
+| The same | 1 | 0.087 | 3.8 |
+
+**The attempt that was not shipped.** Dividing by the senders meets the limit in that run, but not in its first round, in which nearly all clients ran every step: 0.073. And it makes the committed mean worse. The main job's draws of noise already have 1.4 times
+the RMS of one update, and they would triple to remove an error of 0.1. Passes with different divisors would also [stop cancelling](../correlated-noise.md) each other's noise. No scale suits both kinds of round, since the updates' norms are private.
 
 **Not measured.** The three scenarios at their full size, which needs more cores than were free.
 
-**Tests.** `errors_exclude_the_noise_and_show_a_coarse_rounding` in `tests/audit/test_privacy_checks.py`: levels that are 100 times too coarse raise the rescaled
-error from 0.012 to 0.50. `tests/simulation/test_goals.py` exceeds each limit.
+**Tests.** `mean_without_its_noise_meets_the_main_jobs_limit_with_slow_clients` in `tests/aggregation/test_masked.py` is expected to fail under a guarantee, and passes without one.
+In `errors_exclude_the_noise_and_show_a_coarse_rounding` in `tests/audit/test_privacy_checks.py`, levels that are 100 times too coarse raise the rescaled error from 0.012 to 0.50. `tests/simulation/test_goals.py` exceeds each limit.
 
-**Cost.** `report.json` has one more key.
+**Cost.** `report.json` has one more key, and `run_scenarios.py main_job` exits with 1.

@@ -38,9 +38,26 @@ redundancy between words, since the forged sum is a valid one.
 - A tighter range check, also without noise: the key holders see an honest client's loss words at `10 / W` standard deviations of the blinding per round, whatever their weight. A cohort of 10 needs `W` = 2, at which
   they can read each client's bins. Under the default noise, a cohort of 200 needs `W` = 40, which shows 3.5 times as much as the budget charges for the losses.
 
+**With the tighter range check.** [Grouped sums](E3-harmful-clients.md) lower `W` from 275 to 177 at the default noise, without showing the key holders more. Each line has 30 jobs of `benchmarks.privacy.self_pause`, for 150 rounds.
+From round 51 one client forges words of 0.8 to 1.25 times the limit, which count as often as they pass the range check. Cells are the jobs that pause.
+
+| Clients a round | 700 | 930 | 1,000 | 1,300 | 1,500 | 2,000 |
+|---|---|---|---|---|---|---|
+| Training loss: fae4206 | | | 16 | 10 | 1 | 0 |
+| Now | 19 | 8 | 2 | 0 | 0 | 0 |
+| Held-out loss: fae4206 | | | 20 | 19 | 14 | 1 |
+| Now | 22 | 19 | 10 | 3 | 0 | 0 |
+
+That is close to the bound. Words of 1.25 times the limit pass in a quarter of the rounds, and soon three times in a row. A rise from 2 to 3 has `d` = 0.24, which gives 930 clients, and the held-out loss has half the margin and a higher `W`.
+
+The allowance keeps its former size, because words of 1.5 times the limit pass eight sums once in 10. In the cohorts that have newly gained it, its full margin hid a rise of the held-out loss from 2.5 to 3.4 in 9 of 10 jobs. So there the margin is at most
+a fifth of the loss, unless a bin above 6 counts. With ten seeds at 900 to 2,000 clients, before that cap, no healthy scenario of the benchmark paused and every diverging one did. With the cap, six smaller rises at 1,000 to 2,000 clients were missed in 23 of 300 jobs,
+as were 24 on fae4206, and a few pauses came up to 25 rounds later. Most of those misses are at 2,000 clients, where the allowance hides a rise from 0.3 to 0.9, or often one of the held-out loss by 0.9.
+
 What remains is a zero-knowledge proof of the words' range, a new protocol that was not attempted. A finished job whose last losses were blanked says so in its reason.
 
 **Tests.** The forged words in `tests/aggregation/test_losses.py`, and `invalid_words_neither_cause_nor_prevent_a_pause` and `one_client_that_fills_several_high_bins_does_not_pause_the_job` in
-`tests/coordinator/test_divergence.py`, failed before the fix. They need the new decoder, so they cannot run on 4d3e2e4.
+`tests/coordinator/test_divergence.py`, failed before the fix. They need the new decoder, so they cannot run on 4d3e2e4. The latter's cases of 1,000 and 1,200 clients show the bug on fae4206, and
+`allowance_for_a_forger_hides_no_rise_in_the_smallest_cohorts_that_have_it` fails without the cap.
 
 **Cost.** No format or budget changes. On a busy machine an invalid sum takes 6 ms to decode, and a valid one 0.1 ms. At the smallest cohorts with a bound, up to 28% of the losses count as outliers, instead of 20%.

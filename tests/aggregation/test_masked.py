@@ -68,6 +68,32 @@ def release_round(job, updates, round_number=1):
     return job.scheme.unmask_round(round_number, contributions, fold_payloads(job, payloads), masks)
 
 
+_FIXED_DIVISOR = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="clipping and the fixed divisor shorten the step"
+)
+
+
+@pytest.mark.parametrize("epsilon", ["inf", pytest.param(8, marks=_FIXED_DIVISOR)])
+def test_mean_without_its_noise_meets_the_main_jobs_limit_with_slow_clients(epsilon):
+    """The limit on aggregation_error in benchmarks/goals.toml. Half of the clients send half the stripes."""
+    job = MaskedJob(2**12, clients_per_round=400, privacy_epsilon=epsilon)
+    common, *own_parts = create_deltas(401, 2**12)
+    deltas = (common + 2.5 * np.array(own_parts)) / np.float32(np.hypot(1, 2.5))
+    widths = 200 * [job.masking.max_stripes, job.masking.max_stripes // 2]
+    mean, noise = (
+        release_round(
+            job,
+            [
+                job.encode_update(factor * delta, width=width)
+                for delta, width in zip(deltas, widths, strict=True)
+            ],
+        ).mean
+        for factor in (1, 0)
+    )
+    error = mean - noise - job.trained.gather(deltas.mean(axis=0))
+    assert np.sqrt(np.mean(error**2)) < 0.06 * UPDATE_RMS
+
+
 @pytest.mark.parametrize("ring_bits", [12, 16, 20, 24, 32])
 @pytest.mark.parametrize("parameter_count", [100, 65_536, 270_001])
 def test_mean_of_each_stripe_is_that_of_its_senders(ring_bits, parameter_count):
@@ -234,7 +260,7 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
 )
 @pytest.mark.parametrize("level_count", [6, 13])
 def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon, level_count):
-    """benchmarks/privacy/harmful_updates.py ends at about 7 times the honest loss with 13 clipping levels."""
+    """benchmarks/privacy/harmful_updates.py ends at about 5 times the honest loss with 13 clipping levels."""
     job = MaskedJob(2**12, clients_per_round=99, rounds=40, fleet_size=990, privacy_epsilon=epsilon)
     payload, _ = job.encode_update(np.zeros(2**12, np.float32))
     header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key

@@ -25,7 +25,7 @@ def test_report_at_the_limits_meets_the_goals(name):
     ("name", "key", "value"),
     [
         ("main_job", "rescaled_aggregation_error", 0.061),
-        ("main_job", "aggregation_error", 0.21),
+        ("main_job", "aggregation_error", 0.061),
         ("full_size", "aggregation_error", 0.051),
         ("wide", "aggregation_error", 0.051),
         ("wide", "aggregation_error", None),
