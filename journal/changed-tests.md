@@ -107,3 +107,11 @@ A further model reviewer, which had written none of them, read these and the edi
 Everything else is a new test or case, and each has a check that can fail. The new tests of `client/test_speed_changes.py` use the real clock with margins of about a second or less, so a long stall could fail them. Five runs at a load average of 19 to 40 passed.
 
 Two expected failures were added after that review. One is a second case of `revoked_clients_do_not_open_round_1`, whose first case keeps its steps and its assertion.
+
+## Changes for the grouped range check
+
+| Test | Change |
+|---|---|
+| `aggregation/test_candidates.py`: a blinding that is drawn again | Has a case for each limit, and asserts through `passes_every_selection`, which a new test compares with all selections |
+| `key_holder/test_randomness.py`: the blinding's deviation | Measures it through the inverse covariance, with twice the updates. The expected value and the tolerance are the same |
+| `aggregation/test_losses.py`: words of 0.3.0 | Removes `sum_group_size`, which no job with such words has. That is its former job |

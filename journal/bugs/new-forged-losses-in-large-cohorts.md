@@ -51,7 +51,7 @@ From round 51 one client forges words of 0.8 to 1.25 times the limit, which coun
 That is close to the bound. Words of 1.25 times the limit pass in a quarter of the rounds, and soon three times in a row. A rise from 2 to 3 has `d` = 0.24, which gives 930 clients, and the held-out loss has half the margin and a higher `W`.
 
 The allowance keeps its former size, because words of 1.5 times the limit pass eight sums once in 10. In the cohorts that have newly gained it, its full margin hid a rise of the held-out loss from 2.5 to 3.4 in 9 of 10 jobs. So there the margin is at most
-a fifth of the loss, unless a bin above 6 counts. With ten seeds at 900 to 2,000 clients, before that cap, no healthy scenario of the benchmark paused and every diverging one did. With the cap, six smaller rises at 1,000 to 2,000 clients were missed in 23 of 300 jobs,
+a fifth of the loss, unless a bin above 6 counts. With ten seeds at 100 and at 900 to 2,000 clients, no healthy scenario of the benchmark paused and every diverging one did. Six smaller rises at 1,000 to 2,000 clients were missed in 25 of 300 jobs,
 as were 24 on fae4206, and a few pauses came up to 25 rounds later. Most of those misses are at 2,000 clients, where the allowance hides a rise from 0.3 to 0.9, or often one of the held-out loss by 0.9.
 
 What remains is a zero-knowledge proof of the words' range, a new protocol that was not attempted. A finished job whose last losses were blanked says so in its reason.
