@@ -82,11 +82,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 - [A chat template showed a digit of each client's chats in the upload time](E1-template-timing.md)
 - [The range check's verdict leaked one chosen bit per envelope](E2-range-verdict.md)
-- [Five harmful clients of 99 ruin a private job (open)](E3-harmful-clients.md)
+- [Five harmful clients of 99 ruin a private job (mitigated)](E3-harmful-clients.md)
 
 ## Checks and promises that had been weakened
 
-- [Three limits on `aggregation_error` were dropped](F-aggregation-error.md)
+- [Three limits on `aggregation_error` were dropped, and the main job misses its own (open)](F-aggregation-error.md)
 - [The audit checked releases only through committed versions](F-audit-of-releases.md)
 - [A client without a deadline after a failover](F-deadline-after-failover.md)
 - [Shortening the manual deleted promises](F-deleted-promises.md)
@@ -96,6 +96,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 - [A large block could exhaust the key holders' memory](H-huge-block-at-key-holders.md)
 - [Private Numba interfaces had no upper bound](H-numba-upper-bound.md)
+- [The key holders' AUC of 0.544 was sampling error](H-range-check-auc.md)
 - [A stalled spool disk blocks the event loop](H-stalled-spool-disk.md)
 
 ## Found later
@@ -206,3 +207,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A held-out rise was missed beside a member that was often absent](new-batched-reports-hide-rise.md)
 - [Round 1 stayed in `measuring` after its cohort had left](new-deserted-round-stays-measuring.md)
 - [Clients that the key holders had revoked still counted as budget supply](new-refused-credentials-count-as-supply.md)
+- [An emulated client's repeated upload had another digest](new-emulated-padding.md)
