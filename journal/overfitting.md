@@ -45,4 +45,7 @@ same window of it is evaluated.
 
 It removes the damage, and gains little at 16 chats. The likely cause is that the held-out loss is measured
 about every fifth round: examples first seen during the fast early fall are recorded against a stale, high
-value, which makes the guard lenient. The guard starts over with each job.
+value, which makes the guard lenient.
+
+Under a guarantee the update is [scaled to the clipping norm](update-rule.md), so the factors only weight a round's examples against each other. A model tester of the clients measured the same norm
+with and without the guard when all chats were memorised. That is kept: the noise does not shrink with the update, and already bounds what the model learns of one client.

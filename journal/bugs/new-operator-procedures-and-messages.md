@@ -23,3 +23,5 @@ The key holders keep the enrolment summary with the highest count and revision, 
 procedures were followed on three coordinators, two aggregators and three key holders, and each step's condition was met.
 
 **Cost.** `cluster.toml` has the optional `base_port`. With a profile, `eval` needs the cluster to answer for a hub name without an owner. `client_refusals` can have the reason `no_examples`.
+
+`ProfileIssuer` still raised a bare `OSError`, because only functions were wrapped. A model tester of the operator's tools found it, and `profile_issuer_without_the_authority_file` fails on fae4206.

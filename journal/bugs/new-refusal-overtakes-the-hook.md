@@ -10,4 +10,9 @@
 
 **Test.** Both cases of `second_refusal_of_a_credential_awaits_the_running_hook` in `tests/client/test_access.py` fail without the fix. The original test is unchanged.
 
-**Cost.** While the credential is refused, every check-in waits for a running call, not only the one that made it.
+**Two more ways,** which `error_of_the_hook_does_not_end_a_client` shows. It failed without either fix.
+
+- A model tester of the clients let the hook raise one `ConnectionError`. With `stop_after_job` the client exited before the retry. It now reports the refusal, and stays while a retry is due.
+- The test then showed an exit without an error, and without the final version: the new credential had arrived during a check-in that still carried the refusal. A refusal now ends the client only if it still applies.
+
+**Cost.** With `stop_after_job`, a client whose hook fails for ever runs until the job ends. While the credential is refused, every check-in waits for a running call, not only the one that made it.

@@ -183,3 +183,20 @@ async def test_hook_replaces_a_credential_that_was_refused_before_a_restart(job:
             *arguments, TinyTrainer(), stop_after_job=True, refresh_token=lambda: device.profile
         )
     assert device.client_id in await job.get_contributions(3)
+
+
+async def test_error_of_the_hook_does_not_end_a_client_whose_credential_has_expired(job: TinyJob) -> None:
+    await job.submit_job(rounds=3, secure_aggregation=True)
+    device, peer = job.create_devices()
+    expired_profile = create_access_profile(job.cluster.directory, "device", device.client_id, -86_400)
+
+    def refresh_token():
+        if not device.list_events(events.JobRefused):
+            raise ConnectionError("the issuer is unreachable")
+        return device.profile
+
+    options = {"stop_after_job": True, "refresh_token": refresh_token, "observer": device.events.append}
+    profile = replace(device.profile, privacy=expired_profile.privacy)
+    async with run_devices(peer), asyncio.timeout(120):
+        await serve_client(profile, device.directory, TinyTrainer(), **options)
+    assert device.client_id in await job.get_contributions(3)

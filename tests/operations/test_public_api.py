@@ -8,6 +8,7 @@ import pytest
 
 from fedlap import operations
 from fedlap.protocol.errors import FedlapError, NotFoundError
+from tests.support.cluster import provision_cluster
 
 PAGE = (Path(__file__).parents[2] / "docs" / "operations-api.md").read_text()
 
@@ -33,3 +34,10 @@ def test_a_missing_or_unusable_path_is_a_fedlap_error(tmp_path):
         assert isinstance(caught.value, FileNotFoundError)
     with pytest.raises(FedlapError, match="Not a directory"):
         asyncio.run(operations.export_job(None, "job", tmp_path / "file"))
+
+
+def test_profile_issuer_without_the_authority_file_raises_a_fedlap_error(tmp_path):
+    provision_cluster(tmp_path, 1, 1)
+    (tmp_path / "authority.toml").unlink()
+    with pytest.raises(NotFoundError, match=r"authority\.toml"):
+        operations.ProfileIssuer(tmp_path)

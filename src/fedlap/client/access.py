@@ -82,9 +82,15 @@ class TokenSource:
         self._next_refresh_at = self._next_credential_call_at = -float("inf")
         self._refresh: asyncio.Future[str | AccessProfile] | None = None
         self._final_reason: str | None = None
+        self._has_call_failed = False
         self._accepting_urls: set[str] = set()
         """The servers that have accepted the token since the hook's last call."""
         self._lock = asyncio.Lock()
+
+    @property
+    def is_renewal_pending(self) -> bool:
+        """The hook failed to replace a refused credential, and is called again."""
+        return self.is_credential_refused and self._has_call_failed
 
     def get_token(self, origin: str) -> str:
         return self._token
@@ -150,6 +156,7 @@ class TokenSource:
 
     def _adopt_result(self, refresh: asyncio.Future[str | AccessProfile]) -> str | None:
         """Return the reason if the hook has no token for this client."""
+        self._has_call_failed = False
         try:
             result = refresh.result()
             token = result if isinstance(result, str) else result.token
@@ -158,6 +165,7 @@ class TokenSource:
             return str(error) or "refresh_token has no token"
         except Exception as error:
             logger.warning("refresh_token failed, and is called again later: %r", error)
+            self._has_call_failed = True
             return None
         if client_id != self.client_id:
             return f"the new token is for {client_id}, not for {self.client_id}"

@@ -36,7 +36,7 @@ class Client:
         """`privacy` is that of the access profile. `http` takes its token from `tokens`, if given."""
         self._identity = (client_id, coordinator_urls, privacy)
         self._suspension_seconds = suspension_seconds
-        self._store = store
+        self._store, self._tokens = store, tokens
         self._availability = availability
         self._report_event = observer or (lambda event: None)
         self._executor = Executor(http, store, learner, tokens, self._report_event, self._feed_input)
@@ -81,7 +81,11 @@ class Client:
             return
         store = self._store
         snapshot = ops.Snapshot(
-            time.monotonic(), store.get_blob_digests(), store.get_unfinished_download(), time.time()
+            time.monotonic(),
+            store.get_blob_digests(),
+            store.get_unfinished_download(),
+            time.time(),
+            self._tokens is not None and self._tokens.is_renewal_pending,
         )
         try:
             for action in self._machine.handle(event, snapshot):

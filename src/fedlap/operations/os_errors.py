@@ -20,7 +20,7 @@ class MissingFileError(NotFoundError, FileNotFoundError):
 
 
 @contextlib.contextmanager
-def _convert_os_errors() -> Iterator[None]:
+def convert_os_errors() -> Iterator[None]:
     try:
         yield
     except (FedlapError, TimeoutError):  # A timeout is the caller's own.
@@ -32,11 +32,11 @@ def _convert_os_errors() -> Iterator[None]:
 
 def wrap_os_errors(function: Callable[..., Any]) -> Callable[..., Any]:
     if not inspect.iscoroutinefunction(function):
-        return _convert_os_errors()(function)
+        return convert_os_errors()(function)
 
     @functools.wraps(function)
     async def call_function(*arguments: Any, **options: Any) -> Any:
-        with _convert_os_errors():
+        with convert_os_errors():
             return await function(*arguments, **options)
 
     return call_function

@@ -22,6 +22,7 @@ from fedlap.operations.node_certificates import (
     write_authorities,
     write_node_certificates,
 )
+from fedlap.operations.os_errors import convert_os_errors
 from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
@@ -201,6 +202,7 @@ def load_authority(directory: Path) -> Authority:
 class ProfileIssuer:
     """Creates access profiles. It reads the cluster directory only once."""
 
+    @convert_os_errors()
     def __init__(self, directory: Path) -> None:
         self._topology, authority = load_topology(directory), load_authority(directory)
         self._authority = authority
@@ -227,11 +229,13 @@ class ProfileIssuer:
             else None,
         )
 
+    @convert_os_errors()
     def store_enrolments(self, client_ids: Sequence[str]) -> None:
         """Count the clients whose profiles were created, if those hold an enrolment."""
         if self._enroller:
             self._enroller.record_clients(self._key_holder_directory, client_ids)
 
+    @convert_os_errors()
     def record_enrolments(self, client_ids: Sequence[str]) -> bool:
         """Store the count and send it. Return False, with a warning, if the key holders did not answer."""
         self.store_enrolments(client_ids)

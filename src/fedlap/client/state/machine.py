@@ -314,6 +314,8 @@ class ClientMachine:
             job is not None
             and job.is_announced
             and refusal is not None
+            # A new enrolment may have arrived since the request.
+            and self._create_request(snapshot).refusal is not None
             and not self._check_ins.reply.is_refusal_deferred
             and job_id == job.chain.descriptor.job_id
             and job.chain.descriptor_digest != self._completed_digest
@@ -321,7 +323,8 @@ class ClientMachine:
             self._report_event(events.JobRefused(job_id, refusal))
             is_failure = job.privacy.violation is not None or refusal.reason == "load_error"
             error = ConflictError(f"the client cannot take part in job {job_id}: {refusal.message}")
-            self._exit = self._exit or ops.Exit(error if is_failure else None)
+            if not snapshot.is_renewal_pending:
+                self._exit = self._exit or ops.Exit(error if is_failure else None)
         elif job is not None and job.compute.example_count == 0:
             logger.warning("the trainer has no usable examples")
         if self._stop_after_job and self._exit is not None:

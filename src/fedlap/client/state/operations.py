@@ -24,6 +24,8 @@ class Snapshot(NamedTuple):
     blob_digests: Set[str]
     unfinished_download: Download | None = None
     unix_time: float = 0.0
+    is_renewal_pending: bool = False
+    """refresh_token may still replace a refused credential."""
 
 
 class Operation(msgspec.Struct, eq=False):
