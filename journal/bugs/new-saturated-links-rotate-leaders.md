@@ -26,11 +26,12 @@ Each cancelled request was repeated at once, on a new TLS connection, so the ret
 | A request to the key holders polled all of them every 0.5 s or less | The interval grows fourfold after a poll without an answer |
 | No registration finished in 2 s, so all expired | The timeout adapts, up to 16 s |
 | Each leader resigned because its followers' requests timed out. A leader never extended its own timeouts, and forgot them after 5 minutes | Late replies count like late heartbeats. While they continue after a replacement, that resignation waits 64 s |
+| A record's timeout grew only if a short request took under 3 s. That stalled a masked simulation at 7 kB/s, and probably 2 of about 25 at 8 kB/s | That request has the heartbeats' timeout |
 | A stalled download discarded its last MiB, and a TLS record took longer than the stall timeout | The bytes are kept, and each stall doubles the timeouts, up to 8 times |
 
 The first row alone lost no aggregator, but committed nothing. Counting bytes by request path found the others.
 
-**Tests.** `job_continues_if_leading_is_what_saturates_a_link[8000]` and
+**Tests.** `job_continues_if_leading_is_what_saturates_a_link[8000]`, `commit_ends_although_a_short_request_needs_more_than_its_base_timeout` and
 `replica_keeps_the_bytes_before_a_stall_and_then_waits_longer` fail without the fixes. A masked simulation does not repeat exactly, so a test that forbade any later change of leader was flaky, and was removed.
 
 **Measured** at 8 kB/s in the simulation: three masked versions in 550 to 620 s, with three seeds. On real processes at 150 kbit/s with queues of 50 packets,

@@ -10,6 +10,8 @@ from fedlap.coordinator.commit import attempt
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
+from fedlap.replication import quorum
+from fedlap.replication.network import HttpNetwork
 from fedlap.runtime.config import load_node_config, update_node_settings
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
@@ -134,6 +136,24 @@ def test_job_continues_if_leading_is_what_saturates_a_link(bytes_per_second):
         await wait_for_more_versions(cluster, 2, 900.0)
 
     check_schedule(run_schedule, Settings(rounds=40, train_seconds=2.0))
+
+
+def test_commit_ends_although_a_short_request_needs_more_than_its_base_timeout(monkeypatch):
+    send_request = HttpNetwork.send_request
+
+    async def send_slow_request(network, peer_id, request):
+        await asyncio.sleep(quorum.REQUEST_TIMEOUT_SECONDS + 1.0)
+        return await send_request(network, peer_id, request)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        for host in cluster.list_hosts("coordinator"):
+            cluster.replicas[host]._participant.replica.lateness.timeout_factor = 8
+        monkeypatch.setattr(HttpNetwork, "send_request", send_slow_request)
+        await wait_for_more_versions(cluster, 2, 120.0)
+
+    check_schedule(run_schedule, SHORT_ROUNDS)
 
 
 def test_leader_resigns_if_its_link_turns_slow_during_a_commit():

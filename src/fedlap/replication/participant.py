@@ -226,7 +226,9 @@ class Participant:
                 await asyncio.sleep(CAMPAIGN_DELAY_SECONDS)
             while self.replica.disk_stall_seconds > DISK_PROBE_SECONDS:
                 await asyncio.sleep(TICK_SECONDS)
-            async with open_broadcaster(self.replica.network, self._membership.peer_ids) as broadcaster:
+            async with open_broadcaster(
+                self.replica.network, self._membership.peer_ids, self.replica.lateness
+            ) as broadcaster:
                 self._broadcaster = broadcaster
                 has_led = await self._run_campaign(broadcaster)
             await asyncio.sleep(

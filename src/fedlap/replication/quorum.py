@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, suppress
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Network
+from fedlap.replication.lateness import LatenessWatch
 from fedlap.replication.messages import Query, ReplicaState, Request
 from fedlap.runtime.signals import ChangeSignal
 
@@ -72,8 +73,10 @@ class Poll:
 class Broadcaster:
     """Keeps one request in flight per peer, and retries the latest request until slow peers answer."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, lateness: LatenessWatch | None = None) -> None:
+        """`lateness` extends the timeout of the short request that tells a slow peer from a silent one."""
         self._network = network
+        self._lateness = lateness or LatenessWatch()
         self._changes = ChangeSignal()
         self._timeouts: dict[str, float] = {}
         """By peer, if longer than REQUEST_TIMEOUT_SECONDS."""
@@ -126,16 +129,19 @@ class Broadcaster:
         start_time, timeout_seconds = loop.time(), self._timeouts.pop(peer_id, REQUEST_TIMEOUT_SECONDS)
         reply = await try_request(self._network, peer_id, request, timeout_seconds)
         next_seconds = min(2 * (loop.time() - start_time), MAX_REQUEST_TIMEOUT_SECONDS)
+        query_seconds = REQUEST_TIMEOUT_SECONDS * self._lateness.timeout_factor
         if next_seconds > REQUEST_TIMEOUT_SECONDS and (
-            reply or await try_request(self._network, peer_id, Query())
+            reply or await try_request(self._network, peer_id, Query(), query_seconds)
         ):
             self._timeouts[peer_id] = next_seconds
         return reply
 
 
 @asynccontextmanager
-async def open_broadcaster(network: Network, peer_ids: tuple[str, ...]) -> AsyncIterator[Broadcaster]:
-    broadcaster = Broadcaster(network)
+async def open_broadcaster(
+    network: Network, peer_ids: tuple[str, ...], lateness: LatenessWatch | None = None
+) -> AsyncIterator[Broadcaster]:
+    broadcaster = Broadcaster(network, lateness)
     tasks = [asyncio.create_task(broadcaster.serve_peer(peer_id)) for peer_id in peer_ids]
     try:
         yield broadcaster
