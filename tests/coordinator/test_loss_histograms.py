@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.privacy.self_pause import plan_job
 from fedlap.aggregation.loss_decoding import decode_losses, estimate_loss_error
-from fedlap.aggregation.statistics import compute_statistics_deviation
+from fedlap.aggregation.statistics import compute_statistics_deviation, encode_losses
 from fedlap.coordinator.leader import _describe_phase
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -158,3 +158,17 @@ def test_sparse_held_out_losses_keep_the_allowance_for_one_clients_forged_words(
     sparse_history = [item for summary in history for item in (summary, *list_summaries([None] * 4))]
     history = [replace(item, round=number) for number, item in enumerate(sparse_history, start=1)]
     assert find_first_pause(history, loss_error=estimate_loss_error(job)) is None
+
+
+@pytest.mark.parametrize(("deviation_count", "round_count"), [(4.0, 1), (3.0, 3)])
+def test_noise_in_a_tiny_cohort_is_no_diverged_majority(deviation_count, round_count):
+    """Such noise in the last bin occurs once in 30,000 rounds, and once in 1e7 windows of three."""
+    masking, history = plan_job(100, True).masking, []
+    words, diverged_words = (encode_losses(masking, [loss]) for loss in (2.5, math.inf))
+    deviation = decode_losses(masking, 4 * words, 4, 1)[0].detail.bin_error
+    for number in range(1, 21):
+        noise = round(deviation_count * deviation) * diverged_words * (number > 20 - round_count)
+        detail = decode_losses(masking, 4 * words + noise, 4, 1)[0].detail
+        assert not detail.diverged_count and not detail.has_diverged
+        history.append(create_summary(number, assigned_count=4, counted_count=4, train_detail=detail))
+    assert find_first_pause(history, loss_error=1.0) is None

@@ -101,7 +101,9 @@ class _LossDecoder:
     def _decode_loss(
         self, all_bins: Bins, digits: NDArray[np.int64] | None, update_count: int
     ) -> MeasuredLoss:
-        is_significant = all_bins[-1] > _DIVERGED_DEVIATIONS * self.bin_deviation
+        # A cohort that is smaller than the noise's deviation almost never causes a significant bin.
+        is_detectable = update_count > self.bin_deviation
+        is_significant = is_detectable and all_bins[-1] > _DIVERGED_DEVIATIONS * self.bin_deviation
         diverged_count = min(round(all_bins[-1]), update_count) if is_significant else 0
         bins = select_bins(all_bins[:-1], self.bin_deviation)
         count, count_deviation = float(bins.sum()), self.bin_deviation * math.sqrt(np.count_nonzero(bins))

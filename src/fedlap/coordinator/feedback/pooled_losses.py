@@ -21,6 +21,8 @@ _WINDOW_LENGTHS = np.array([1, 2, 3, 4, 6, 8, 11, 16, 23, 32, 45, 64, 90, 128, 1
 # Thresholds of significance, in standard errors.
 _RISE_ERRORS = 2.7
 _BIN_ERRORS = 4.0
+# Every round tests each window again, so noise alone must exceed this in few jobs of thousands of rounds.
+_DIVERGED_ERRORS = 5.5
 _COUNT_ERRORS = 3.0
 _SPIKE_ERRORS = 3.0
 _CONTRADICTION_ERRORS = 2.5
@@ -87,7 +89,8 @@ def has_pooled_diverged_majority(summaries: Sequence[RoundSummary]) -> bool:
     bins, errors = rounds._replace(bins=excess_counts).pool_prefixes()
     scores = bins[:, 0] / errors
     is_contradicted = np.minimum.accumulate(scores) < -_CONTRADICTION_ERRORS
-    return bool(((scores > _BIN_ERRORS) & ~is_contradicted)[LATEST_COUNT - 1 :].any())
+    is_significant = rounds.pool_prefixes().bins[:, -1] > _DIVERGED_ERRORS * errors
+    return bool(((scores > _BIN_ERRORS) & is_significant & ~is_contradicted)[LATEST_COUNT - 1 :].any())
 
 
 def find_pooled_rise(
