@@ -62,7 +62,8 @@ its last usage samples may be missing.
 
 The runs differ in the upload queue and in their machines too, so the gain is not the timeout's alone. A third of the CPU time belongs to the coordinators and key holders.
 After a key holder's kill, the `unmask` step probably waits while its successor regenerates the masks on one core: its maximum was 12 and 20 s. In the long run round 15 took 196 s without a fault, a slow commit or a
-log line; the cause is unknown.
+log line; the cause is unknown. The fleet model does not show it: with six seeds its longest round of `real_scale` took 177 s. The deadline plus the longest grace, about 208 s, would allow it.
+Nor does the model show the [collapse after a failover](overload.md): with two seeds, the longest round of `tenfold` took 67 s at T = 60 s. It has no connections or accept queue, so this clears only the scheduler.
 
 `large_blocks` ran once more at the final code, on another machine with 32 cores: ratio 1.093, 0.46 CPU seconds per update, and an `announce` step of at most 0.03 s. `real_training` measured 1.107 and 1.424 on a shared machine. In the second run a client alone needed 4.6 s for the steps that had been
 measured at T = 3.5 s, and 2.8 s against 3.3 s in the first. Clients trained 95% of the time in both, so it needs a dedicated machine.

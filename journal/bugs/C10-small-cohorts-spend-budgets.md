@@ -21,7 +21,8 @@ A stricter admission would need more noise to keep its promise to 40% of a fleet
 **Still open.** In 13 of the 16, a budget pays for exactly one pass over the blocks. The planner then chooses a high correlation, so a repeated block costs up to three rounds, and the supply counts it as one.
 `budgets_pay_for_one_pass` is expected to fail. A fix needs a supply and a selection per block.
 
-**Tests.** `one_client_more_than_its_smallest_cohort` and the four cases of `just_enough_clients_can_pay_for` fail without the fix, by jobs that stop. The second tester's script passes.
+**Tests.** `one_client_more_than_its_smallest_cohort` and the five cases of `just_enough_clients_can_pay_for` fail without the fix, by jobs that stop. The second tester's script still failed in one run of two, because round 2 was enlarged
+beyond the limit before the first plan. `the_budgets_limit_round_2` fails without the fix of that, which came after the measurements above. The script then passed three times of three.
 `privacy/spent-budgets-not-reported-after-wipe` waits for the first job above to stop, so it now ends with a harness error. A copy that states `fleet_size = 32` reaches its trigger, and passes.
 
 **Cost.** While budgets are scarce, a small cohort may have no spare member, so a dropout extends its round. The last rounds rotate more.

@@ -117,6 +117,7 @@ def run_partial_fleet(rounds, block_count, population, present_count, cohort_siz
         pytest.param((24, 2, 12, 4, 3, 2), id="one spare client"),
         pytest.param((40, 12, 16, 6, 4, 4), id="whole cohorts"),
         pytest.param((60, 12, 24, 6, 4, 2), id="half cohorts"),
+        pytest.param((6, 4, 140, 9, 7, 3), id="short job"),
         pytest.param((10, 4, 1000, 240, 200, None), id="first cohorts could spend half of the budgets"),
     ],
 )
@@ -124,9 +125,14 @@ def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):
     assert run_partial_fleet(*settings).job.phase == "finished"
 
 
+def test_the_budgets_limit_round_2_before_the_first_plan():
+    first, second = run_partial_fleet(10, 4, 1000, 240, 200, None).job.history[:2]
+    assert second.assigned_count <= first.assigned_count < 200
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the supply ignores the cost of a repeat")
 def test_a_job_whose_budgets_pay_for_one_pass_finishes_or_spends_nothing():
-    assert run_partial_fleet(6, 4, 140, 9, 7, 3).job.latest_version in (0, 6)
+    assert run_partial_fleet(6, 4, 200, 22, 10, 10).job.latest_version in (0, 6)
 
 
 @pytest.mark.parametrize(

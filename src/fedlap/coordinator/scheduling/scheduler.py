@@ -196,7 +196,7 @@ class Scheduler:
 
     def _plan_second_cohort(self) -> CohortChange:
         """Enlarge the cohort of round 2, in one step, if the first plan needs more than the guess."""
-        newest, cohort_size = self.open_rounds[-1], self.invitations.cohort_size
+        newest, cohort_size = self.open_rounds[-1], min(self.invitations.cohort_size, self._cohort_limit)
         is_open = self.open_rounds[0].number == 1 and newest.number == 2
         if is_open and len(newest.client_ids) < cohort_size <= len(self.invitations.readiness.ready):
             client_ids = replace_members(newest.client_ids, (), self._list_ready_ids(), cohort_size)
