@@ -209,3 +209,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Clients that the key holders had revoked still counted as budget supply](new-refused-credentials-count-as-supply.md)
 - [An emulated client's repeated upload had another digest](new-emulated-padding.md)
 - [Noise alone was shown as diverged clients, and paused a tiny job](new-noise-shown-as-diverged.md)
+- [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)

@@ -11,4 +11,7 @@ while the others are away. Before the deadline and in an outage of the servers e
 
 **Tests.** The two `absent_members_do_not_hide` tests, in `tests/coordinator/test_feedback.py` and `test_divergence.py`, fail on fae4206. The tester's script passes.
 
+**A regression,** found by a model tester of the fix. Members that were online but slow did not count either, so 3 diverging clients of 12 paused a job. They count now, which
+`members_that_are_online_but_stalled_count_as_present` in `test_scheduler.py` shows. It failed with the first fix.
+
 **Cost.** While half of a cohort is away, just over a quarter of it can pause a job with the default `min_updates`.

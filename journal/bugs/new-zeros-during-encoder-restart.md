@@ -18,4 +18,6 @@ The same holds if a change of the chat file during the restart leaves no cached 
 **Tests.** `training/test_encoder_restart.py`. Five of them were run on fae4206 and fail: a call waits for the restart, or the round lacks its examples.
 Two `fedlap client` processes with 3,000 chats and the tiny model ran 50 rounds, and one lost its child process. It sent 9 updates of zeros on fae4206, and none now, in one run each.
 
+**A regression,** found by the whole test suite. The restart waited with `select`, which raises for a file descriptor above 1023. `restart_works_with_file_descriptors_above_1023` failed with it.
+
 **Cost.** Rounds during a restart repeat cached examples, possibly only one, and share the processor with the restart. A client with fewer than four chats encodes one in its first evaluation. Not timed. No format changes.

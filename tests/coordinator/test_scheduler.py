@@ -86,6 +86,31 @@ def test_stalled_former_member_becomes_ready_again_only_if_clients_are_lacking(i
     assert (stalled_id in {client.client_id for client in invitations.readiness.ready}) == is_short
 
 
+def test_stalled_member_of_only_the_next_round_becomes_ready_for_the_oldest():
+    fleet = ScheduledFleet(13)
+    fleet.advance_time(0)
+    invitations, (stalled_id, *other_ids) = fleet.scheduler.invitations, fleet.job.cohorts[0].client_ids
+    cohorts = (Cohort(1, tuple(other_ids)), Cohort(2, (stalled_id, *other_ids)))
+    invitations.refresh_readiness(0.0, set(), [stalled_id], fleet.now)
+    invitations.apply_record(replace(fleet.job, cohorts=cohorts), (), False, set())
+
+    for _ in range(2):
+        invitations.refresh_readiness(0.0, set(), other_ids, fleet.now)
+
+    assert stalled_id in {client.client_id for client in invitations.readiness.ready}
+
+
+def test_members_that_are_online_but_stalled_count_as_present():
+    fleet = ScheduledFleet(13)
+    fleet.advance_time(0)
+    scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]
+    scheduler.invitations.refresh_readiness(0.0, set(), oldest.client_ids[3:], fleet.now)
+    scheduler.refresh_plans(fleet.now, is_forced=True)
+    oldest.phase = "extended"
+    assert scheduler.invitations.readiness.stalled
+    assert oldest.list_present_ids() == set(oldest.client_ids)
+
+
 def test_planning_changes_nothing_before_its_commit():
     fleet = ScheduledFleet(40)
     for _ in range(5):

@@ -1,5 +1,7 @@
 """Rounds of a private job have steps while a killed tokenizer process restarts."""
 
+import os
+import resource
 import threading
 
 import psutil
@@ -52,6 +54,21 @@ def test_measurement_before_the_first_call_waits_for_the_restart(tmp_path):
         assert count_steps(trainer)[0] == 1
     finally:
         trainer.interrupt_call()
+
+
+def test_restart_works_with_file_descriptors_above_1023(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(limits[0], min(8192, limits[1])), limits[1]))
+    descriptors = [os.open(os.devnull, os.O_RDONLY) for _ in range(1024)]
+    try:
+        _, trainer = load_private_trainer(tmp_path, "", "Hello")
+        kill_encoder(trainer, should_block_restart=False)
+        trainer.measure_steps()
+        assert count_steps(trainer)[0] == 1
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 
 def test_measurement_does_not_show_a_kill_that_a_chat_may_have_caused(tmp_path):

@@ -5,11 +5,11 @@ the memory or crash, depending on a chat, and the operator would see the effect.
 """
 
 import contextlib
+import multiprocessing.connection
 import os
 import pickle
 import queue
 import resource
-import select
 import signal
 import subprocess
 import sys
@@ -139,7 +139,7 @@ class IsolatedEncoder:
             self._start_process()
             self._write_request(b"")
             assert self._process.stdout is not None
-            while not select.select([self._process.stdout], [], [], _CANCEL_POLL_SECONDS)[0]:
+            while not multiprocessing.connection.wait([self._process.stdout.fileno()], _CANCEL_POLL_SECONDS):
                 self._process.send_signal(signal.SIGSTOP if self.cancel_event.is_set() else signal.SIGCONT)
             pickle.load(self._process.stdout)
             with self._lock:

@@ -48,6 +48,7 @@ class Invitations:
     def __init__(self, job: JobDescriptor, record: JobRecord, now: float) -> None:
         self._job = job
         self._member_ids: set[str] = set()
+        self._oldest_member_ids: set[str] = set()
         self._exhausted_ids: set[str] = set()
         """Clients that have reported too little privacy budget for the oldest open round."""
         self._refused_ids: set[str] = set()
@@ -213,8 +214,8 @@ class Invitations:
         for client in readiness.stalled:
             if client.load_seconds is None and not client.was_assigned:
                 self.supply.record_load_failure(client.client_id)
-            # A former member can show progress only in a cohort. It gets another attempt, after all others.
-            is_former_member = client.was_assigned and client.client_id not in self._member_ids
+            # Only the oldest round is extended, so a client outside it gets another attempt, after others.
+            is_former_member = client.was_assigned and client.client_id not in self._oldest_member_ids
             is_short = len(readiness.ready) < self._job.min_updates
             if is_short and is_former_member and client.is_ready(self.latest_version, patch_size_bytes, now):
                 client.progress_at, client.failure_count = now, client.failure_count + 1
@@ -257,6 +258,7 @@ class Invitations:
         """Release `released_ids`, and if others suffice the stalled clients outside `delivered_ids`."""
         self.latest_version = version = job.latest_version
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
+        self._oldest_member_ids = {client_id for cohort in job.cohorts[:1] for client_id in cohort.client_ids}
         self.withdrawn_ids &= self._member_ids
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True

@@ -78,6 +78,8 @@ class ClientsClassified:
     """The invited clients that are ready or catching up."""
     withdrawn_ids: Set[str] = frozenset()
     """The members that have said that they are unavailable."""
+    stalled_ids: Set[str] = frozenset()
+    """The invited clients that check in, but make no progress."""
 
 
 @dataclass(frozen=True)
@@ -151,10 +153,15 @@ class RoundMachine:
         return round(min(max(seconds, 0.0), self.plan.period_seconds), 3)
 
     def list_present_ids(self) -> set[str]:
-        """Return the members, but no inactive one once the round waits past its deadline for clients."""
+        """Return the members, but no absent one once the round waits past its deadline for clients."""
         if self.phase != "extended" or self._outage is not None:
             return set(self.client_ids)
-        return set(self.client_ids) & {*self._clients.active_ids, *self.progress.delivered_ids}
+        clients = self._clients
+        return set(self.client_ids) & {
+            *clients.active_ids,
+            *clients.stalled_ids,
+            *self.progress.delivered_ids,
+        }
 
     def get_end_time(self, now: float) -> float:
         """Return the time of the last delivery if the round is complete, else the deadline."""

@@ -121,12 +121,14 @@ class Scheduler:
         invitations.refresh_readiness(self.estimator.patch_size_bytes, delivered_ids, stalled_ids, now)
         readiness = invitations.readiness
         active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
+        idle_ids = {client.client_id for client in readiness.stalled}
+        classified = events.ClientsClassified(active_ids, set(invitations.withdrawn_ids), idle_ids)
         for open_round in self.open_rounds:
-            open_round.handle_event(events.ClientsClassified(active_ids, set(invitations.withdrawn_ids)), now)
+            open_round.handle_event(classified, now)
         # A new scheduler has no reports at first.
         if self.open_rounds and now > self._started_at + invitations.stall_timeout_seconds:
             oldest = self.open_rounds[0]
-            present_ids = active_ids.union(client.client_id for client in readiness.stalled)
+            present_ids = active_ids | idle_ids
             member_ids = present_ids.intersection(oldest.client_ids).union(oldest.progress.delivered_ids)
             self._lacks_members = len(member_ids) < self.descriptor.min_updates
         return has_changed
