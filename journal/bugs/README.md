@@ -210,3 +210,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An emulated client's repeated upload had another digest](new-emulated-padding.md)
 - [Noise alone was shown as diverged clients, and paused a tiny job](new-noise-shown-as-diverged.md)
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)
+- [Merging an old copy charges a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)

@@ -7,6 +7,6 @@ A stalled client got another attempt only if it was in neither cohort.
 
 **Fix.** While ready clients are lacking, it gets one if it is not in the oldest cohort.
 
-**Test.** `stalled_member_of_only_the_next_round_becomes_ready_for_the_oldest` in `tests/coordinator/test_scheduler.py` fails without the fix.
+**Test.** `stalled_member_of_only_the_next_round_becomes_ready_for_the_oldest` in `tests/coordinator/test_scheduler.py` fails without the fix. The tester's script passes.
 
 **Cost.** A round that lacks clients may try one that has already stalled in the next round.

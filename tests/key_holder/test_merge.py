@@ -241,3 +241,21 @@ async def test_command_reaches_the_leader_and_refuses_other_directories(deployme
         await deployment.run_command("merge", str(deployment.coordinator / "data"))
     with pytest.raises(NotFoundError):
         await deployment.run_command("merge", str(tmp_path / "absent"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the ids of ended jobs' links are compared"
+)
+async def test_old_copy_in_which_the_job_ended_without_another_round_adds_nothing(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await holders.release_round(await holders.accept_updates(2, 1), 1)
+        payload, blobs = holders.record.payload, dict(holders.record.blobs)
+        await end_job(holders)
+        save_history(holders, tmp_path)
+        holders.record.payload, holders.record.blobs = payload, blobs
+        await holders.restart()
+        await holders.release_round(await holders.accept_updates(2, 2), 2)
+        await end_job(holders)
+        expected_costs = await get_client_costs(holders)
+        await merge_history(LeaderClient(holders, "saved"), tmp_path)
+        assert await get_client_costs(holders) == expected_costs
