@@ -112,6 +112,16 @@ Two expected failures were added after that review. One is a second case of `rev
 
 | Test | Change |
 |---|---|
-| `aggregation/test_candidates.py`: a blinding that is drawn again | Has a case for each limit, and asserts through `passes_every_selection`, which a new test compares with all selections |
+| `aggregation/test_candidates.py`: a blinding that is drawn again | Has a case for each limit, and asserts through `passes_every_selection`. A new test compares its `compute_worst_rms` with all selections |
 | `key_holder/test_randomness.py`: the blinding's deviation | Measures it through the inverse covariance, with twice the updates. The expected value and the tolerance are the same |
 | `aggregation/test_losses.py`: words of 0.3.0 | Removes `sum_group_size`, which no job with such words has. That is its former job |
+
+A model reviewer that had written none of them read these and the other changes from fae4206 to 5249fee. It found five that were less strict:
+
+| Test | Change | Now |
+|---|---|---|
+| `javascript/vectors.test.mjs` | Compared three decimals instead of six, and no longer required an update without a commitment to have no sums | Restored |
+| `coordinator/test_commands.py` | Lost the expected failure for a command without a `command_id` | Restored |
+| `test_peer_identity.py` | Lost its expected failure, although the fix omitted supplied certificates and those of 0.3.0 | See its [bug](bugs/README.md) |
+| A round after a kill of the tokenizer's process | Lost its expected failure, although the fix needed cached examples | The same |
+| A masked job over congested links | Removed as flaky | The same |

@@ -77,3 +77,19 @@ async def test_an_equal_request_without_a_command_id_is_a_new_command(tmp_path, 
         await operator.control_job("job", "pause")
         assert (await operator.control_job("job", "resume")).phase == "running"
         assert (await operator.control_job("job", "pause")).phase == "paused"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a command_id identifies a repeated command"
+)
+async def test_a_copy_of_a_resume_without_a_command_id_does_not_undo_a_later_pause(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedlap.operations.operator_client._add_command_id", lambda path: path)
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "job")
+        await wait_for_phase(operator, "job", "running")
+        await operator.control_job("job", "pause")
+        copies = record_posts(operator)
+        await operator.control_job("job", "resume")
+        await operator.control_job("job", "pause")
+        phase = (await copies[0]()).phase
+    assert phase == "paused"

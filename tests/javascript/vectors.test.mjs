@@ -22,7 +22,7 @@ import { encodeUpdate } from "../../examples/javascript/update.mjs";
 const readVectors = (name) =>
   JSON.parse(readFileSync(new URL(`../../docs/vectors/${name}.json`, import.meta.url)));
 const parseHex = (text) => Buffer.from(text, "hex");
-const formatNumbers = (numbers) => numbers.map((number) => number.toFixed(3));
+const formatNumbers = (numbers, digits = 6) => numbers.map((number) => number.toFixed(digits));
 const formatHex = (array) => Buffer.from(array.buffer).toString("hex");
 
 /** Return each value as [level, scale]. A 16-bit value has level 1. */
@@ -79,7 +79,7 @@ for (const vector of masked.updates) {
     if (vector.worst_rms) {
       const expected = [vector.worst_rms, vector.worst_rms, ...vector.worst_group_rms];
       assert.deepEqual(formatNumbers([1, 4].flatMap((size) => computeWorstRms(sums, size))), formatNumbers(expected));
-    }
+    } else assert.equal(sums, undefined);
     const key = Buffer.concat([parseHex("302e020100300506032b656e04220420"), parseHex(vector.ephemeral_private_key)]);
     const envelope = sealEnvelope(
       vector.content,
@@ -94,7 +94,7 @@ test("blinding and limits of the range check", () => {
   const normals = Array.from({ length: 32 }, (_, index) => (((7 * index) % 11) - 5) / 3);
   for (const vector of masked.range_checks) {
     assert.deepEqual(computeBlinding(vector, normals).map((word) => word + 0), vector.blinding);
-    assert.deepEqual(formatNumbers(computeRmsLimits(vector)), formatNumbers(vector.limits));
+    assert.deepEqual(formatNumbers(computeRmsLimits(vector), 3), formatNumbers(vector.limits, 3));
   }
 });
 
