@@ -1,12 +1,12 @@
-# Merging an old copy charges a job's earlier rounds again
+# Merging an old copy charged a job's earlier rounds again
 
 **Found by** a model tester of the fixes of `key-holder merge`. Key holders started on copies from version 8 of a job, where no round ran. After the runbook's merge, the clients' cost was 8.757 instead of 5.473.
-A second run gave 7.389 instead of 4.652. No budget is exceeded, but clients lose some.
 
-**Cause.** The job also ended in the copy. For such a link, `_has_charged` compares only ids, and does not ask whether the receiver's own link includes that state of the job.
+**Cause.** Unless the costs came through a third history, `_has_charged` compared only the ids of links. It did not ask whether the receiver's own link includes that state of the job, or the reverse.
 
-**Still open.** No fix was tried. Comparing the `batch_counts` should do, but a mistake there would undercount, so it needs a tester.
+**Fix.** Both directions compare `batch_counts`. That alone would undercount: a copy can release a round again, with other noise, and record no new batch. Two such links even had one id, so the second was skipped.
+The vector now counts releases too, under keys with a suffix that marks the new format.
 
-**Test.** `old_copy_in_which_the_job_ended_without_another_round_adds_nothing` is expected to fail.
+**Test.** The last five tests of `tests/key_holder/test_merge.py`. All but that of a suspended job fail without the fix.
 
-**Cost.** None yet.
+**Cost.** Three cases cannot be told from a branch, so the job counts in both histories: a copy whose job last ran before this fix, a later state of a suspended job, and a stopped leader's release that reached no other disk.

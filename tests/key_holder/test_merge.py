@@ -4,9 +4,11 @@ import itertools
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap.aggregation.budget import Origin
 from fedlap.key_holder.budgets import read_archive
+from fedlap.key_holder.state import JobKeyRecord
 from fedlap.operations.key_holder_merge import merge_history
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
@@ -243,9 +245,6 @@ async def test_command_reaches_the_leader_and_refuses_other_directories(deployme
         await deployment.run_command("merge", str(tmp_path / "absent"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the ids of ended jobs' links are compared"
-)
 async def test_old_copy_in_which_the_job_ended_without_another_round_adds_nothing(tmp_path):
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         await holders.release_round(await holders.accept_updates(2, 1), 1)
@@ -259,3 +258,81 @@ async def test_old_copy_in_which_the_job_ended_without_another_round_adds_nothin
         expected_costs = await get_client_costs(holders)
         await merge_history(LeaderClient(holders, "saved"), tmp_path)
         assert await get_client_costs(holders) == expected_costs
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+async def test_copy_from_the_middle_of_a_job_adds_nothing_after_its_end(tmp_path, is_released):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        updates = await holders.accept_updates(2, 1)
+        save_history(holders, tmp_path / "open")
+        await holders.release_round(updates, 1)
+        save_history(holders, tmp_path / "released")
+        await holders.release_round(await holders.accept_updates(2, 2), 2)
+        await end_job(holders)
+        state = holders.leader.store.state
+        await merge_history(
+            LeaderClient(holders, "saved"), tmp_path / ("released" if is_released else "open")
+        )
+        assert holders.leader.store.state == state
+
+
+async def roll_back_second_round(holders, directory):
+    """Save the job after round 2 in `directory`, restart after round 1, and return the saved costs."""
+    await holders.release_round(await holders.accept_updates(2, 1), 1)
+    payload, blobs = holders.record.payload, dict(holders.record.blobs)
+    await holders.release_round(await holders.accept_updates(2, 2), 2)
+    saved_costs = (await holders.leader.store.list_client_costs("job"))[-1].charged_costs
+    save_history(holders, directory)
+    holders.record.payload, holders.record.blobs = payload, blobs
+    await holders.restart()
+    return saved_costs
+
+
+async def test_later_state_of_a_job_replaces_the_costs_of_the_running_old_copy(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        expected_costs = await roll_back_second_round(holders, tmp_path / "latest")
+        await end_job(holders)
+        save_history(holders, tmp_path / "old")
+        for name in ("latest", "old", "latest"):
+            await merge_history(LeaderClient(holders, "saved"), tmp_path / name)
+            assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+async def test_suspended_job_resumes_after_the_merge_of_its_later_state(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        expected_costs = await roll_back_second_round(holders, tmp_path)
+        claim = await suspend_job(holders)
+        await merge_history(LeaderClient(holders, "saved"), tmp_path)
+        assert (await holders.leader.list_keys(claim)).keys
+        assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+@pytest.mark.parametrize("counted_records", ["batches_and_releases", "batches", "none"])
+async def test_copy_that_released_a_round_again_without_a_new_batch_is_added(
+    tmp_path, monkeypatch, counted_records
+):
+    """The two releases have independent noise. Earlier formats counted only batches, or nothing."""
+
+    def count_in_earlier_format(job, term_id):
+        is_counted = counted_records == "batches" and not job.released_round
+        return replace(job, batch_counts={term_id: 1}) if is_counted else job
+
+    if counted_records != "batches_and_releases":
+        monkeypatch.setattr(JobKeyRecord, "_count_record", count_in_earlier_format)
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        updates = await holders.accept_updates(2, 1)
+        payload, blobs = holders.record.payload, dict(holders.record.blobs)
+        await holders.release_round(updates, 1)
+        await end_job(holders)
+        copy_costs = await get_client_costs(holders)
+        save_history(holders, tmp_path)
+        holders.record.payload, holders.record.blobs = payload, blobs
+        await holders.restart()
+        await holders.release_round(updates, 1)
+        if counted_records != "batches_and_releases":
+            await holders.release_round(await holders.accept_updates(2, 2), 2)
+        await end_job(holders)
+        own_costs = await get_client_costs(holders)
+        await merge_history(LeaderClient(holders, "saved"), tmp_path)
+        expected_costs = {key: cost + copy_costs[key] for key, cost in own_costs.items()}
+        assert await get_client_costs(holders) == pytest.approx(expected_costs)

@@ -22,6 +22,8 @@ from fedlap.replication.blobs import ReplicaBlobs
 
 # A cost's rounding depends on the order in which its open rounds were charged.
 _COST_TOLERANCE = 1e-9
+RELEASE_COUNT_SUFFIX = "+releases"
+"""Follows the term id in a key of `batch_counts` whose count includes releases. Earlier formats lack it."""
 
 
 class BlobReader(Protocol):
@@ -135,6 +137,11 @@ class JobProgress(NamedTuple):
 
     charged_costs: Mapping[str, float]
     batch_counts: Mapping[str, int]
+
+    @property
+    def identifies_branch(self) -> bool:
+        """False for an earlier format, in which another branch can look like an earlier state."""
+        return any(key.endswith(RELEASE_COUNT_SUFFIX) for key in self.batch_counts)
 
     def includes(self, other: "JobProgress") -> bool:
         """Return whether `other` is this state or an earlier one, and not another branch."""

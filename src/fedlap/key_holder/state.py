@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.keystream import derive_seed
 from fedlap.aggregation.noise import list_draw_rounds
-from fedlap.key_holder.budgets import SpendingChains
+from fedlap.key_holder.budgets import RELEASE_COUNT_SUFFIX, SpendingChains
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
@@ -47,7 +47,7 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     last_derived_round: int = 0
     """The draws up to this round were released in format 2, in which noise_secret served all rounds."""
     batch_counts: dict[str, int] = msgspec.field(default_factory=dict)
-    """By term id, the batches recorded in all rounds. This version vector tells a job's branches apart."""
+    """By term, the batches and releases of all rounds. This version vector tells a job's branches apart."""
 
     @property
     def noise_secret(self) -> bytes:
@@ -86,10 +86,19 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     def add_batch(self, round_number: int, digest: str, term_id: str) -> "JobKeyRecord":
         record = self.rounds[round_number]
         job = self.replace_round(round_number, replace(record, batches=(*record.batches, digest)))
-        return replace(job, batch_counts=self.batch_counts | {term_id: self.batch_counts.get(term_id, 0) + 1})
+        return job._count_record(term_id)
+
+    def _count_record(self, term_id: str) -> "JobKeyRecord":
+        key = term_id + RELEASE_COUNT_SUFFIX
+        return replace(self, batch_counts=self.batch_counts | {key: self.batch_counts.get(key, 0) + 1})
 
     def record_release(
-        self, descriptor: JobDescriptor, round_number: int, release: str, draw_secrets: Mapping[int, bytes]
+        self,
+        descriptor: JobDescriptor,
+        round_number: int,
+        release: str,
+        draw_secrets: Mapping[int, bytes],
+        term_id: str,
     ) -> "JobKeyRecord":
         if round_number <= self.released_round:
             raise ConflictError(f"round {self.released_round} of job {self.job_id} is already released")
@@ -99,7 +108,7 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
         kept_secrets = {number: item for number, item in self.draw_secrets.items() if number >= first_round}
         return replace(
             self, released_round=round_number, rounds=rounds, draw_secrets={**kept_secrets, **draw_secrets}
-        )
+        )._count_record(term_id)
 
 
 class SuspendedJob(msgspec.Struct, frozen=True, kw_only=True):

@@ -138,14 +138,19 @@ class KeyHolderStore:
         )
 
     async def merge_costs(self, request: api.ForeignCosts) -> None:
-        """Archive the costs, unless an earlier request did or both histories share that link."""
-        if request.lineage_id == self._leadership.lineage.id and await self._has_charged(request):
+        """Archive the costs, unless an earlier request did or this history has charged them itself."""
+        is_own_lineage = request.lineage_id == self._leadership.lineage.id
+        if is_own_lineage and await self._has_charged(request):
             return await self._leadership.confirm()
         state, digest = self.state, request.descriptor_digest or request.source_digest
         progress = JobProgress(request.charged_costs, request.batch_counts)
         head, branches = state.archived_costs, await self._list_branches(digest, request.lineage_id)
         if any(item.includes(progress) for _, item in branches):
             return await self._leadership.confirm()
+        # resume_job needs the link of a suspended job, which can still become another branch.
+        if is_own_lineage and digest not in state.suspended_jobs:
+            own_branches = await self._list_branches(digest, None)
+            branches += [(link, item) for link, item in own_branches if item.identifies_branch]
         for link, item in branches:
             if progress.includes(item):  # It came from a directory that lagged.
                 head = await remove_archived_costs(self._blobs, head, link.content, link.blobs)
@@ -170,16 +175,17 @@ class KeyHolderStore:
         return branches
 
     async def _has_charged(self, request: api.ForeignCosts) -> bool:
-        """Return whether `request` is a link of the archive, or returns the earlier costs of an own job."""
-        links, digest = await read_archive(self._blobs, self.state.archived_costs), request.source_digest
-        if digest in links or not request.is_relayed:
-            return digest in links
+        """Return whether `request` is a link of the archive, or a state that an own job has passed."""
+        if request.source_digest in await read_archive(self._blobs, self.state.archived_costs):
+            return True
+        progress = JobProgress(request.charged_costs, request.batch_counts)
+        if not (request.is_relayed or progress.identifies_branch):
+            return False
+        digest = request.descriptor_digest or request.source_digest
         branches = [item for _, item in await self._list_branches(digest, None)]
         if job := self.state.find_job(digest):
             branches.append(JobProgress((await self._load_budgets(job)).costs, job.batch_counts))
-        return any(
-            item.includes(JobProgress(request.charged_costs, request.batch_counts)) for item in branches
-        )
+        return any(item.includes(progress) for item in branches)
 
     async def list_client_costs(self, account: str | None) -> list[JobCosts]:
         """Return the costs in the jobs of `account`, or with None in all. No later call changes them."""
@@ -227,7 +233,9 @@ class KeyHolderStore:
             job = replace(job, spending=await budgets.save_changes(self._blobs, job.spending))
         release_digest = await self._blobs.write_blob(encode_message(release))
         draw_secrets = await self._cache.load_draw_secrets(job, round_number)
-        job = job.record_release(descriptor, round_number, release_digest, draw_secrets)
+        job = job.record_release(
+            descriptor, round_number, release_digest, draw_secrets, self._leadership.term_id
+        )
         state = self.state
         enrolled_count = max(
             self.loaded_enrolled_count, state.enrolled_count, state.released_enrolled_count or 0

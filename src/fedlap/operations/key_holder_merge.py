@@ -61,7 +61,7 @@ async def merge_history(client: OperatorClient, data_directory: Path) -> tuple[i
 def _omit_unconfirmed_batch(state: KeyHolderState, record: Record, data_directory: Path) -> KeyHolderState:
     """A stopped leader's last batch may be on no other disk. No release followed it, so it is no branch.
 
-    Only `batch_counts` omits it. Its costs still count.
+    Only `batch_counts` omits it. Its costs still count. A release is never omitted: it may have been sent.
     """
     try:
         committed = read_record(data_directory, COMMITTED_FILE_NAME)
@@ -70,7 +70,7 @@ def _omit_unconfirmed_batch(state: KeyHolderState, record: Record, data_director
     if (committed.lineage, committed.position) != (record.lineage, (record.epoch, record.index - 1)):
         return state
     for job_id, job in decode_state(committed.payload).jobs.items():
-        if job_id in state.jobs:
+        if job_id in state.jobs and state.jobs[job_id].released_round == job.released_round:
             state = state.put_job(replace(state.jobs[job_id], batch_counts=job.batch_counts))
     return state
 
