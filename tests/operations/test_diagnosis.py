@@ -1,8 +1,11 @@
 import pytest
 from msgspec.structs import replace
+from prometheus_client import CollectorRegistry
 
 from fedlap.coordinator.dashboard.job_view import apply_cluster_problems, create_job_view
 from fedlap.operations.diagnosis import diagnose_cluster, format_report
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import (
     AggregatorHealth,
@@ -13,7 +16,11 @@ from fedlap.protocol.operator_messages import (
     ReplicaStatus,
 )
 from fedlap.protocol.privacy import PLAIN_PRIVACY
+from fedlap.runtime.config import load_node_config
+from fedlap.security.certificates import create_certificate_authority
+from fedlap.transport.server import create_server_context, serve_https
 from tests.coordinator.test_job_view import START_UNIX_SECONDS, create_job
+from tests.support.cluster import provision_cluster
 
 UNREACHABLE = UnavailableError("connection refused")
 
@@ -223,3 +230,20 @@ def test_remedy_for_a_branch_names_the_replica_with_the_latest_commit():
     ]
     fixes = [item.fix for item in diagnose_statuses(*statuses).problems if item.code == "restore_conflict"]
     assert len(fixes) == 3 and all("back up coordinator-2" in fix for fix in fixes)
+
+
+async def test_replica_with_an_untrusted_certificate_is_not_reported_as_stopped(tmp_path):
+    provision_cluster(tmp_path)
+    config = load_node_config(get_node_directory(tmp_path, "coordinator-1"))
+    context = create_server_context(config.certificate_path, config.key_path)
+    profile = replace(
+        create_access_profile(tmp_path, "operator", "test"),
+        ca_certificate=create_certificate_authority().public,
+    )
+    async with (
+        serve_https([], ("127.0.0.1", config.port), context, 1, CollectorRegistry()),
+        OperatorClient(profile) as client,
+    ):
+        problems = diagnose_cluster(await client.get_node_statuses()).problems
+    assert [problem.code for problem in problems] == ["no_majority", "coordinator_unreachable"]
+    assert all("certificate" in problem.fix and "replace" not in problem.fix for problem in problems)

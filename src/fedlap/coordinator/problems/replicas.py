@@ -15,6 +15,8 @@ from fedlap.protocol.operator_messages import (
 _MIN_REPORTED_STALL_SECONDS = 2.0
 # A follower may be deferred for most of this while a majority copies a large commit.
 _MIN_REPORTED_LAG_SECONDS = 10.0
+_CERTIFICATE_ERROR = "CERTIFICATE_VERIFY_FAILED"
+"""OpenSSL's reason code."""
 GRANT_FIX = (
     "Deploy that node's current directory and restart it. If the grant in it has expired or was revoked, "
     "first run `fedlap cluster renew`, or `fedlap cluster add-key-holders --grant FILE` with a new grant."
@@ -35,9 +37,10 @@ _RESIGNATION_FIXES = {
 def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) -> Iterator[Problem]:
     replicas = [report.replica for report in reports if report.replica is not None]
     missing_ids = [report.node_id for report in reports if report.replica is None]
+    untrusted_ids = [item.node_id for item in reports if _CERTIFICATE_ERROR in (item.error or "")]
     # A replica that refuses the caller's token may be the leader.
     if not any(item.is_token_refused for item in reports) and all(item.role != "leader" for item in replicas):
-        yield _explain_missing_leader(replicas, missing_ids, wording)
+        yield _explain_missing_leader(replicas, missing_ids, untrusted_ids, wording)
     for report in reports:
         node_id, replica = report.node_id, report.replica
         if report.is_token_refused:
@@ -47,6 +50,10 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 f"{node_id} runs, but refuses a token that others accept: {report.error}.",
                 "Check its clock. Then deploy its current directory, and restart it.",
             )
+            continue
+        if node_id in untrusted_ids:
+            message = f"The certificate at the address of {node_id} fails verification."
+            yield Problem(wording.unreachable_code, node_id, message, wording.certificate_fix)
             continue
         if replica is None:
             yield Problem(
@@ -182,7 +189,10 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
 
 
 def _explain_missing_leader(
-    replicas: Sequence[ReplicaStatus], missing_ids: Sequence[str], wording: Wording
+    replicas: Sequence[ReplicaStatus],
+    missing_ids: Sequence[str],
+    untrusted_ids: Sequence[str],
+    wording: Wording,
 ) -> Problem:
     recovered_count = sum(replica.role != "recovering" for replica in replicas)
     majority = (len(replicas) + len(missing_ids)) // 2 + 1
@@ -204,10 +214,15 @@ def _explain_missing_leader(
         )
     has_conflict = any(replica.restore_conflict_ids for replica in replicas)
     recovery_fix = "Resolve the conflict below." if has_conflict else "Wait for recovery to finish."
+    stopped_ids = [node_id for node_id in missing_ids if node_id not in untrusted_ids]
+    fixes = [f"Start or replace {' and '.join(stopped_ids)}."] if stopped_ids else []
+    fixes += (
+        [f"Resolve the certificate error of {' and '.join(untrusted_ids)} below."] if untrusted_ids else []
+    )
     return Problem(
         f"{wording.code_prefix}no_majority",
         None,
         f"{wording.halt_message}: a commit needs {majority} recovered {wording.noun}s, "
         f"and {recovered_count} answered.",
-        f"Start or replace {' and '.join(missing_ids)}." if missing_ids else recovery_fix,
+        " ".join(fixes) or recovery_fix,
     )

@@ -19,6 +19,7 @@ class Wording:
     """What to do with the data of the history that does not continue."""
     branch_fix: str
     """With a field for the id of the replica whose history continues."""
+    certificate_fix: str
 
 
 _KEY_HOLDER_RESET = (
@@ -40,6 +41,8 @@ WORDINGS = {
         # Aggregators and clients have seen the other history's epochs, so only a new lineage reaches them.
         "stop all coordinators, back up {} into a new directory, move every data directory away, and restore "
         "that backup",
+        "Check the clocks. If the certificate has expired or names another host, run `fedlap cluster renew` "
+        "and deploy that node. Otherwise copy the current ca.pem into your profile's ca_certificate.",
     ),
     "key-holder": Wording(
         "key holder",
@@ -54,5 +57,8 @@ WORDINGS = {
         "clients regain the budget that they spent in it.",
         "stop all key holders, and start them on the data directories that belong to that of {}. Move one "
         "away if it has run beside the other history without halting",
+        "Check the clocks. If the certificate has expired or names another host, run `fedlap key-holder "
+        "renew` and deploy that node. Otherwise deploy a new grant to the cluster's nodes: run "
+        "`fedlap cluster renew`, or `fedlap cluster add-key-holders --grant FILE`.",
     ),
 }
