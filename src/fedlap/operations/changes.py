@@ -14,7 +14,7 @@ from fedlap.operations.addresses import (
     parse_public_url,
 )
 from fedlap.operations.key_holders import PolicyOptions, plan_key_holders
-from fedlap.operations.node_certificates import has_external_certificate
+from fedlap.operations.node_certificates import has_external_certificate, has_legacy_certificate
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
@@ -32,7 +32,8 @@ from fedlap.operations.provisioning import (
 from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, load_node_config, update_node_settings
-from fedlap.security.authority import KeyKind, RotationStep
+from fedlap.security.authority import Authority, KeyKind, RotationStep
+from fedlap.security.certificates import LEGACY_ID_SUFFIX
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key
 
@@ -120,6 +121,13 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     if address is not None and (node_directory / NODE_FILE_NAME).exists():
         listen_host = choose_listen_host(new_peer.host)
         update_node_settings(node_directory, listen_host=listen_host, port=new_peer.port, url=new_peer.url)
+    legacy_id = node_id + LEGACY_ID_SUFFIX
+    # An authority without a suffix is from before release 0.4.0, and a renewal may not have been deployed.
+    if not authority.token_id_suffix or (
+        (node_directory / NODE_FILE_NAME).exists()
+        and has_legacy_certificate(load_node_config(node_directory), authority)
+    ):
+        authority = _add_revoked_token_id(authority, legacy_id)
     write_cluster(directory, topology, authority.increment_generation(node_id))
     steps = [f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`."]
     if role == "coordinator" and len(topology.coordinators) == 1:
@@ -130,7 +138,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
         steps[0] += (
             " No other key holder has the costs and revocations. If the old data directory survives, run "
             "`fedlap key-holder merge` on it. Otherwise repeat the revocations from before release 0.4.0, "
-            "which this directory has not recorded."
+            "unless `fedlap key-holder status` has recorded them since."
         )
     if role == "coordinator" and new_peer != old_peer:
         # The replacement can lead at once, and aggregators would need seconds to learn its address.
@@ -147,6 +155,10 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
         ]
     revoke_command = "key-holder revoke" if role == "key_holder" else "token revoke"
     steps.append(f"Revoke the old token: `fedlap {revoke_command} token:{token_id}`.")
+    if legacy_id in authority.revoked_token_ids:
+        steps.append(
+            f"Revoke its certificates of earlier releases: `fedlap {revoke_command} token:{legacy_id}`."
+        )
     if role == "key_holder":
         steps.append(
             "If the old machine was stolen, it has the key of every job that has not ended: cancel them all, "
@@ -174,9 +186,12 @@ def describe_grant_step(directory: Path) -> str:
 @serialise_changes
 def _revoke_at_key_holders(directory: Path, token_id: str) -> None:
     """Each key holder refuses `token_id` from its next deployment on, even if it loses its data."""
-    authority = load_authority(directory)
-    token_ids = tuple(sorted({*authority.revoked_token_ids, token_id}))
-    write_cluster(directory, load_topology(directory), replace(authority, revoked_token_ids=token_ids))
+    authority = _add_revoked_token_id(load_authority(directory), token_id)
+    write_cluster(directory, load_topology(directory), authority)
+
+
+def _add_revoked_token_id(authority: Authority, token_id: str) -> Authority:
+    return replace(authority, revoked_token_ids=tuple(sorted({*authority.revoked_token_ids, token_id})))
 
 
 @serialise_changes

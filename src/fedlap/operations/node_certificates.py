@@ -25,6 +25,14 @@ def has_external_certificate(config: NodeConfig, authority: Authority) -> bool:
     return any(leaf.issuer not in own_names for leaf in _read_certificates(config.certificate_path)[:1])
 
 
+def has_legacy_certificate(config: NodeConfig, authority: Authority) -> bool:
+    """Return whether the node's certificate is one of `authority` without a token id."""
+    return not has_external_certificate(config, authority) and any(
+        not leaf.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
+        for leaf in _read_certificates(config.certificate_path)[:1]
+    )
+
+
 def build_trust_bundle(configs: Sequence[NodeConfig], authority: Authority) -> str:
     """Return the authorities that verify all nodes: the cluster's, and those beside external certificates.
 

@@ -9,6 +9,7 @@ import msgspec
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.privacy import Key
 from fedlap.security.certificates import (
+    LEGACY_ID_SUFFIX,
     NODE_LIFETIME,
     create_certificate_authority,
     issue_signing_certificate,
@@ -83,7 +84,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     sample_key: Key | None = None
     """The range check's secret. A second query about an update under another one reveals its sums."""
     revoked_token_ids: tuple[str, ...] = ()
-    """For key holders inside a cluster's directory: the ids of that cluster's replaced nodes."""
+    """Of replaced nodes: their legacy certificates, and for key holders the enclosing cluster's tokens."""
 
     @property
     def ca_certificate(self) -> str:
@@ -168,7 +169,8 @@ def create_authority(*, has_identity_key: bool = False) -> Authority:
 
 def is_generation_entry(entry: str) -> bool:
     """Return whether the revocation `entry` has the token id of a node or of a grant."""
-    return _GENERATION_ENTRY.fullmatch(entry) is not None
+    legacy_pattern = f"token:{_NODE_ID_PATTERN}{re.escape(LEGACY_ID_SUFFIX)}"
+    return bool(_GENERATION_ENTRY.fullmatch(entry) or re.fullmatch(legacy_pattern, entry))
 
 
 def reject_node_subject(entry: str) -> None:

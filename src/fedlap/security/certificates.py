@@ -14,6 +14,9 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.security.signing_keys import KeyPair, encode_private_key
 
 AUTHORITY_LIFETIME = datetime.timedelta(days=3650)
+AUTHORITY_NAME_PREFIX = "fedlap authority "
+LEGACY_ID_SUFFIX = ".legacy"
+"""After a node id: the token id that revokes that node's certificates from before release 0.4.0."""
 NODE_LIFETIME = datetime.timedelta(days=825)
 """The longest lifetime that Apple platforms accept for a server certificate."""
 DOCUMENT_SIGNING_USAGE = x509.ObjectIdentifier("1.3.6.1.5.5.7.3.36")  # RFC 9336
@@ -25,7 +28,7 @@ _PrivateKey = ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey
 
 def create_certificate_authority() -> KeyPair:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _create_name(f"fedlap authority {secrets.token_hex(4)}")
+    name = _create_name(f"{AUTHORITY_NAME_PREFIX}{secrets.token_hex(4)}")
     key_usage = x509.KeyUsage(
         key_cert_sign=True,
         crl_sign=True,
