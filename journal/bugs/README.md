@@ -164,6 +164,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [With a lost blob, one stopped follower halted the service](new-lost-blob-and-one-replica-down.md)
 - [A revoked replica that still ran got every record, with the keys of new jobs](new-revoked-replica-gets-records.md)
 - [The replacement of a single key holder readmitted revoked grants and credentials](new-single-key-holder-forgets-revocations.md)
+- [`key-holder grant` wrote a grant whose id was revoked](new-grant-with-revoked-id.md)
+- [Status advised starting or replacing a replica whose certificate failed verification](new-certificate-error-reported-as-outage.md)
 - [Key holders forgot what they had charged without their volumes](new-costs-of-another-history.md)
 - [An idle leader with a failed disk refused every submission](new-idle-leader-with-failed-disk.md)
 - [Replicas on old snapshots overwrote the last commits of returning disks](new-last-commit-overwritten.md)
@@ -210,4 +212,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An emulated client's repeated upload had another digest](new-emulated-padding.md)
 - [Noise alone was shown as diverged clients, and paused a tiny job](new-noise-shown-as-diverged.md)
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)
-- [Merging an old copy charges a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)
+- [Merging an old copy charged a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)

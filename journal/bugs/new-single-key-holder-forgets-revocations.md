@@ -5,9 +5,12 @@
 **Cause.** The revocations were only in the lost record, although `enrolled.sqlite` lists those of `key-holder revoke`.
 
 **Fix.** Every command that writes a key holder's `credentials.toml` adds that list. For a single coordinator, `cluster replace` now names the restore.
-Revocations that a program sent with `add_revocation` are not in the directory, and must still be repeated. Nor are those of 0.3.0, as another model tester showed: they exist only on the lost disk.
-The upgrade and the steps of `replace` now ask to repeat them, or to merge that disk. That tester's script does neither, and still fails.
+That list lacked the revocations of 0.3.0, as another model tester showed, and those of programs and of `key-holder merge`. A merged `token:` entry thus also missed the default `fleet_size`.
+`key-holder status`, `jobs`, `revoke` and `merge` now copy the leader's list into the directory.
+
+**Still open.** If the only disk is lost before one of these commands runs, such an entry exists nowhere else, so no fix is possible.
 
 **Test.** `replacement_of_a_single_key_holder_keeps_the_recorded_revocations` accepted the revoked credential without the fix. The tester's script passes.
+`tests/key_holder/test_recorded_revocations.py` fails without the copy, and its case without a command is expected to fail.
 
-**Cost.** `credentials.toml` has a new field, with one line per revocation.
+**Cost.** `credentials.toml` has a new field, with one line per revocation. The four commands send one more request.

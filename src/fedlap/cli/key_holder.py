@@ -29,6 +29,25 @@ DirectoryOption = Annotated[
 ]
 
 
+def _synchronise_registry(directory: Path) -> None:
+    """Record the leader's revocations in `directory`, and send it the resulting enrolled count."""
+    import asyncio
+
+    from fedlap.operations.enrolment_report import record_missing_revocations
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.protocol.errors import FedlapError
+
+    try:
+        asyncio.run(record_missing_revocations(directory, directory / OPERATOR_PROFILE_NAME))
+    except (FedlapError, OSError) as error:
+        typer.echo(
+            f"{directory} may lack revocations that the key holders have: {str(error) or 'timeout'}. "
+            "`fedlap key-holder status` records them.",
+            err=True,
+        )
+    send_enrolled_count(directory)
+
+
 @app.command("init")
 def initialise_key_holders(
     key_holders: Annotated[
@@ -130,8 +149,11 @@ def show_status(directory: DirectoryOption = _DEFAULT_DIRECTORY, as_json: JsonOp
     statuses = run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.get_node_statuses(), _DIRECTORY_HINT
     )
-    send_enrolled_count(directory)
     report = diagnose_cluster(statuses, "key-holder")
+    if report.leader_id:
+        _synchronise_registry(directory)
+    else:
+        send_enrolled_count(directory)
     typer.echo(encode_message(report) if as_json else format_report(report))
     raise typer.Exit(1 if report.problems else 0)
 
@@ -150,7 +172,7 @@ def revoke_credential(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
     )
     record_revocation(directory, entry)
-    send_enrolled_count(directory)
+    _synchronise_registry(directory)
     reject_node_subject(entry)
     kind, _, token_id = entry.partition(":")
     if kind == "subject" or is_generation_entry(entry) or is_credential_recorded(directory, token_id):
@@ -178,6 +200,7 @@ def list_jobs(
     )
     for key in key_list.suspended_keys if is_suspended else key_list.keys:
         typer.echo(key.job_id)
+    _synchronise_registry(directory)
 
 
 @app.command("end-job")
@@ -212,9 +235,10 @@ def merge_history(
 
     job_count, revocation_count = run_operator_call(
         directory / OPERATOR_PROFILE_NAME,
-        lambda client: key_holder_merge.merge_history(client, data_directory),
+        lambda client: key_holder_merge.merge_history(client, data_directory, directory),
         _DIRECTORY_HINT,
     )
+    _synchronise_registry(directory)
     typer.echo(f"Merged the costs of {job_count} jobs, and {revocation_count} revocations.")
     typer.echo(
         "Also merge the other key holders' directories of that history, because this one may lack its latest "

@@ -208,6 +208,9 @@ class KeyHolderLeader:
         async with self._lock:
             await self.store.record_revocation(request.entry)
 
+    async def list_revocations(self, request: api.RevocationListRequest) -> api.RevokedEntries:
+        return api.RevokedEntries(self._revocations.list_entries())
+
     async def check_updates(self, request: api.CheckRequest) -> api.CheckReply:
         job = await self._get_job(request.round)
         await self._enforce_policy(job)

@@ -21,6 +21,9 @@ class Revocations:
             self._log = await self._loader.load_log(reference, str)
             self.entries.follow_log(self._log)
 
+    def list_entries(self) -> tuple[str, ...]:
+        return tuple(self._log)
+
     def count_subjects(self) -> int:
         return sum(entry.startswith("subject:") for entry in self._log)
 

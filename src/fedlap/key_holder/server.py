@@ -60,6 +60,7 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.CHECK_PATH: (api.CheckRequest, KeyHolderLeader.check_updates, ["aggregator"]),
     api.ENROLLED_COUNT_PATH: (api.EnrolledCount, KeyHolderLeader.record_enrolled_count, ["operator"]),
     api.MERGE_PATH: (api.ForeignCosts, KeyHolderLeader.merge_costs, ["operator"]),
+    api.REVOCATION_LIST_PATH: (api.RevocationListRequest, KeyHolderLeader.list_revocations, ["operator"]),
     REVOCATIONS_PATH: (Revocation, KeyHolderLeader.add_revocation, ["operator"]),
 }
 

@@ -11,6 +11,7 @@ from fedlap.operations.os_errors import FileError
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
+from fedlap.security.authority import list_covered_entries
 from fedlap.security.tokens import TokenClaims
 from fedlap.storage.durable import SECRET_FILE_MODE
 from fedlap.storage.locks import wait_for_directory_lock
@@ -106,11 +107,11 @@ def record_enrolments(
         connection.executemany("INSERT OR IGNORE INTO credentials_v1 VALUES (?, ?, ?)", rows)
 
 
-def record_revocation(directory: Path, entry: str) -> None:
-    """Add `entry`, which the key holders have accepted."""
+def record_revocation(directory: Path, *entries: str) -> None:
+    """Add `entries`, which the key holders have accepted."""
     if any(directory.glob("nodes/key-holder-*")):
         with _change_registry(directory) as connection:
-            connection.execute("INSERT OR IGNORE INTO revocations_v1 VALUES (?)", (entry,))
+            connection.executemany("INSERT OR IGNORE INTO revocations_v1 VALUES (?)", zip(entries))
 
 
 def is_credential_recorded(directory: Path, token_id: str) -> bool:
@@ -123,7 +124,9 @@ def is_credential_recorded(directory: Path, token_id: str) -> bool:
 
 
 def list_revocations(directory: Path) -> list[str]:
+    """Return the recorded entries, with those of the earlier generations that they cover."""
     if not (directory / _REGISTRY_FILE_NAME).exists():
         return []
     with _open_registry(directory) as connection:
-        return [entry for (entry,) in connection.execute("SELECT entry FROM revocations_v1")]
+        rows = connection.execute("SELECT entry FROM revocations_v1")
+        return sorted({item for (entry,) in rows for item in list_covered_entries(entry)})

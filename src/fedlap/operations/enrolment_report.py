@@ -1,10 +1,10 @@
-"""Sends the enrolment registry's summary to running key holders."""
+"""Sends the enrolment registry's summary to running key holders, and records their revocations in it."""
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fedlap.operations.enrolment_registry import load_enrolments
+from fedlap.operations.enrolment_registry import list_revocations, load_enrolments, record_revocation
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, open_operator_client
 from fedlap.protocol.errors import FedlapError
 
@@ -29,3 +29,11 @@ def send_enrolments(directory: Path, profile_path: Path) -> bool:
     except (FedlapError, TimeoutError):
         return False
     return True
+
+
+async def record_missing_revocations(directory: Path, profile_path: Path) -> None:
+    """Record the entries that reached the key holders from a merge, a program or release 0.3.0."""
+    async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), open_operator_client(profile_path) as client:
+        entries = await client.list_key_holder_revocations()
+    if missing_entries := set(entries).difference(list_revocations(directory)):
+        record_revocation(directory, *missing_entries)

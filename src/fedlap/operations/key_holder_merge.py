@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedlap.key_holder.budgets import JobBudgets, read_archive, read_link
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
+from fedlap.operations.enrolment_registry import record_revocation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
@@ -32,8 +33,13 @@ class _StoredBlobs:
         return self._store.read_blob(digest)
 
 
-async def merge_history(client: OperatorClient, data_directory: Path) -> tuple[int, int]:
-    """Return how many charged jobs and revocations `data_directory` has. A repetition adds nothing."""
+async def merge_history(
+    client: OperatorClient, data_directory: Path, registry_directory: Path | None = None
+) -> tuple[int, int]:
+    """Return how many charged jobs and revocations `data_directory` has. A repetition adds nothing.
+
+    The key holders' directory `registry_directory` records the revocations, even if the costs must wait.
+    """
     record, blobs = read_record(data_directory), _StoredBlobs(data_directory)
     if not record.payload:
         raise NotFoundError(f"{data_directory} holds no key holder's record")
@@ -44,6 +50,8 @@ async def merge_history(client: OperatorClient, data_directory: Path) -> tuple[i
     # Revocations come first, because the costs may have to wait for the end of a job.
     for entry in revocations:
         await client.add_revocation(entry)
+    if registry_directory is not None:
+        record_revocation(registry_directory, *revocations)
     for key in await client.list_job_keys():
         if key.descriptor_digest and state.find_job(key.descriptor_digest):
             raise ConflictError(

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fedlap.operations.addresses import DEFAULT_BASE_PORT, parse_peers
 from fedlap.operations.demo_policy import DemoTerm, find_demo_terms, refuse_demo_terms
-from fedlap.operations.enrolment_registry import count_enrolments
+from fedlap.operations.enrolment_registry import count_enrolments, list_revocations
 from fedlap.operations.jobs import get_cluster_policy
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
@@ -119,11 +119,17 @@ def connect_key_holders(directory: Path, grant_path: Path) -> None:
 
 @serialise_changes
 def write_grant(directory: Path, output_path: Path, *, replaces_earlier: bool = False) -> str:
-    """Write a grant. Return the token id of the earlier ones, which it shares unless `replaces_earlier`."""
+    """Write a grant. Return the token id of the earlier ones.
+
+    It shares that id, unless `replaces_earlier` is set or the id is revoked.
+    """
     load_policy(directory)
-    authority = load_authority(directory)
-    if replaces_earlier:
-        write_cluster(directory, load_topology(directory), authority.increment_generation(GRANT_NAME))
+    authority, revocations = load_authority(directory), list_revocations(directory)
+    new_authority = authority.increment_generation(GRANT_NAME) if replaces_earlier else authority
+    while f"token:{new_authority.get_grant_token_id()}" in revocations:
+        new_authority = new_authority.increment_generation(GRANT_NAME)
+    if new_authority != authority:
+        write_cluster(directory, load_topology(directory), new_authority)
     write_toml_file(output_path, ProfileIssuer(directory).create_grant())
     return authority.get_grant_token_id()
 

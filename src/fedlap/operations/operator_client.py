@@ -155,6 +155,13 @@ class OperatorClient:
             "POST", key_api.KEY_LIST_PATH, key_api.KeyListRequest(), key_api.KeyList
         )
 
+    async def list_key_holder_revocations(self) -> tuple[str, ...]:
+        """The profile must be that of the key holders."""
+        reply: key_api.RevokedEntries = await self._call_leader(
+            "POST", key_api.REVOCATION_LIST_PATH, key_api.RevocationListRequest(), key_api.RevokedEntries
+        )
+        return reply.entries
+
     async def delete_job_key(self, job_id: str, *, is_suspended: bool = False) -> None:
         """The profile must be that of the key holders. No round of the job can be released afterwards.
 

@@ -35,7 +35,7 @@ from fedlap.runtime.config import (
     load_node_config,
     update_node_settings,
 )
-from fedlap.security.authority import Authority, create_authority, list_covered_entries
+from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file
 from fedlap.security.roles import Role
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
@@ -127,7 +127,7 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     write_authorities(directory / _AUTHORITIES_FILE_NAME, authority)
     configs = [_write_settings(directory, peer, topology) for peer in topology.peers]
     trust_bundle = build_trust_bundle(configs, authority)
-    revocations = tuple(item for entry in list_revocations(directory) for item in list_covered_entries(entry))
+    revocations = tuple(list_revocations(directory))
     for peer, config in zip(topology.peers, configs, strict=True):
         hosts = [peer.host, urlsplit(config.url).hostname or peer.host, "localhost", "127.0.0.1"]
         write_node_certificates(config, hosts, authority, trust_bundle)

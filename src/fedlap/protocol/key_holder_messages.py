@@ -24,6 +24,7 @@ CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
 # For whoever runs the key holders, who may also call KEY_LIST_PATH and END_PATH.
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
 MERGE_PATH = "/key-holder/v1/costs/merge"  # ForeignCosts -> empty
+REVOCATION_LIST_PATH = "/key-holder/v1/revocations/list"  # RevocationListRequest -> RevokedEntries
 
 CLAIM_SECONDS = 60.0
 """For this long after a leader has claimed a job, no restored copy of its cluster suspends the job's key."""
@@ -126,6 +127,14 @@ class ForeignCosts(Message, frozen=True):
     """Of a job that has ended. A directory that lags has the same job under this `source_digest`."""
     batch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     """As in JobKeyRecord."""
+
+
+class RevocationListRequest(Message, frozen=True):
+    pass
+
+
+class RevokedEntries(Message, frozen=True):
+    entries: tuple[str, ...]
 
 
 class KeyRequest(Message, frozen=True):

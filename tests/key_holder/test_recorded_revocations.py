@@ -1,0 +1,66 @@
+"""The key holders' directory records their revocations, however they were made."""
+
+import pytest
+
+from fedlap.operations.changes import replace_node
+from fedlap.operations.enrolment_registry import count_enrolments
+from fedlap.operations.key_holder_access import KeyHolderGrant
+from fedlap.operations.operator_client import OperatorClient, open_operator_client
+from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.protocol.operator_messages import Revocation
+from fedlap.runtime.config import load_node_config
+from fedlap.security.files import load_node_credentials
+from fedlap.security.tokens import read_unverified_claims
+from fedlap.storage.toml_files import load_toml_file
+from tests.key_holder.service import run_key_holders
+from tests.key_holder.test_budgets import POLICY, SETTINGS
+from tests.key_holder.test_merge import save_history
+
+
+async def add_unrecorded_revocation(deployment, entry):
+    """Send `entry` as a program does, or `key-holder revoke` of release 0.3.0."""
+    async with open_operator_client(deployment.directory / "key-holders" / "operator.toml") as client:
+        await client.add_revocation(entry)
+
+
+def list_replacement_revocations(deployment):
+    replace_node(deployment.directory / "key-holders", "key-holder-1")
+    config = load_node_config(get_node_directory(deployment.directory, "key-holder-1"))
+    return load_node_credentials(config.credentials_path).revocations
+
+
+async def test_merged_revocation_reaches_the_fleet_size_and_a_replacement(deployment, tmp_path):
+    credential = create_access_profile(deployment.directory, "device", "stolen").privacy.credential
+    entry = f"token:{read_unverified_claims(credential).jti}"
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        await former.leader.add_revocation(Revocation(entry))
+        save_history(former, tmp_path / "former")
+    await deployment.run_command("merge", str(tmp_path / "former"))
+    assert count_enrolments(deployment.directory / "key-holders") == 0
+    assert list_replacement_revocations(deployment) == (entry,)
+
+
+_NO_COMMAND = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="until a command runs, only the key holder's disk has the entry",
+)
+
+
+@pytest.mark.parametrize(
+    "command", ["status", "jobs", "revoke subject:other", pytest.param(None, marks=_NO_COMMAND)]
+)
+async def test_replacement_of_a_single_key_holder_keeps_an_unrecorded_revocation(deployment, command):
+    await add_unrecorded_revocation(deployment, "subject:stolen")
+    if command:
+        await deployment.run_command(*command.split())
+    assert "subject:stolen" in list_replacement_revocations(deployment)
+
+
+@pytest.mark.parametrize(("generation", "options"), [(0, ()), (2, ("--replace",))])
+async def test_new_grant_never_has_a_revoked_id(deployment, tmp_path, generation, options):
+    await deployment.run_command("revoke", f"token:grant.{generation}")
+    await deployment.run_command("grant", str(tmp_path / "grant.toml"), *options)
+    profile = load_toml_file(tmp_path / "grant.toml", KeyHolderGrant).create_profile("coordinator")
+    async with OperatorClient(profile) as client:
+        assert not await client.list_job_keys()
