@@ -23,7 +23,7 @@ A second tester moved the content instead, as on a mount point. The replica now 
 
 An earlier record of the replica's own history is still overwritten: a single replica that exited for it would lose announced versions. So is a corrupt one.
 Keeping every replaced file was rejected, because key holders must delete keys and seeds, and the cluster would go on with the data that the operator meant to replace.
-No replica can know that a copy will continue after a longer pause.
+[Slow copies](new-slow-copy-loses-blobs.md) needed more.
 
 **Test.** `tests/replication/test_replaced_directory.py`: without the fix, the records were overwritten and the blob deleted in all cases, and 22 cases of copies failed. The testers' scripts pass.
 

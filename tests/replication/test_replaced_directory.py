@@ -230,3 +230,75 @@ async def test_replica_exits_only_after_the_last_file_of_a_copy(tmp_path, monkey
         with pytest.raises(FedlapError, match="was replaced"):
             await asyncio.wait_for(task, 60)
         assert not pending_names
+
+
+async def test_copy_continues_while_it_overwrites_files_of_the_same_size(tmp_path, monkeypatch):
+    path, pending_contents, walk = tmp_path / "lock", [b"a", b"b", b"c", b"d"], os.walk
+    path.touch()
+
+    def copy_and_walk(directory):
+        if pending_contents:
+            content, change_time = pending_contents.pop(), path.stat().st_ctime_ns
+            while path.stat().st_ctime_ns == change_time:
+                path.write_bytes(content)
+        return walk(directory)
+
+    monkeypatch.setattr(os, "walk", copy_and_walk)
+    await own_directory.OwnDirectory(tmp_path).wait_for_copy_end()
+    assert not pending_contents
+
+
+async def test_blobs_of_a_copy_survive_a_restart_before_their_record_arrives(tmp_path, monkeypatch):
+    def copy_blob(content):
+        store = BlobStore(service.blobs.directory)
+        os.utime(store.get_path(digest := store.write_blob(content)), (0, 0))
+        return digest
+
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    async with run_services(tmp_path, 1) as (service,):
+        copied_digests = {copy_blob(b"before the restart")}
+    async with run_services(tmp_path, 1) as (service,):
+        await find_leader([service])
+        await service._garbage.collect_garbage()
+        assert service.blobs.list_digests() == copied_digests
+
+        copied_digests.add(copy_blob(b"after the restart"))
+        await service._garbage.collect_garbage()
+        monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+        await service._garbage.collect_garbage()
+        assert service.blobs.list_digests() == copied_digests
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_blob_survives_a_copy_that_pauses_while_it_overwrites_the_file(tmp_path, is_restarted):
+    async with contextlib.AsyncExitStack() as stack:
+        service, leadership = await find_leader(await stack.enter_async_context(run_services(tmp_path, 1)))
+        await leadership.write(b"state", [digest := service.blobs.write_blob(b"version")])
+        with service.blobs.get_path(digest).open("wb", buffering=0) as file:
+            file.write(b"ver")
+            await service._replica.verify_blob(digest)
+            assert not service.blobs.has_blob(digest)
+            if is_restarted:
+                await stack.aclose()
+                (service,) = await stack.enter_async_context(run_services(tmp_path, 1))
+                await find_leader([service])
+            file.write(b"sion")
+
+        await wait_until(lambda: not service.get_status().missing_blob_count)
+        assert service.blobs.read_blob(digest) == b"version"
+
+
+@pytest.mark.parametrize(("replica_count", "is_released"), [(1, True), (3, False)])
+async def test_corrupt_file_is_deleted_once_its_blob_is_released_or_repaired(
+    tmp_path, replica_count, is_released
+):
+    async with run_services(tmp_path, replica_count) as services:
+        leader, leadership = await find_leader(services)
+        await leadership.write(b"state", [digest := leader.blobs.write_blob(b"mask seeds")])
+        leader.blobs.get_path(digest).write_bytes(b"mask")
+        await leader._replica.verify_blob(digest)
+        if is_released:
+            await leadership.write(b"later", [])
+
+        await wait_until(lambda: os.listdir(leader.blobs.directory) == ([] if is_released else [digest]))
+        assert is_released or leader.blobs.verify_blob(digest)

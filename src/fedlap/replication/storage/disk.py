@@ -19,6 +19,7 @@ from fedlap.replication import state_files
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
 from fedlap.replication.storage.own_directory import OwnDirectory
+from fedlap.replication.storage.quarantine import Quarantine
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import create_directory_durably, sync_directory
 
@@ -43,6 +44,7 @@ class FileDisk:
     ) -> None:
         self.corrupt_file_count = 0
         self.own_directory = OwnDirectory(data_directory)
+        self.quarantine = Quarantine(blobs)
         self.own_blobs: set[str] = set()
         """Blobs that existed at the start or were live since. The garbage collector maintains it."""
         self.inherited_blobs: set[str] = set()
@@ -59,6 +61,7 @@ class FileDisk:
         # A process that died between a rename and the directory's fsync left a file that is not durable yet.
         for directory in (self._directory, self._blobs.directory):
             await self._run_blocking(functools.partial(sync_directory, directory))
+        await self._run_blocking(self.quarantine.load_files)
         self.inherited_blobs = await self._run_blocking(self._blobs.list_digests)
         self.own_blobs.update(self.inherited_blobs)
         promised_epoch = await self._read_file(state_files.read_promise)
@@ -157,8 +160,8 @@ class FileDisk:
         if not self._blobs.has_blob(digest):
             return True
         if not (is_intact := self._verify_blob(digest)):
-            self.report_corruption(f"blob {digest} is corrupt and is deleted")
-            self._blobs.delete_blob(digest)
+            self.report_corruption(f"blob {digest} is corrupt and is quarantined")
+            self.quarantine.add_blob(digest)
         self.inherited_blobs.discard(digest)
         return not is_intact
 

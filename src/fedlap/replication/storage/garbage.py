@@ -30,6 +30,7 @@ class GarbageCollector:
         self._released_times: dict[str, float] = {}
         """Monotonic time at which a record stopped referencing a blob. Such a blob needs no grace."""
         self._unscanned_blobs: list[str] = []
+        self._has_copied_blobs = False
         replica.change_observers.append(self._observe_change)
 
     def pin_blob(self, digest: str, seconds: float) -> None:
@@ -80,15 +81,17 @@ class GarbageCollector:
 
     def _is_expired(self, digest: str) -> bool:
         with suppress(FileNotFoundError):
-            modification_time = self._blobs.get_path(digest).stat().st_mtime
+            status = self._blobs.get_path(digest).stat()
             released_time = self._released_times.get(digest, -math.inf)
             if (write_time := self._blobs.write_times.get(digest)) is not None:
                 return write_time < max(time.monotonic() - GRACE_SECONDS, released_time)
             if digest not in self._disk.own_blobs:
                 # Another process has copied it here, and its record may follow.
+                self._has_copied_blobs = True
                 return False
-            # No write of this process awaits its record, so the grace only saves a transfer after a restart.
-            return released_time > -math.inf or abs(time.time() - modification_time) > GRACE_SECONDS
+            # A blob from before the start may be part of a copy that continues. That preserves st_mtime.
+            age_seconds = abs(time.time() - max(status.st_mtime, status.st_ctime))
+            return released_time > -math.inf or (age_seconds > GRACE_SECONDS and not self._has_copied_blobs)
         return False
 
     async def _delete_blob(self, digest: str) -> None:

@@ -52,6 +52,9 @@ class Scrubber:
                 await self._disk.repair_state(replica.promised_epoch, replica.record)
 
         await replica.run_exclusively(repair_state)
+        if quarantined_digests := self._disk.quarantine.list_digests():
+            unneeded_digests = {item for item in quarantined_digests if not replica.is_blob_needed(item)}
+            await asyncio.to_thread(self._disk.quarantine.recheck_files, unneeded_digests)
         if not self._unexamined_blobs:
             self._unexamined_blobs = list(replica.live_blobs)
         digests = self._unexamined_blobs[-BATCH_SIZE:]
