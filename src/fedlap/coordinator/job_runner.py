@@ -206,6 +206,7 @@ class JobRunner:
                 progress = self._pool.get_progress(self.job_id, open_round.number)
                 self.scheduler.record_progress(open_round, progress, now)
         self._pool.incomplete_round = self._find_incomplete_round()
+        self._pool.is_round_overdue = any(item.phase == "extended" for item in self.scheduler.open_rounds[:1])
         self.scheduler.record_outage(self._find_outage() or self._pool.find_storage_outage(), now)
 
     def _find_incomplete_round(self) -> tuple[str, int] | None:

@@ -70,6 +70,8 @@ class AggregatorPool:
         self.timeout_seconds = UNMEASURED_SECONDS
         self.incomplete_round: tuple[str, int] | None = None
         """The job and the number of the oldest round, while it lacks updates for min_updates."""
+        self.is_round_overdue = False
+        """The oldest round has missed its deadline. Its clients may reach no spool that has free space."""
         self.progress_count = 0
         """Increases whenever the deliveries or the live aggregators may have changed."""
         self.changed = ChangeSignal()
@@ -129,8 +131,11 @@ class AggregatorPool:
         )
 
     def list_duplicate_ids(self, node_id: str) -> dict[int, tuple[str, ...]]:
-        """Return what `node_id` must drop if all spools are full. A merged copy stays, else the first."""
-        if self.incomplete_round is None or node_id not in self._list_storage_problems():
+        """Return what `node_id` must drop from its full spool. A merged copy stays, else the first."""
+        problems = (
+            self._select_problems(self.live) if self.is_round_overdue else self._list_storage_problems()
+        )
+        if self.incomplete_round is None or node_id not in problems:
             return {}
         job_id, number = self.incomplete_round
         held_ids: set[str] = set()
@@ -219,13 +224,17 @@ class AggregatorPool:
     def _list_storage_problems(self) -> dict[str, str]:
         """Return the problem of each aggregator, or nothing if one of them can still store an update."""
         accepting = self._list_accepting()
-        problems = {
+        problems = self._select_problems(accepting)
+        return problems if len(problems) == len(accepting) else {}
+
+    def _select_problems(self, aggregators: Mapping[str, LiveAggregator]) -> dict[str, str]:
+        """Return the problems of those `aggregators` that can store no update of `incomplete_round`."""
+        return {
             key: item.status.storage_problem
-            for key, item in accepting.items()
+            for key, item in aggregators.items()
             if item.status.storage_problem
             and (item.job_id, min(item.arrivals, default=0)) == self.incomplete_round
         }
-        return problems if len(problems) == len(accepting) else {}
 
     def _list_rounds(self, job_id: str) -> Iterator[tuple[str, LiveAggregator, RoundProgress]]:
         for node_id, item in self.live.items():
