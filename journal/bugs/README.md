@@ -205,6 +205,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An absent chat file, or an edit of the held-out chat, erased the memorisation guard](new-held-out-change-erases-guard.md)
 - [A round that gave no update was never trained again](new-discarded-round-never-retried.md)
 - [A restore lost later revocations if `ca.pem` had only the operator's own authority](new-own-authority-drops-revocations.md)
+- [A slow copy into a running replica lost blobs](new-slow-copy-loses-blobs.md)
+- [A round stayed open while its clients reached only a full aggregator](new-unreachable-free-spool.md)
+- [A link probe still rotated the leaders of equally congested coordinators](new-probe-deposes-congested-leader.md)
 - [The JavaScript client waited two timeouts per update for a silent aggregator](new-javascript-silent-aggregator.md)
 - [A held-out rise was missed beside a member that was often absent](new-batched-reports-hide-rise.md)
 - [Round 1 stayed in `measuring` after its cohort had left](new-deserted-round-stays-measuring.md)

@@ -32,7 +32,7 @@ Each cancelled request was repeated at once, on a new TLS connection, so the ret
 The first row alone lost no aggregator, but committed nothing. Counting bytes by request path found the others.
 
 **Tests.** `job_continues_if_leading_is_what_saturates_a_link[8000]`, `commit_ends_although_a_short_request_needs_more_than_its_base_timeout` and
-`replica_keeps_the_bytes_before_a_stall_and_then_waits_longer` fail without the fixes. A masked simulation does not repeat exactly, so a test that forbade any later change of leader was flaky, and was removed.
+`replica_keeps_the_bytes_before_a_stall_and_then_waits_longer` fail without the fixes.
 
 **Measured** at 8 kB/s in the simulation: three masked versions in 550 to 620 s, with three seeds. On real processes at 150 kbit/s with queues of 50 packets,
 on a busy machine, one run each, versions in 600 s:

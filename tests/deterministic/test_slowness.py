@@ -10,7 +10,7 @@ from fedlap.coordinator.commit import attempt
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
-from fedlap.replication import quorum
+from fedlap.replication import lateness, quorum
 from fedlap.replication.network import HttpNetwork
 from fedlap.runtime.config import load_node_config, update_node_settings
 from tests.deterministic import faults
@@ -154,6 +154,20 @@ def test_commit_ends_although_a_short_request_needs_more_than_its_base_timeout(m
         await wait_for_more_versions(cluster, 2, 120.0)
 
     check_schedule(run_schedule, SHORT_ROUNDS)
+
+
+def test_leader_and_aggregators_stay_once_congested_links_have_replaced_a_few_leaders():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        saturate_links(cluster.list_hosts("coordinator"), 8000)
+        await wait_for_more_versions(cluster, 1, 900.0)
+        cluster.log_lines.clear()
+        await asyncio.sleep(2 * lateness.MEMORY_SECONDS)
+        assert not count_log_lines(cluster, "leading epoch") and not count_log_lines(cluster, "is lost")
+        assert count_log_lines(cluster, "committed version") >= 2
+
+    check_schedule(run_schedule, Settings(is_masked=True, rounds=40, train_seconds=2.0))
 
 
 def test_leader_resigns_if_its_link_turns_slow_during_a_commit():

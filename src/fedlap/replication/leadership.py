@@ -200,6 +200,12 @@ class Leadership:
         factor: int = 2 ** self.resignation_counts.get(code, 0)
         return timeout_seconds * max(min(factor, MAX_EXTENDED_TIMEOUT_SECONDS / timeout_seconds), 1)
 
+    def extend_link_timeout(self, code: str, timeout_seconds: float) -> float:
+        """Like `extend_timeout`, but the maximum while a change of leader has not ended a congestion."""
+        if self._replica.lateness.is_congested():
+            return max(timeout_seconds, MAX_EXTENDED_TIMEOUT_SECONDS)
+        return self.extend_timeout(code, timeout_seconds)
+
     async def report_disk_failure(self, error: OSError) -> None:
         await self.resign(Resignation("disk_failed", f"its disk failed: {error}"))
 
@@ -365,11 +371,9 @@ class Leadership:
             is_skewed = self.followers.is_clock_outvoted(working_replies, self._required_peer_count + 1)
             skewed_count = skewed_count + 1 if is_skewed else 0
             unreachable_count = unreachable_count + 1 if is_unreachable else 0
-            max_seconds = self.extend_timeout(
+            max_seconds = self.extend_link_timeout(
                 "unreachable_from_followers", MAX_UNREACHABLE_HEARTBEATS * HEARTBEAT_SECONDS
             )
-            if self._replica.lateness.is_congested():
-                max_seconds = MAX_EXTENDED_TIMEOUT_SECONDS
             if unreachable_count > round(max_seconds / HEARTBEAT_SECONDS):
                 await self.resign(
                     Resignation("unreachable_from_followers", "the followers could not download from it")

@@ -225,7 +225,7 @@ class LinkMonitor:
             return probe
         if follower_id := await self._prober.find_better_follower(own_request):
             cause = self._explain_resignation(own_request, follower_id)
-            timeout_seconds = self._leadership.extend_timeout(cause.code, own_request.timeout_seconds)
+            timeout_seconds = self._leadership.extend_link_timeout(cause.code, own_request.timeout_seconds)
             if timeout_seconds > own_request.timeout_seconds:
                 longer_request = replace(own_request, timeout_seconds=timeout_seconds)
                 probe = await self._prober.probe_links(longer_request, {}, {})
