@@ -1,6 +1,7 @@
 # A round stayed open while its clients reached only a full aggregator
 
 **Found by** a model tester of the aggregators. One of two small spools was full, and the other aggregator answered the leader but no client.
+The round also stayed open if every live aggregator was draining.
 
 **Cause.** The leader requested a [merge](C4-oldest-round-without-space.md) only if every accepting aggregator was full. It cannot see which ones the clients reach.
 

@@ -1,16 +1,18 @@
-"""Rounds whose clients reach only an aggregator with too little spool space for `min_updates`."""
+"""Rounds in which one aggregator lacks spool space, and the other is unreachable, draining or evicted."""
 
 import pytest
 
+from fedlap.aggregator import disk
 from fedlap.codec.update import compute_update_size
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.runtime.config import update_node_settings
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
+from tests.deterministic.hosts import get_current_host
 
 
-@pytest.mark.parametrize("is_masked", [False, True])
-def test_job_finishes_although_no_client_reaches_the_aggregator_with_free_spool_space(is_masked):
+@pytest.mark.parametrize(("is_masked", "is_draining"), [(False, False), (True, False), (True, True)])
+def test_job_finishes_although_no_client_reaches_the_aggregator_with_free_spool_space(is_masked, is_draining):
     async def run_schedule(cluster):
         await cluster.start_servers()
         aggregators = cluster.list_hosts("aggregator")
@@ -21,6 +23,8 @@ def test_job_finishes_although_no_client_reaches_the_aggregator_with_free_spool_
         await cluster.start_job()
         await cluster.start_clients()
         cluster.cut_links(cluster.list_hosts("client"), aggregators[1:])
+        for host in aggregators if is_draining else ():
+            await cluster.run_as_operator(cluster.operator.drain_aggregator(host.name))
         await cluster.wait_for_version(3)
 
     settings = Settings(
@@ -29,3 +33,28 @@ def test_job_finishes_although_no_client_reaches_the_aggregator_with_free_spool_
     cluster = run_simulation(run_schedule, settings=settings)
     assert not cluster.checker.violations
     assert any("are merged" in line for line in cluster.log_lines)
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+def test_evicted_aggregator_replaces_its_unreachable_peer_whose_disk_is_full(monkeypatch, is_masked):
+    full_hosts, compute_disk_limits = [], disk.compute_disk_limits
+
+    def compute_host_limits(layout, available_bytes, peak_bytes):
+        return compute_disk_limits(
+            layout, 0 if get_current_host() in full_hosts else available_bytes, peak_bytes
+        )
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        aggregators = cluster.list_hosts("aggregator")
+        cluster.partition_hosts(aggregators[:1], aggregators[1:])
+        await cluster.wait_for_version(3)
+        log = "\n".join(cluster.log_lines)
+        full_hosts.extend(host for host in aggregators if f"{host.name} is evicted" not in log)
+        assert len(full_hosts) == 1
+        await cluster.finish_job()
+
+    monkeypatch.setattr(disk, "compute_disk_limits", compute_host_limits)
+    settings = Settings(is_masked=is_masked, rounds=7, aggregator_count=2)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations

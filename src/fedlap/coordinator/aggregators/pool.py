@@ -91,6 +91,15 @@ class AggregatorPool:
     def draining_ids(self) -> set[str]:
         return set(self._store.state.draining_node_ids)
 
+    @property
+    def draining_or_full_ids(self) -> set[str]:
+        """The aggregators that cannot replace an evicted one. A full spool counts only if no merge helps."""
+        return self.draining_ids | {
+            node_id
+            for node_id, item in self.connected.items()
+            if item.status.storage_problem and not item.status.can_merge_updates
+        }
+
     def list_addresses(self, weights: Mapping[str, float]) -> tuple[AggregatorAddress, ...]:
         draining_ids = self.draining_ids
         return tuple(

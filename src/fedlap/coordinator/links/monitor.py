@@ -159,7 +159,7 @@ class LinkMonitor:
             for node_id in list(pool.evictions):
                 if (aggregator := pool.connected.get(node_id)) is None:
                     continue
-                if not pool.live.keys() - pool.draining_ids:
+                if not pool.live.keys() - pool.draining_or_full_ids:
                     pool.readmit_aggregator(node_id)
                 elif aggregator.answered_at > self._readmissions[node_id][0]:
                     if await self._are_links_working(node_id, aggregator):
@@ -259,7 +259,7 @@ class LinkMonitor:
         links = {
             link: error for link, error in failed_links.items() if pool.evictions.keys().isdisjoint(link)
         }
-        evictions = list(choose_evictions(links, update_counts, pool.draining_ids).items())
+        evictions = list(choose_evictions(links, update_counts, pool.draining_or_full_ids).items())
         max_count = count_optional_evictions(len(update_counts), len(pool.evictions)) if is_optional else None
         for node_id, reason in evictions[:max_count]:
             self._schedule_readmission(node_id, min_timeouts)
