@@ -368,3 +368,34 @@ async def test_lost_blob_and_an_unreachable_peer_do_not_stop_the_commits(tmp_pat
         await leadership.write(b"next", **links)
 
         assert leader.get_payload() == b"next"
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.ESTALE])
+async def test_blob_that_cannot_be_opened_does_not_stop_the_repair_of_others(
+    tmp_path, monkeypatch, error_number
+):
+    def open_file(path, *arguments, **options):
+        if path.parent == blobs.directory and path.exists() and path.stat().st_mode & 0o777 == 0o400:
+            raise OSError(error_number, os.strerror(error_number))
+        return open_path(path, *arguments, **options)
+
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        blobs, open_path = leader.blobs, Path.open
+        corrupt_digest, unreadable_digest = map(blobs.write_blob, (b"older", b"newer"))
+        await leadership.write(b"state", [corrupt_digest, unreadable_digest])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+    blobs.get_path(corrupt_digest).write_bytes(b"other")
+    os.utime(blobs.get_path(corrupt_digest), (0, 0))
+    blobs.get_path(unreadable_digest).chmod(0o400)
+    monkeypatch.setattr(Path, "open", open_file)
+    monkeypatch.setattr(scrub, "INTERVAL_SECONDS", 3600.0)
+
+    async with run_services(tmp_path, 3) as services:
+        await find_leader(services)
+        (service,) = (item for item in services if item.blobs.directory == blobs.directory)
+        await wait_until(lambda: service._replica.is_recovered)
+        await service._scrubber.scrub_files()
+        await wait_until(lambda: not service.get_status().missing_blob_count)
+        assert blobs.verify_blob(corrupt_digest)
+        assert error_number != errno.EACCES or blobs.verify_blob(unreadable_digest)

@@ -160,7 +160,7 @@ class FileDisk:
         if not self._blobs.has_blob(digest):
             return True
         if not (is_intact := self._verify_blob(digest)):
-            self.report_corruption(f"blob {digest} is corrupt and is quarantined")
+            self.report_corruption(f"blob {digest} is corrupt or unreadable and is quarantined")
             self.quarantine.add_blob(digest)
         self.inherited_blobs.discard(digest)
         return not is_intact
@@ -168,7 +168,7 @@ class FileDisk:
     def _verify_blob(self, digest: str) -> bool:
         """A file that grows while it is hashed is being copied over the blob, and is hashed again."""
         path, previous_size_bytes = self._blobs.get_path(digest), None
-        with suppress(FileNotFoundError):
+        with suppress(FileNotFoundError, PermissionError):
             while (size_bytes := path.stat().st_size) != previous_size_bytes:
                 if self._blobs.verify_blob(digest):
                     return True

@@ -67,8 +67,11 @@ class Scrubber:
             start_time = time.monotonic()
             if start_time > deadline:
                 break
-            await replica.verify_blob(digest)
-            self._verified[digest] = fingerprints[digest], start_time
+            try:
+                await replica.verify_blob(digest)
+                self._verified[digest] = fingerprints[digest], start_time
+            except OSError as error:
+                logger.warning("scrub of blob %s failed and is retried: %s", digest, error)
             await asyncio.sleep((time.monotonic() - start_time) * (1 / BUSY_FRACTION - 1))
 
     def _list_due_blobs(self, fingerprints: dict[str, _Fingerprint]) -> list[str]:
