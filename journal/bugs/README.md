@@ -218,3 +218,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Noise alone was shown as diverged clients, and paused a tiny job](new-noise-shown-as-diverged.md)
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)
 - [Merging an old copy charged a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)
+- [After the return of the key holders' disks, a resumed job repeated one seal](new-returned-key-holders-never-release.md)

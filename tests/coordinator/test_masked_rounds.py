@@ -18,7 +18,7 @@ from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.key_holder_messages import Release
+from fedlap.protocol.key_holder_messages import CheckResult, Release
 from fedlap.protocol.manifest import Manifest
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -141,6 +141,22 @@ async def test_a_refused_selection_is_cleared_and_another_leaders_release_pauses
     assert (status.latest_version, status.reason_code) == (1, "key_lost")
     assert list(status.history[0].step_seconds)[:4] == ["grace", "retries", "freeze", "select"]
     assert min(status.history[0].step_seconds.values()) >= 0
+
+
+async def test_updates_whose_envelopes_the_key_holders_lack_are_sent_again(tmp_path, monkeypatch, recorder):
+    record_envelopes, lost_envelopes = KeyHolderStore.record_envelopes, []
+
+    async def lose_first_batch(store, job, round_number, envelopes):
+        if lost_envelopes:
+            return await record_envelopes(store, job, round_number, envelopes)
+        lost_envelopes.extend(envelopes)
+        return [CheckResult("accepted", envelope.subject) for envelope in envelopes]
+
+    monkeypatch.setattr(KeyHolderStore, "record_envelopes", lose_first_batch)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(2, min_updates=4))
+        await wait_for_phase(operator, "tiny", "finished")
+    assert lost_envelopes and [len(release) for _, release in recorder.releases] == [4, 4]
 
 
 async def test_a_job_that_the_policy_forbids_is_refused_with_the_fix(tmp_path):

@@ -134,6 +134,10 @@ class SealAttempt:
         requests = {node_id: api.RedirectRequest(self._label, item) for node_id, item in redirections.items()}
         await self._send_notices(api.REDIRECT_PATH, requests)
 
+    async def drop_updates(self, client_ids: tuple[str, ...]) -> None:
+        redirection = api.Redirection(client_ids, drops_updates=True)
+        await self.redirect_clients(dict.fromkeys(self._aggregators, redirection))
+
     async def _send_notices(self, path: str, messages: Mapping[str, object]) -> None:
         async def send_notice(node_id: str) -> None:
             url = self._aggregators[node_id].address.url + path

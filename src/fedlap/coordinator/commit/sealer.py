@@ -64,6 +64,7 @@ class Sealer:
         self._attempt_numbers = itertools.count(1)
         self._request_timeout = AdaptiveTimeout()
         self._gathering: Gathering | None = None
+        self._refused_round: RoundReference | None = None
 
     async def prepare_version(self, chain: ManifestChain) -> PreparedVersion | SealFailed:
         """Make one attempt to seal the round after `chain.latest_version`, and to write its blobs."""
@@ -112,7 +113,7 @@ class Sealer:
             selection = await self._read_contributions(sealed.contributors)
             sums = np.frombuffer(await self._blobs.read_blob(sealed.sums), scheme.sum_dtype)
         check_digest = compute_check_digest(sums, chain.descriptor.get_masking().ring_bits)
-        await self._request_release(chain, reference, selection, check_digest)
+        await self._request_release(chain, attempt, reference, selection, check_digest)
         await reach_step("release.recorded")
         key_holders, timeout_seconds = self._node.key_holders, self._pool.request_timeout_seconds
         return await unmask_sums(scheme, sums, selection, key_holders, reference, timeout_seconds)
@@ -181,6 +182,7 @@ class Sealer:
     async def _request_release(
         self,
         chain: ManifestChain,
+        attempt: SealAttempt,
         reference: RoundReference,
         selection: Sequence[Contribution],
         check_digest: str,
@@ -194,9 +196,22 @@ class Sealer:
         except ConflictError:
             if await self._is_unreleased(reference):
                 await self._record_seal(chain, None)
+                await self._handle_refusal(attempt, reference, selection)
                 raise
         await self._store.update_job(chain.descriptor.job_id, pause_for_lost_key)
         raise ConflictError(f"the key holders have released round {reference.round} for other coordinators")
+
+    async def _handle_refusal(
+        self, attempt: SealAttempt, reference: RoundReference, selection: Sequence[Contribution]
+    ) -> None:
+        """At every second refusal of a round, have the clients of `selection` send their updates again.
+
+        Aggregators keep a verdict, but key holders whose disks were exchanged no longer have its envelope.
+        """
+        is_repeated = self._refused_round == reference
+        self._refused_round = None if is_repeated else reference
+        if is_repeated:
+            await attempt.drop_updates(tuple(item.client_id for item in selection))
 
     async def _is_unreleased(self, reference: RoundReference) -> bool:
         try:
