@@ -180,6 +180,7 @@ export class Client extends EventEmitter {
       manifest_version: job?.chain.latestVersion,
       pending_bytes: job?.model.computePendingBytes(),
       is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished),
+      is_credential_refused: Boolean(job?.refusedCredential) && job.refusedCredential === this.#privacy?.credential,
       contributed_rounds: job?.contributedRounds.size,
       budget: message === EXPIRED_MESSAGE ? undefined : budget, // A report would defer the refusal.
       pace: job?.pace,
@@ -321,12 +322,14 @@ export class Client extends EventEmitter {
     const isEnvelopeRefused = answer.status === "invalid" && answer.reason === "envelope";
     if (isEnvelopeRefused && upload.credential === this.#privacy.credential) {
       this.#credentialStatus.recordRefusal(upload.credential);
+      job.refusedCredential = upload.credential;
       const reply = { retry_after_seconds: this.#stallSeconds };
       throw new RequestError(`the key holders refuse the envelope: ${answer.message}`, undefined, reply);
     }
     if (answer.status === "received") {
       this.#uploadSeconds = getSeconds() - startTime;
       job.contributedRounds.add(upload.assignment.round);
+      job.refusedCredential = null;
     } else {
       // "invalid" needs nothing more, because every round starts by verifying all blocks.
       job.uploads.delete(upload);

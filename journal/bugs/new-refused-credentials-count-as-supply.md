@@ -9,5 +9,6 @@
 **Rejected.** A refusal of the job would end the invitation, but the client must keep sending its update in case the key holders' clock is wrong. A budget of 0 during the backoff would count again after 30 s.
 
 **Tests.** `refused_credentials_lower_the_cohort_limit` stops midway if the leader ignores the field, and `client_reports_a_refused_credential` checks the client. The tester's script passes.
+The JavaScript client at first did not send the field, which `reports_a_refused_credential_until_it_is_replaced` in `tests/javascript/test_renewals.py` shows.
 
-**Cost.** One optional field in a check-in, which the JavaScript example does not send. A revoked client counts until its first refusal, and again after a restart. It can still be invited, which slows rounds.
+**Cost.** One optional field in a check-in. A revoked client counts until its first refusal, and again after a restart. It can still be invited, which slows rounds.

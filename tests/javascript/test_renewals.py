@@ -9,10 +9,13 @@ import jwt
 import pytest
 from msgspec.structs import replace
 
+from fedlap.coordinator.scheduling.invitations import Invitations
+from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from fedlap.transport.config import EnrolmentFile, write_access_profile, write_toml_file
+from tests.coordinator.fleet import run_servers
 from tests.javascript.test_example_client import MAIN_SCRIPT, start_script
-from tests.support.cluster import run_cluster
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.trainer import submit_tiny_job
 
 pytestmark = pytest.mark.skipif(shutil.which("node") is None, reason="needs Node.js")
@@ -112,3 +115,26 @@ async def test_client_without_its_ledger_exits_when_the_key_holders_refuse_its_b
         await submit_tiny_job(cluster.operator, tmp_path / "model", spec)
         for _ in range(2):
             await asyncio.gather(run_client("first"), run_client("second"))
+
+
+async def test_client_reports_a_refused_credential_until_it_is_replaced(tmp_path, monkeypatch):
+    flags, record_reports = [], Invitations.record_reports
+
+    def track_reports(invitations, reports, now):
+        flags.extend(item.check_in.is_credential_refused for item in reports if item.client_id == "first")
+        return record_reports(invitations, reports, now)
+
+    monkeypatch.setattr(Invitations, "record_reports", track_reports)
+    profile_path = tmp_path / "first.toml"
+    async with run_servers(tmp_path) as operator, start_script(MAIN_SCRIPT, tmp_path, "second"):
+        profile = create_access_profile(tmp_path, "device", "first")
+        privacy = replace(profile.privacy, credential=jwt.encode({"sub": "first"}, None, "none"))
+        write_access_profile(profile_path, replace(profile, privacy=privacy))
+        spec = JobSpec(rounds=1000, clients_per_round=2, privacy_epsilon=8.0, fleet_size=2)
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        async with start_client(profile_path) as wait_for_line:
+            await wait_for_line("refuse the envelope")
+            await wait_until(lambda: flags[-1], 60)
+            write_access_profile(profile_path, profile)
+            await wait_until(lambda: not flags[-1], 60)
+    assert not flags[0]
