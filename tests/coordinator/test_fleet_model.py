@@ -220,6 +220,24 @@ def test_refused_credentials_lower_the_cohort_limit(monkeypatch):
     assert f"refuse the credentials of {len(refused_ids)} clients" in service.scheduler.reason.message
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_clients_that_never_deliver_do_not_delay_every_other_round(monkeypatch, seed):
+    random.seed(seed)
+    scenario = Scenario(
+        rounds=40,
+        seed=seed,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=8, clients_per_round=4, train_seconds=12.0),
+        job={"secure_aggregation": False, "min_updates": 4},
+    )
+    service = Service(scenario, Assumptions())
+    for client in list(service.clients.values())[:4]:
+        monkeypatch.setattr(client, "start_upload", lambda *arguments: None)
+    service.run_job()
+    assert service.job.phase == "finished"
+    assert service.clock.now < 2 * 40 * 12.0
+
+
 def test_revocations_during_a_job_lower_the_cohort_limit():
     random.seed(1)
     scenario = Scenario(

@@ -109,9 +109,10 @@ def select_cohort(
     def is_eligible(client: InvitedClient) -> bool:
         return can_afford(job, client.report, range(number - (client.client_id in member_ids), number + 1))
 
-    retained = sorted(filter(is_eligible, readiness.ready), key=rank_client)[
-        : count_required_clients(cohort_size)
-    ]
+    # A client that never delivers has the fewest contributions, so failure_count takes precedence.
+    retained = sorted(
+        filter(is_eligible, readiness.ready), key=lambda client: (client.failure_count, rank_client(client))
+    )[: count_required_clients(cohort_size)]
     # A member that swapped with a standby client would lose its provisional block.
     if supply is None:
         retained.sort(key=lambda client: client.was_assigned and client.client_id not in member_ids)
