@@ -7,8 +7,7 @@ after a restart with a spent budget. A client without examples in one job joined
 
 - Aggregators knew only the current job. For an hour they now tell a client that was invited to the previous one of its end, and serve its files. That needs no change in other clients.
   The leader's view names that job, so an aggregator that has restarted, or has missed the end, loads its history in the background. Until then it answers those clients with 503.
-  A client that returns after that hour, or two jobs later, exits with an error under `--stop-after-job`, which `final_version_two_jobs_later` shows as an expected failure.
-  Loading any job that a client names was not tried: it would let one client fill an aggregator's memory, unless the loads wait for each other.
+  [Later returns](new-late-client-misses-final-version.md) needed another fix.
 - Only memory held "the end was announced". The record now does, until the final version is installed.
 - A refusal prevented the very reply that names the job. The reply now has `refused_digest`. Withholding the refusal was rejected, because the leader need not invite a client without budget.
 - "No examples" was sent as plain unavailability, which applies to every job. It is now `has_examples`, which applies to one.

@@ -219,3 +219,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)
 - [Merging an old copy charged a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)
 - [After the return of the key holders' disks, a resumed job repeated one seal](new-returned-key-holders-never-release.md)
+- [Merging an old copy charges a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)
+- [A failover lost the losses that showed a divergence](new-failover-loses-losses.md)
+- [A client that returned late missed its job's final version](new-late-client-misses-final-version.md)
+- [Clients that never delivered were chosen again and again](new-failing-clients-rank-first.md)

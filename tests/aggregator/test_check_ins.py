@@ -10,6 +10,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from fedlap.aggregator import ended_jobs
 from fedlap.aggregator.check_in import service
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
@@ -261,3 +262,38 @@ async def test_invited_client_learns_of_the_end_from_an_aggregator_that_restarte
                 leader.ended_job_ids = (job_id,)
                 await leader.push_view()
     assert (reply.job.job_id, reply.job.is_finished) == ("job-1", True)
+
+
+async def test_ended_job_is_announced_until_it_expires_or_the_install_times_out(leader, monkeypatch):
+    async def get_announced_job_id():
+        return (await send_check_in(leader, "member", is_invited=True)).job.job_id
+
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(ended_jobs, "time", clock)
+    monkeypatch.setattr("fedlap.aggregator.state._ENDED_JOB_SECONDS", 0)
+    leader.ended_job_ids, leader.retained_job_ids = ("job-1",), {"job-1"}
+    await leader.push_view()
+    await leader.start_job(job_id="job-2")
+    await exchange_reports(leader, job_id="job-2")
+    job_ids = []
+    for clock.now in (*range(0, 4800, 800), 86_400):
+        job_ids.append(await get_announced_job_id())
+    assert job_ids == ["job-1"] * 5 + ["job-2", "job-1"]
+
+    leader.retained_job_ids.clear()
+    for _ in range(50):
+        clock.now += 61
+        if await get_announced_job_id() == "job-2":
+            return
+        await asyncio.sleep(0.05)
+    raise AssertionError("the aggregator still announces the expired job-1")
+
+
+async def test_clients_that_name_many_ended_jobs_fill_a_bounded_cache(monkeypatch):
+    monkeypatch.setattr(ended_jobs, "load_ended_catalog", mock.AsyncMock())
+    cache = ended_jobs.EndedJobCache(mock.AsyncMock(), lambda: None)
+    job_ids = [f"job-{index}" for index in range(20)]
+    for job_id in job_ids:
+        cache.request_job(job_id)
+    await wait_until(lambda: cache.has_result(job_ids[-1]))
+    assert list(cache.catalogs) == job_ids[-ended_jobs.MAX_CATALOG_COUNT :]

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from fedlap.client import events, serve_client
-from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobSpec
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
@@ -13,8 +12,9 @@ from tests.support.cluster import run_cluster
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 
-async def check_final_version_after_absence(tmp_path, cancelled_job_ids=()):
-    async with run_cluster(tmp_path / "cluster", 1, 1) as cluster:
+async def check_final_version_after_absence(tmp_path, cancelled_job_ids=(), aggregator_count=1):
+    node_ids = [f"aggregator-{index + 1}" for index in range(aggregator_count)]
+    async with run_cluster(tmp_path / "cluster", 1, aggregator_count) as cluster:
         first, second = (TinyJob(cluster, tmp_path, job_id) for job_id in ("first", "second"))
         async with first.operator, second.operator, asyncio.TaskGroup() as group:
             await first.submit_job(rounds=10_000)
@@ -23,14 +23,15 @@ async def check_final_version_after_absence(tmp_path, cancelled_job_ids=()):
             task = group.create_task(serve_client(device.profile, device.directory, TinyTrainer(), **options))
             async with run_devices(peer):
                 await device.wait_for_event(events.VersionInstalled, lambda event: event.version >= 2)
-            await asyncio.to_thread(cluster.stop_nodes, ["aggregator-1"])
+            await asyncio.to_thread(cluster.stop_nodes, node_ids)
             await first.operator.control_job("first", "cancel")
             spec = JobSpec(rounds=2, clients_per_round=2)
             for job_id in cancelled_job_ids:
                 await submit_tiny_job(second.operator, second.blobs.directory, spec, job_id)
                 await second.operator.control_job(job_id, "cancel")
             await submit_tiny_job(second.operator, second.blobs.directory, spec)
-            cluster.start_node("aggregator-1")
+            for node_id in node_ids:
+                cluster.start_node(node_id)
             await asyncio.wait_for(task, 120)
             final_version = (await first.operator.get_job("first")).latest_version
 
@@ -41,9 +42,6 @@ async def test_stop_after_job_installs_the_final_version_from_a_restarted_aggreg
     await check_final_version_after_absence(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="aggregators know only the previous job")
-async def test_stop_after_job_installs_the_final_version_two_jobs_later(tmp_path):
-    try:
-        await check_final_version_after_absence(tmp_path, ["between"])
-    except ExceptionGroup as group:
-        raise group.exceptions[0] from group
+@pytest.mark.parametrize("aggregator_count", [1, 3])
+async def test_stop_after_job_installs_the_final_version_two_jobs_later(tmp_path, aggregator_count):
+    await check_final_version_after_absence(tmp_path, ["between"], aggregator_count)

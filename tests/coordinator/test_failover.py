@@ -1,9 +1,12 @@
 from fedlap import failpoints
 from fedlap.client import events
+from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_servers, wait_for_phase
+from tests.coordinator.test_reported_losses import ScriptedTrainer, run_job
 from tests.support.clients import Device, run_devices
+from tests.support.cluster import wait_until
 from tests.support.trainer import submit_tiny_job
 
 
@@ -36,3 +39,32 @@ async def test_a_change_of_leader_costs_no_client_its_invitation_or_its_deadline
         first_reply = next(reply for reply in replies if reply.position.epoch > replies[0].position.epoch)
         first_deadlines.append(first_reply.assignments[0].deadline_seconds)
     assert None not in first_deadlines
+
+
+async def test_a_change_of_leader_keeps_the_losses_that_show_a_divergence(tmp_path, monkeypatch):
+    last_round, reported_ids, repeated_ids, failures = 8, set(), set(), []
+    record_reports = FeedbackCollector.record_reports
+
+    def track_reports(collector, reports, *arguments):
+        for report in reports:
+            if any(item.round == last_round and item.train_loss for item in report.check_in.losses):
+                reported_ids.add(report.client_id)
+            elif report.client_id in reported_ids:
+                repeated_ids.add(report.client_id)
+        record_reports(collector, reports, *arguments)
+
+    async def fail_after_reports(step, round_number):
+        if (step, round_number) == ("seal.started", last_round) and not failures:
+            failures.append(step)
+            await wait_until(lambda: len(repeated_ids) == 2)
+            raise OSError("injected failure, which ends the leader's epoch")
+
+    monkeypatch.setattr(FeedbackCollector, "record_reports", track_reports)
+    trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0) for _ in range(2)]
+    failpoints.install_handler(fail_after_reports)
+    try:
+        status = await run_job(tmp_path, trainers, rounds=last_round, secure_aggregation=False)
+    finally:
+        failpoints.install_handler(None)
+    assert len(repeated_ids) == 2
+    assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)

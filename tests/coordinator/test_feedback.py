@@ -18,6 +18,17 @@ def test_the_training_time_is_measured_and_not_projected():
     assert [feedback.measure_train_seconds(number, 2) for number in (1, 2)] == [6.0, None]
 
 
+def test_inherited_reports_add_missing_losses_and_replace_no_recorded_one():
+    history = [create_summary(1, train_loss=2.0, held_out_loss=2.0), create_summary(2)]
+    feedback = FeedbackCollector(create_job()[0], history)
+    losses = tuple(LossReport(number, *values) for number in (1, 2) for values in ((9.0, None), (None, 9.0)))
+    check_in = CheckIn("job", losses=losses)
+    reports = [ClientReport(str(index), check_in, True, is_inherited=True) for index in range(10)]
+    feedback.record_reports(reports, (), 2)
+    summaries = feedback.losses.merge_into_summaries(history, {})
+    assert [(item.train_loss, item.held_out_loss) for item in summaries] == [(2.0, 2.0), (9.0, 9.0)]
+
+
 def test_uninvited_clients_report_no_loss():
     feedback = FeedbackCollector(create_job()[0])
     check_in = CheckIn("job", losses=(LossReport(1, 50.0),))

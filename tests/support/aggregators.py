@@ -78,6 +78,7 @@ class ScriptedLeader:
         self.paused_node_ids: set[str] = set()
         self.epoch = 1
         self.ended_job_ids: tuple[str, ...] = ()
+        self.retained_job_ids: set[str] = set()
         self.job_views: dict[str, messages.JobView] = {}
         self._counter = itertools.count(1)
         self._stack = stack
@@ -105,7 +106,13 @@ class ScriptedLeader:
             self.fetch_counts[digest] += 1
             return web.Response(body=self.blobs[digest])
 
+        async def get_ended_job(request: web.Request) -> web.Response:
+            if (job_id := request.match_info["job_id"]) not in self.retained_job_ids:
+                raise NotFoundError(f"no job has the id {job_id!r}")
+            return create_response(self.job_views[job_id])
+
         return [
+            web.get(messages.ENDED_JOB_PATH, get_ended_job, roles=["aggregator"]),
             web.post(messages.REGISTER_PATH, register_aggregator, roles=["aggregator"]),
             web.get(messages.NODE_BLOB_PATH, get_blob, roles=["aggregator"]),
         ]

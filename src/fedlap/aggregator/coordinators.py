@@ -1,6 +1,7 @@
 """Requests from an aggregator to the coordinators: registration and blob fetches."""
 
 import asyncio
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Iterable
@@ -10,8 +11,8 @@ import aiohttp
 
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import compute_digest
-from fedlap.protocol.errors import FedlapError, IntegrityError, UnavailableError
-from fedlap.protocol.node_messages import NODE_BLOB_PATH, REGISTER_PATH
+from fedlap.protocol.errors import FedlapError, IntegrityError, NotFoundError, UnavailableError
+from fedlap.protocol.node_messages import ENDED_JOB_PATH, NODE_BLOB_PATH, REGISTER_PATH, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout, Backoff
 from fedlap.storage.blobs import BlobStore
@@ -80,6 +81,20 @@ class CoordinatorClient:
         await self._fetch_blob(
             digest, lambda url, timeout: self._http.download_blob(url, digest, store, timeout=timeout)
         )
+
+    async def fetch_ended_job(self, job_id: str) -> JobView | None:
+        """Return None if the job has expired. Only the leader answers."""
+        path = ENDED_JOB_PATH.format(job_id=job_id)
+        for seconds, url in itertools.product(_STALL_TIMEOUTS_SECONDS, self._urls.values()):
+            try:
+                return await self._http.request_json(
+                    "GET", url + path, None, JobView, timeout_seconds=seconds
+                )
+            except NotFoundError:
+                return None
+            except FedlapError as error:
+                logger.debug("job lookup at %s failed: %s", url, error)
+        raise UnavailableError(f"no leader described job {job_id}")
 
     async def _fetch_blob(
         self, digest: str, fetch: Callable[[str, aiohttp.ClientTimeout], Awaitable[ResultT]]

@@ -16,6 +16,24 @@ _RETRY_SECONDS = 2.0
 logger = logging.getLogger(__name__)
 
 
+async def load_ended_catalog(
+    job: JobView, catalog: JobCatalog | None, read_blob: Callable[[str], Awaitable[bytes]]
+) -> JobCatalog | None:
+    """Complete `catalog`, or a new one. Return None if the job's blobs are unreadable."""
+    logs = LogLoader(read_blob)
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        try:
+            catalog = catalog or JobCatalog(await read_blob(job.descriptor_digest))
+            await catalog.load_manifests(await logs.load_log(job.manifest_digests, str), read_blob)
+        except FedlapError as error:
+            logger.warning("loading the ended job %s failed: %s", job.job_id, error)
+            await asyncio.sleep(_RETRY_SECONDS)
+        else:
+            catalog.is_complete = True
+            return catalog
+    return None
+
+
 class PreviousJobLoader:
     """Runs in the background, so that a long history does not delay the current job."""
 
@@ -49,15 +67,5 @@ class PreviousJobLoader:
         self._task = None
 
     async def _load_catalog(self, job: JobView, catalog: JobCatalog | None) -> None:
-        logs = LogLoader(self._read_blob)
-        for _ in range(_MAX_ATTEMPT_COUNT):
-            try:
-                catalog = catalog or JobCatalog(await self._read_blob(job.descriptor_digest))
-                await catalog.load_manifests(await logs.load_log(job.manifest_digests, str), self._read_blob)
-            except FedlapError as error:
-                logger.warning("loading the previous job %s failed: %s", job.job_id, error)
-                await asyncio.sleep(_RETRY_SECONDS)
-            else:
-                catalog.is_complete = True
-                self._adopt_catalog(catalog)
-                return
+        if catalog := await load_ended_catalog(job, catalog, self._read_blob):
+            self._adopt_catalog(catalog)

@@ -10,6 +10,7 @@ from concurrent.futures import Executor
 
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
+from fedlap.aggregator.ended_jobs import EndedJobCache
 from fedlap.aggregator.load import LoadMeter
 from fedlap.aggregator.previous_job import PreviousJobLoader
 from fedlap.aggregator.revocations import AggregatorRevocations
@@ -28,7 +29,7 @@ from fedlap.transport.tls.transfers import FileTransmission
 VIEW_WAIT_SECONDS = 2.0
 """The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
 
-# The limit releases clients whose downloads fail because the job has expired.
+# After this time the previous job is served from EndedJobCache, which detects its expiry.
 _ENDED_JOB_SECONDS = 3600.0
 
 logger = logging.getLogger(__name__)
@@ -59,6 +60,7 @@ class AggregatorState:
         self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
         """Notified when the view changes or a seal ends."""
+        self.ended_jobs = EndedJobCache(coordinators, self.changed.notify)
         self._logs = LogLoader(coordinators.read_blob)
         self._manifest_digests: Log[str] = Log()
         self._ended_job_ids = LogSet()
@@ -149,6 +151,7 @@ class AggregatorState:
         if self._view_task is not None:
             self._view_task.cancel()
         self.previous_job_loader.close()
+        self.ended_jobs.close()
         self._update_rounds(None, ())
 
     def _renew_incarnation(self) -> None:

@@ -62,7 +62,7 @@ class JobRunner:
         self._cohort_tracker = CohortTracker(self.job)
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self._divergence_reason = find_divergence(self.job)
-        self.feedback = FeedbackCollector(chain.descriptor)
+        self.feedback = FeedbackCollector(chain.descriptor, self._list_recent_summaries())
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time())
         self.change_count = 0
         self._update_timeouts()

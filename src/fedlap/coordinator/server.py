@@ -23,8 +23,8 @@ from fedlap.coordinator.state.migration import upgrade_record
 from fedlap.coordinator.state.service_state import expire_jobs, list_expired_ids
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import CHECK_IN_PATH, AggregatorAddress
-from fedlap.protocol.errors import ForbiddenError, UnavailableError
-from fedlap.protocol.node_messages import REGISTER_PATH, Registration
+from fedlap.protocol.errors import ConflictError, ForbiddenError, UnavailableError
+from fedlap.protocol.node_messages import ENDED_JOB_PATH, REGISTER_PATH, JobView, Registration
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
 from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.replication.service import Leadership, ReplicationService
@@ -92,6 +92,7 @@ class Coordinator:
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
             web.get(REGISTER_PATH, self._list_registrations),
+            web.get(ENDED_JOB_PATH, self._get_ended_job, roles=["aggregator"]),
             web.get(NODE_STATUS_PATH, self._get_node_status, roles=USER_ROLES, has_health_fallback=True),
         ]
         async with serve_routes(
@@ -138,6 +139,14 @@ class Coordinator:
 
     async def _list_registrations(self, request: web.Request) -> web.Response:
         return create_response(self._registry.list_registrations())
+
+    async def _get_ended_job(self, request: web.Request) -> web.Response:
+        store = self._terms.require_leader().store
+        await store.confirm_state()
+        job = store.state.get_job(request.match_info["job_id"])
+        if not job.has_ended:
+            raise ConflictError(f"job {job.job_id} is {job.phase}")
+        return create_response(JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, ()))
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
         is_detailed = not request[HEALTH_ONLY_KEY]

@@ -11,6 +11,7 @@ from fedlap.protocol.log import LogReference
 REGISTER_PATH = "/node/v1/aggregators"  # POST AggregatorAddress, once a second; GET -> Registrations
 NODE_BLOB_PATH = "/node/v1/blobs/{digest}"  # GET, with Range
 
+ENDED_JOB_PATH = "/node/v1/ended-jobs/{job_id}"  # Served by the leader: GET -> JobView, or 404 once expired
 ADDRESS_NOTICE_PATH = "/node/v1/address-notice"  # POST AddressNotice -> empty
 EXCHANGE_PATH = "/node/v1/exchange"  # Served by aggregators: POST ExchangeRequest -> ExchangeReply
 

@@ -12,7 +12,13 @@ from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.protocol.announcements import Announcement, ClientReport
-from fedlap.protocol.device_messages import CHECK_IN_PATH, MAX_LOSS_REPORTS, CheckIn, CheckInReply, Ticket
+from fedlap.protocol.device_messages import (
+    CHECK_IN_PATH,
+    MAX_LOSS_REPORTS,
+    CheckIn,
+    CheckInReply,
+    Ticket,
+)
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import ExchangeRequest
@@ -91,7 +97,7 @@ class CheckInService:
             await self._announced.wait_for_change(_DECISION_TIMEOUT_SECONDS)
         await self._wait_for_previous_job(request)
         replies = self._require_replies()
-        if reply := self._create_previous_job_reply(replies, request):
+        if reply := self._create_previous_job_reply(replies, client_id, request):
             return reply
         check_in = replies.normalise_check_in(request)
         is_invited = client_id in self._invited_ids
@@ -122,7 +128,7 @@ class CheckInService:
 
         await self._wait_for_previous_job(request)
         replies, now = self._require_replies(), time.monotonic()
-        if reply := self._create_previous_job_reply(replies, request):
+        if reply := self._create_previous_job_reply(replies, client_id, request):
             return reply
         check_in = replies.normalise_check_in(request)
         if client_id in self._invited_ids:
@@ -161,22 +167,44 @@ class CheckInService:
         )
 
     async def _wait_for_previous_job(self, request: CheckIn) -> None:
-        loader = self._state.previous_job_loader
-        if request.is_invited and loader.is_loading(request.job_id):
-            await self._state.changed.wait_until(
-                lambda: not loader.is_loading(request.job_id), VIEW_WAIT_SECONDS
-            )
+        state, job_id = self._state, request.job_id
+        if not request.is_invited or job_id is None:
+            return
+        if self._needs_job_lookup(job_id):
+            state.ended_jobs.request_job(job_id)
+        if self._is_job_loading(job_id):
+            await state.changed.wait_until(lambda: not self._is_job_loading(job_id), VIEW_WAIT_SECONDS)
 
-    def _create_previous_job_reply(self, replies: ReplyBuilder, request: CheckIn) -> CheckInReply | None:
-        """A client that was invited to the previous job installs its final version before it is invited."""
-        if request.is_invited and self._state.previous_job_loader.is_loading(request.job_id):
-            raise UnavailableError(f"this aggregator is loading job {request.job_id}", _RETRY_AFTER_SECONDS)
-        catalog, announcement = self._state.get_ended_catalog(), replies.announcement
+    def _needs_job_lookup(self, job_id: str) -> bool:
+        """Return whether `job_id` has ended, and the leader's view does not provide its catalog."""
+        state = self._state
+        if not state.has_job_ended(job_id) or state.previous_job_loader.is_loading(job_id):
+            return False
+        return not any(
+            item and item.job.job_id == job_id for item in (state.catalog, state.get_ended_catalog())
+        )
+
+    def _is_job_loading(self, job_id: str) -> bool:
+        if self._needs_job_lookup(job_id):
+            return not self._state.ended_jobs.has_result(job_id)
+        return self._state.previous_job_loader.is_loading(job_id)
+
+    def _create_previous_job_reply(
+        self, replies: ReplyBuilder, client_id: str, request: CheckIn
+    ) -> CheckInReply | None:
+        """A client that was invited to an earlier job installs its final version before it is invited."""
+        state, announcement, job_id = self._state, replies.announcement, request.job_id
+        if not request.is_invited or job_id is None:
+            return None
+        if self._is_job_loading(job_id):
+            raise UnavailableError(f"this aggregator is loading job {job_id}", _RETRY_AFTER_SECONDS)
+        catalog = state.get_ended_catalog()
+        if self._needs_job_lookup(job_id):
+            catalog = state.ended_jobs.get_catalog(job_id, client_id)
         if (
             catalog is None
-            or not request.is_invited
-            or request.job_id != catalog.job.job_id
-            or request.job_id == announcement.job_id
+            or job_id != catalog.job.job_id
+            or job_id == announcement.job_id
             or request.manifest_version > catalog.chain.latest_version
         ):
             return None
@@ -199,12 +227,14 @@ class CheckInService:
         if earlier := self._new_reports.get(client_id):
             losses = (*earlier[0].check_in.losses, *losses)[-MAX_LOSS_REPORTS:]
         check_in = replace(check_in, losses=losses, state_tag="", wait_seconds=0.0)
-        self._new_reports[client_id] = entry = (
-            ClientReport(client_id, check_in, is_invited, token_id=token_id),
-            time.monotonic(),
-        )
+        report, now = ClientReport(client_id, check_in, is_invited, token_id=token_id), time.monotonic()
+        self._new_reports[client_id] = report, now
         if is_invited:
-            self._latest_reports[client_id] = entry
+            # A client sends each loss once, and the leader has it only in memory until the next commit.
+            if (latest := self._latest_reports.get(client_id)) and latest[0].check_in.losses:
+                losses = tuple(dict.fromkeys((*latest[0].check_in.losses, *losses)))[-MAX_LOSS_REPORTS:]
+                report = replace(report, check_in=replace(check_in, losses=losses))
+            self._latest_reports[client_id] = report, now
 
     async def _hold_request(self, timeout_seconds: float) -> None:
         if timeout_seconds > 0 and await self._announced.wait_for_change(timeout_seconds):

@@ -88,7 +88,8 @@ class DownloadService:
         """Return the catalog that has the file, or else the current one."""
 
         def find_match() -> JobCatalog | None:
-            catalogs = (self._state.catalog, self._state.get_ended_catalog())
+            state = self._state
+            catalogs = (state.catalog, state.get_ended_catalog(), *state.ended_jobs.catalogs.values())
             return next((item for item in catalogs if item and has_file(item)), None)
 
         await self._state.changed.wait_until(find_match, VIEW_WAIT_SECONDS)

@@ -97,7 +97,8 @@ class UploadService:
 
     def _find_catalog(self, ticket: Ticket) -> JobCatalog | None:
         """Return the ticket's job if its round is open, or if the outcome of that round is known."""
-        for catalog in (self._state.catalog, self._state.previous_catalog):
+        ended_catalog = self._state.ended_jobs.catalogs.get(ticket.job_id)
+        for catalog in (self._state.catalog, ended_catalog, self._state.previous_catalog):
             if catalog is not None and catalog.job.job_id == ticket.job_id:
                 is_open = self._state.get_round(ticket.job_id, ticket.round) is not None
                 return catalog if is_open or catalog.has_outcome(ticket.round) else None

@@ -4,17 +4,23 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Sequence
 from statistics import median
 
+from fedlap.coordinator.feedback.loss_curve import list_held_out_losses
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS, LossReportStore
 from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import LossReport
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.operator_messages import RefusalSummary
+from fedlap.protocol.operator_messages import RefusalSummary, RoundSummary
 
 _MAX_MESSAGES_PER_REASON = 10_000
 
 
 class FeedbackCollector:
-    def __init__(self, job: JobDescriptor) -> None:
+    def __init__(self, job: JobDescriptor, history: Sequence[RoundSummary] = ()) -> None:
         self._job = job
+        self._recorded_train_rounds = {item.round for item in history if item.train_loss is not None}
+        self._recorded_held_out_versions = {
+            version for version, loss, _ in list_held_out_losses(history) if loss is not None
+        }
         self._refusing_ids: defaultdict[str, set[str]] = defaultdict(set)
         """By reason."""
         self._messages: defaultdict[str, dict[str, str]] = defaultdict(dict)
@@ -38,6 +44,8 @@ class FeedbackCollector:
                 self._record_refusal(client_id, "no_examples", "the device has no usable training example")
             if report.is_invited or client_id in known_ids:
                 for loss in check_in.losses:
+                    if report.is_inherited and self._is_recorded(loss):
+                        continue
                     if version - REPORT_WINDOW_ROUNDS <= loss.round <= last_round:
                         self.losses.add_report(client_id, loss)
                 if (pace := check_in.finished_pace) and version < pace.round <= last_round:
@@ -61,6 +69,12 @@ class FeedbackCollector:
                 message = max(counts, key=counts.__getitem__, default="")
                 summaries.append(RefusalSummary(reason, len(client_ids), message))
         return tuple(sorted(summaries, key=lambda summary: -summary.client_count))
+
+    def _is_recorded(self, loss: LossReport) -> bool:
+        """A new leader may inherit only some of the reports from which its predecessor took a median."""
+        if loss.train_loss is not None:
+            return loss.round in self._recorded_train_rounds
+        return not loss.is_diverged and loss.round in self._recorded_held_out_versions
 
     def _record_refusal(self, client_id: str, reason: str, message: str) -> None:
         self._refusing_ids[reason].add(client_id)
