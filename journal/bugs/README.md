@@ -223,3 +223,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A failover lost the losses that showed a divergence](new-failover-loses-losses.md)
 - [A client that returned late missed its job's final version](new-late-client-misses-final-version.md)
 - [Clients that never delivered were chosen again and again](new-failing-clients-rank-first.md)
+- [An invalid first record was accepted without its line breaks](new-raw-newline-joins-words.md)
+- [One unpaired surrogate made a client refuse a whole UTF-16 file](new-utf16-record-refuses-file.md)

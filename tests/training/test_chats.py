@@ -374,6 +374,19 @@ def test_a_damaged_first_line_costs_only_itself(tmp_path, caplog, first_line):
         read_chats(path)
 
 
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16", "utf-32"])
+@pytest.mark.parametrize("text", ["1\n2\n3", "1\r2", "a\ud83db"], ids=["newline", "cr", "surrogate"])
+def test_a_record_with_an_invalid_character_costs_only_itself(tmp_path, encoding, text):
+    lines = [f'{{"prompt": "a", "completion": "{text}"}}', *LINES]
+    (path := tmp_path / "chats.jsonl").write_bytes("\n".join(lines).encode(encoding, "surrogatepass"))
+
+    chat_file = ChatFile(path)
+
+    assert [chat_file.read_chat(row).messages for row in chat_file.index] == CONVERSATIONS
+    with pytest.raises(InvalidInputError, match="line 1: "):
+        read_chats(path)
+
+
 def test_a_damaged_record_of_an_array_costs_only_itself(tmp_path):
     records = [{"messages": create_messages(text, "b")} for text in ("first", "second", "third")]
     (path := tmp_path / "chats.json").write_text(json.dumps(records, indent=2).replace('"second"', "second"))

@@ -148,7 +148,9 @@ class _RecordSplitter:
             if (stop := decoded[1] if decoded else self._find_next_record(start)) is None:
                 yield start, _encode_line(self._text[start:])
                 return
-            yield start, _encode_line(self._text[start:stop]) + b"\n"
+            # Deleting a line break inside a string would make the part valid. A tab is invalid there too.
+            part = self._text[start:stop] if decoded else re.sub(r"[\r\n]", "\t", self._text[start:stop])
+            yield start, _encode_line(part) + b"\n"
             start = self._skip_separators(stop)
 
 
@@ -156,7 +158,8 @@ def _convert_to_lines(path: Path, content: bytes) -> ConvertedLines:
     """Convert any sequence of JSON records in one of JSON's encodings."""
     if not (encoding := json.detect_encoding(content)).startswith("utf-8"):
         try:
-            content = codecs.getincrementaldecoder(encoding)().decode(content).encode()
+            text = codecs.getincrementaldecoder(encoding)("surrogatepass").decode(content)
+            content = text.encode(errors="surrogatepass")
         except UnicodeError:
             raise InvalidInputError(f"{path}: the text is not valid {encoding}") from None
     if _is_json_lines(io.BytesIO(content)):
