@@ -209,6 +209,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A round stayed open while its clients reached only a full aggregator](new-unreachable-free-spool.md)
 - [The only working aggregator stayed evicted because of its link to a full one](new-evicted-for-a-full-peer.md)
 - [One blob that a replica could not open stopped the repair of all older ones](new-unreadable-blob-stops-scrub.md)
+- [A node that reached only a minority of the key holders stalled the job](new-node-beside-key-holder-minority.md)
 - [A link probe still rotated the leaders of equally congested coordinators](new-probe-deposes-congested-leader.md)
 - [The JavaScript client waited two timeouts per update for a silent aggregator](new-javascript-silent-aggregator.md)
 - [A held-out rise was missed beside a member that was often absent](new-batched-reports-hide-rise.md)

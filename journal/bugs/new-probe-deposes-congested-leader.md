@@ -6,8 +6,10 @@ saw 8 of 8 runs fail, with seven seeds: the leader resigned because "its links t
 **Cause.** An idle follower passes a probe that the leader fails because of its own traffic. The repeated probe's timeout grew only with this node's own recent resignations.
 The rule that a congested leader waits 64 s applied to one link resignation of three. Masked simulations draw from OpenSSL's generator, so the outcome varied within one seed.
 
-**Fix.** `Leadership.extend_link_timeout` applies that rule to all of them.
+**Fix.** A congested leader's repeated probe gets 16 times the follower's duration, up to 64 s. A first fix always gave 64 s, which also kept a slow leader beside fast followers.
 
-**Test.** That test, restored unchanged in `tests/deterministic/test_slowness.py`. Its schedule passed 12 of 12 runs, with the same seeds.
+**Test.** That test, restored unchanged in `tests/deterministic/test_slowness.py`. Its schedule passes with the same seeds.
 
-**Cost.** While heartbeats are still late after a slow leader's replacement, a leader whose packets to all aggregators or key holders are dropped hands over after 64 s.
+**Limit.** If one leader's link after another is limited to 400 kbit/s within two minutes, the doubled timeouts can keep the fourth or a later one. It then commits one or two versions a minute, as on 5249fee.
+
+**Cost.** While heartbeats are still late after a slow leader's replacement, a handover to a slow follower takes up to 64 s.

@@ -179,3 +179,22 @@ def test_leader_of_long_rounds_stays_while_its_only_aggregator_is_busy_for_secon
                 await asyncio.sleep(tenths / 10)
 
     assert not run_simulation(run_schedule, 0, Settings(rounds=4, train_seconds=80.0)).checker.violations
+
+
+@pytest.mark.parametrize(
+    "find_targets",
+    [lambda cluster: [find_leader(cluster)], lambda cluster: cluster.list_hosts("aggregator")[1:]],
+    ids=["leader", "aggregators"],
+)
+def test_masked_job_continues_while_a_node_reaches_only_a_minority_of_key_holders(find_targets):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        *majority, minority = sorted(
+            cluster.list_hosts("key-holder"), key=lambda host: host is not find_key_holder_leader(cluster)
+        )
+        cluster.partition_hosts([*find_targets(cluster), minority], majority)
+        await cluster.finish_job()
+
+    settings = Settings(is_masked=True, rounds=5, client_count=2, clients_per_round=2)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations

@@ -200,11 +200,12 @@ class Leadership:
         factor: int = 2 ** self.resignation_counts.get(code, 0)
         return timeout_seconds * max(min(factor, MAX_EXTENDED_TIMEOUT_SECONDS / timeout_seconds), 1)
 
-    def extend_link_timeout(self, code: str, timeout_seconds: float) -> float:
-        """Like `extend_timeout`, but the maximum while a change of leader has not ended a congestion."""
-        if self._replica.lateness.is_congested():
-            return max(timeout_seconds, MAX_EXTENDED_TIMEOUT_SECONDS)
-        return self.extend_timeout(code, timeout_seconds)
+    def extend_link_timeout(
+        self, code: str, timeout_seconds: float, congested_seconds: float = MAX_EXTENDED_TIMEOUT_SECONDS
+    ) -> float:
+        """Like `extend_timeout`, but at least `congested_seconds` if a new leader is congested too."""
+        min_seconds = congested_seconds if self._replica.lateness.is_congested() else 0.0
+        return max(self.extend_timeout(code, timeout_seconds), min(min_seconds, MAX_EXTENDED_TIMEOUT_SECONDS))
 
     async def report_disk_failure(self, error: OSError) -> None:
         await self.resign(Resignation("disk_failed", f"its disk failed: {error}"))

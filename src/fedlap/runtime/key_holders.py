@@ -47,7 +47,7 @@ def derive_legacy_sample_key(grant_token: str) -> str:
     return hashlib.sha256(b"fedlap range check 1" + grant_token.encode()).hexdigest()
 
 
-def _select_leader_id(reports: Iterable[ReplicaReport]) -> str | None:
+def select_leader_id(reports: Iterable[ReplicaReport]) -> str | None:
     replicas = [report.replica for report in reports]
     leaders = [(item.promised_epoch, item.leader_id) for item in replicas if item and item.leader_id]
     return max(leaders)[1] if leaders else None
@@ -133,7 +133,7 @@ class KeyHolderClient:
 
     async def find_leader_id(self, timeout_seconds: float) -> str | None:
         """Return the leader of the highest epoch that some key holder follows or leads."""
-        return _select_leader_id(await self.get_reports(timeout_seconds))
+        return select_leader_id(await self.get_reports(timeout_seconds))
 
     async def request_handover(self, leader_id: str, successor_id: str, timeout_seconds: float) -> None:
         """Ask `leader_id` to resign, through every key holder because any link to it may have failed."""
@@ -247,7 +247,7 @@ class KeyHolderClient:
                 if not any(report.replica for report in reports):
                     # This node's link may be congested, and the polls would take the request's bandwidth.
                     interval_seconds *= _POLL_BACKOFF_FACTOR
-                leader_url = self.urls.get(_select_leader_id(reports) or "", url)
+                leader_url = self.urls.get(select_leader_id(reports) or "", url)
                 if leader_url != url:
                     raise UnavailableError(f"{url} did not answer, and does not lead", leader_url=leader_url)
 

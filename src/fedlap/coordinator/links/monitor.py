@@ -25,6 +25,7 @@ from fedlap.coordinator.links.verdict import (
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.protocol.probe_messages import ProbeRequest
 from fedlap.replication.service import Leadership
+from fedlap.runtime.key_holders import select_leader_id
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
@@ -40,6 +41,8 @@ _SLOW_REPLICATION_TIMEOUTS = 2
 # An aggregator's nth eviction or failed readmission in a row lasts 2^(n-1) - 1 stall timeouts, up to this.
 _MAX_READMISSION_TIMEOUTS = 63
 _SEAL_FAILURE_TIMEOUTS = 7
+# Its own traffic can make a congested leader this much slower than an idle follower with an equal link.
+_CONGESTED_LEADER_SLOWDOWN = 16
 
 
 class LinkMonitor:
@@ -207,14 +210,29 @@ class LinkMonitor:
             node_id: ProbeRequest(None, _CHECK_SAMPLE_BYTES_PER_UPDATE * member.update_count, timeout_seconds)
             for node_id, member in members.items()
         }
-        leader_id, probe = await asyncio.gather(
-            self._key_holders.find_leader_id(timeout_seconds),
+        reports, probe = await asyncio.gather(
+            self._key_holders.get_reports(timeout_seconds),
             self._run_probe(own_request, requests, _get_urls(members)),
         )
-        if leader_id is not None and (follower_id := probe.find_better_replica(leader_id)):
+        leaderless_ids = {
+            item.replica.node_id for item in reports if item.replica and not item.replica.leader_id
+        }
+        if (leader_id := select_leader_id(reports)) is None:
+            await self._resign_if_in_minority(own_request, probe)
+        elif follower_id := probe.find_better_replica(leader_id, leaderless_ids):
             await self._key_holders.request_handover(leader_id, follower_id, timeout_seconds)
-        elif leader_id is not None:
+        else:
             self._evict_aggregators(probe.find_faulty_links(leader_id), members)
+
+    async def _resign_if_in_minority(self, own_request: ProbeRequest, probe: Probe) -> None:
+        """Hand over to a follower that reaches a majority of the key holders, if this node does not."""
+        holder_count = len(self._key_holders.urls)
+        majority_count = holder_count // 2 + 1
+        if holder_count - sum(source_id == LEADER_ID for source_id, _ in probe.failed_links) < majority_count:
+            follower = await self._prober.find_better_follower(own_request, majority_count)
+            if follower and await self._key_holders.find_leader_id(own_request.timeout_seconds) is None:
+                message = f"it reached no majority of the key holders, unlike {follower[0]}"
+                await self._leadership.resign(Resignation("no_key_holder_reachable", message), follower[0])
 
     async def _run_probe(
         self, own_request: ProbeRequest, requests: Mapping[str, ProbeRequest], urls: Mapping[str, str]
@@ -223,9 +241,12 @@ class LinkMonitor:
         probe = await self._prober.probe_links(own_request, requests, urls)
         if not probe.has_leader_failed():
             return probe
-        if follower_id := await self._prober.find_better_follower(own_request):
+        if follower := await self._prober.find_better_follower(own_request):
+            follower_id, follower_seconds = follower
             cause = self._explain_resignation(own_request, follower_id)
-            timeout_seconds = self._leadership.extend_link_timeout(cause.code, own_request.timeout_seconds)
+            timeout_seconds = self._leadership.extend_link_timeout(
+                cause.code, own_request.timeout_seconds, _CONGESTED_LEADER_SLOWDOWN * follower_seconds
+            )
             if timeout_seconds > own_request.timeout_seconds:
                 longer_request = replace(own_request, timeout_seconds=timeout_seconds)
                 probe = await self._prober.probe_links(longer_request, {}, {})

@@ -54,20 +54,24 @@ class Prober:
         }
         return Probe(results, own_request.timeout_seconds, find_loaded_ids(transferred_bytes))
 
-    async def find_better_follower(self, failed_request: ProbeRequest) -> str | None:
-        """Return a follower that passes some link of a probe in which the leader passed none."""
+    async def find_better_follower(
+        self, failed_request: ProbeRequest, min_link_count: int = 1
+    ) -> tuple[str, float] | None:
+        """Return a follower that passes `min_link_count` links of the probe, and its duration in seconds."""
         request = replace(
             failed_request, timeout_seconds=failed_request.timeout_seconds / _MIN_FOLLOWER_SPEEDUP
         )
 
-        async def probe_from(peer_id: str, url: str) -> str | None:
+        async def probe_from(peer_id: str, url: str) -> tuple[str, float] | None:
             with contextlib.suppress(FedlapError):
                 reply = await self._request_probe(url, request)
-                return peer_id if any(item.error is None for item in reply.results.values()) else None
+                durations = sorted(item.seconds for item in reply.results.values() if item.error is None)
+                if len(durations) >= min_link_count:
+                    return peer_id, durations[min_link_count - 1]
             return None
 
-        peer_ids = await asyncio.gather(*(probe_from(*item) for item in self._get_follower_urls().items()))
-        return min(filter(None, peer_ids), default=None)
+        results = await asyncio.gather(*(probe_from(*item) for item in self._get_follower_urls().items()))
+        return min(filter(None, results), default=None)
 
     async def fetch_registrations(self, timeout_seconds: float) -> Collection[Registration]:
         """Return the aggregators that have registered with followers. They may not reach the leader."""

@@ -67,13 +67,15 @@ class Probe:
         """Return whether every link of the leader failed. It is at fault if a follower's links work."""
         return all(link in self.failed_links for link in self._links if link[0] == LEADER_ID)
 
-    def find_better_replica(self, target_id: str) -> str | None:
+    def find_better_replica(self, target_id: str, excluded_ids: Collection[str] = ()) -> str | None:
         """Return a target that serves some source which `target_id` fails, and fails no other source."""
         failed_ids = self._list_failed_sources(target_id)
         better_ids = (
             other_id
             for source_id, other_id in self.healthy_links
-            if source_id in failed_ids and self._list_failed_sources(other_id) <= failed_ids
+            if source_id in failed_ids
+            and other_id not in excluded_ids
+            and self._list_failed_sources(other_id) <= failed_ids
         )
         return min(better_ids, default=None)
 
