@@ -38,12 +38,14 @@ def run_fedlap(*arguments: object) -> str:
     return subprocess.check_output([*FEDLAP, *map(str, arguments)], text=True).strip()
 
 
-def read_peak_rss_gb(process_id: int) -> float:
-    """Return the kernel's high-water mark, which includes mapped pages, or 0 after the exit."""
+def read_memory_gb(process_id: int, field_name: str) -> float:
+    """Return 0 after the exit. VmHWM includes mapped pages, such as the libraries that a child shares."""
     lines = []
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
-    return max((int(line.split()[1]) * 1024 / 1e9 for line in lines if line.startswith("VmHWM")), default=0)
+    return max(
+        (int(line.split()[1]) * 1024 / 1e9 for line in lines if line.startswith(field_name)), default=0
+    )
 
 
 def evict_blobs(directory: Path) -> None:
@@ -95,18 +97,18 @@ def run_job(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         clients[name] = stack.enter_context(start_client(arguments, name, cpu))
         stack.callback(clients[name].kill)
     peaks = {
-        name: dict.fromkeys(("peak_rss_gb", "tokenizer_rss_gb", "peak_disk_gb"), 0.0) for name in clients
+        name: dict.fromkeys(("peak_rss_gb", "tokenizer_private_gb", "peak_disk_gb"), 0.0) for name in clients
     }
     while running := [name for name, process in clients.items() if process.poll() is None]:
         for name in running:
             child_gb = sum(
-                read_peak_rss_gb(child.pid) for child in psutil.Process(clients[name].pid).children()
+                read_memory_gb(child.pid, "RssAnon") for child in psutil.Process(clients[name].pid).children()
             )
-            values = (read_peak_rss_gb(clients[name].pid), child_gb, measure_disk_gb(Path(name)))
+            values = (read_memory_gb(clients[name].pid, "VmHWM"), child_gb, measure_disk_gb(Path(name)))
             peaks[name] = {
                 key: max(old, new) for (key, old), new in zip(peaks[name].items(), values, strict=True)
             }
-            if values[0] > arguments.limit_gb:
+            if peaks[name]["peak_rss_gb"] + peaks[name]["tokenizer_private_gb"] > arguments.limit_gb:
                 sys.exit(f"client {name} exceeded --limit-gb: {peaks}")
             if arguments.evict:
                 evict_blobs(Path(name))

@@ -67,7 +67,7 @@ value, such as 512 windows or 64 s, is a choice.
 | In 0.3.0 | Now | Recorded in |
 |---|---|---|
 | The range check refuses about 3 times the limit | With a noise multiplier below 1, 3.8 to 5.3 times, and more after a search. Above it, less than in 0.3.0 | [Harmful clients](bugs/E3-harmful-clients.md) |
-| A 3B client peaks at 1.82 GB | 2.13 GB, and 0.37 GB in the tokenizer's process | [The measurement](trained-values-memory.md) |
+| A 3B client peaks at 1.82 GB | 1.85 GB with the tokenizer's process, and 1.78 GB instead of 1.67 in float32 | [The measurement](bugs/new-client-memory-growth.md) |
 | An invited client gets the final version | For an hour into the next job, and not after that job too has been replaced. `--stop-after-job` then gives an error. 0.3.0 gave it only until the next job started | [The job's end](bugs/C11-client-misses-job-end.md) |
 
 ## Others

@@ -76,4 +76,4 @@ every client would have sent zeros, so the trial now also runs 128 tokens in bfl
 
 Transformers 5.18 is the first release whose Mamba-2 scan uses `einsum` instead of broadcasting, and the trainer's tests pass on it.
 
-Release 0.4.0 peaks at 2.13 and 2.01 GB in one run on a busy machine, and adds the tokenizer's process of 0.37 GB. So it no longer fits the benchmark's default limit of 2 GB. The cause of the growth was not looked for.
+Release 0.4.0 [peaks at 1.85 and 1.78 GB](bugs/new-client-memory-growth.md), with the tokenizer's process.

@@ -226,3 +226,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Clients that never delivered were chosen again and again](new-failing-clients-rank-first.md)
 - [An invalid first record was accepted without its line breaks](new-raw-newline-joins-words.md)
 - [One unpaired surrogate made a client refuse a whole UTF-16 file](new-utf16-record-refuses-file.md)
+- [A cancelled client blocked its application's event loop](new-shutdown-blocks-event-loop.md)
+- [A 3B client exceeded 2 GB](new-client-memory-growth.md)

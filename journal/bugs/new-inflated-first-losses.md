@@ -19,7 +19,15 @@ Under a guarantee the passes run in the second step and at the round's end, each
 **Rejected.** Measuring every new example on the stored weights adds a third to each step of a first pass. Treating a sudden fall as a recovery also exempts fast memorisation.
 Discarding the whole round never starts the guard at a rate whose steps always raise some loss.
 
-**Limits.** A client that has never seen healthy weights, or has no held-out chat, cannot tell a diverged version from hard chats. A rollback still discards what it recorded there.
+**Later fixes,** from a model reviewer's leads. Their tests fail on 5249fee.
+
+| Bug | Fix | Test |
+|---|---|---|
+| A client without a held-out chat recorded a diverged version's losses | It records nothing in a round in which a known example exceeds the same limit, relative to its first loss | `without_a_held_out_chat` |
+| In a private round of two real steps both passes followed the last step's start. The reserve is 1.5 steps, and on the 3B layout they take 1.6 | The round omits the second pass, and records only its first step, which ran on the stored weights | `share_one_forward_pass` |
+
+**Limits.** A client that has never seen healthy weights cannot tell a diverged version from hard chats (an `xfail` test). Neither can one without a held-out chat whose round has only new examples.
+An absolute limit was rejected: an untrained model has a diverged one's loss. A rollback still discards what it recorded there.
 
 **Tests.** In `training/test_history.py`, the former expected failure and 10 of the 12 cases of the three tests after it fail on fae4206.
 SmolLM2-135M trained 20 chats for two rounds. These are the mean step factors afterwards, on the unchanged model, in one run each:

@@ -7,10 +7,13 @@
 **Fix.** During a restart, the rest of a round draws from the cached examples. The restart runs during all rounds and evaluations, and is suspended between them.
 The first evaluation caches one example, also without a held-out chat. Before that call no chat can have caused a kill, so `measure_steps` waits for the restart. No scheduled time depends on a later kill.
 
+**A second fix.** A process that was killed while the client was idle before its first round still caused zeros: the first evaluation timed out on the restart, and counted as having read a chat.
+That evaluation now returns no loss and reads no chat, so the round's probe waits for the restart. `after_a_kill_before_the_first_evaluation` fails on 5249fee. One run with real processes logged no zeros, before or after this fix.
+
 **Rejected.** An idle second process needs 0.25 GB on a device that lacks memory. A forked one shares its pages, so the kill would free nothing, and the system would kill both.
 
 **What no fix can remove.** A template decides from a chat how much memory the process holds, and so whether a device that is short of memory kills it. The signal does not tell that kill from any other.
-A client that skipped or delayed a round after it would show one bit of a chat, so it must upload on time. If the kill comes before any chat has been encoded, the client has no token to train on until the restart ends,
+A client that skipped or delayed a round after it would show one bit of a chat, so it must upload on time. If the kill comes while the first chat is being encoded, the client has no token to train on until the restart ends,
 and only zeros to send (an `xfail` test). It must charge them: the key holders count every update, and a ledger that omitted them would show their number in the time at which the client stops.
 
 The same holds if a change of the chat file during the restart leaves no cached example or no held-out chat that is still valid.

@@ -1,5 +1,6 @@
 """Rounds of a private job have steps while a killed tokenizer process restarts."""
 
+import contextlib
 import os
 import resource
 import threading
@@ -48,6 +49,21 @@ def evaluate_model(trainer):
 def test_measurement_before_the_first_call_waits_for_the_restart(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
     encoder = kill_encoder(trainer, should_block_restart=False)
+    trainer.measure_steps()
+    encoder._command = ["sleep", "600"]
+    try:
+        assert count_steps(trainer)[0] == 1
+    finally:
+        trainer.interrupt_call()
+
+
+def test_measurement_waits_for_the_restart_after_a_kill_before_the_first_evaluation(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "Hello")
+    encoder = kill_encoder(trainer, should_block_restart=False)
+    trainer.set_cancel_event(cancel_event := threading.Event())
+    cancel_event.set()  # The evaluation's scheduled time is shorter than a restart.
+    with contextlib.suppress(CallCancelledError):
+        trainer.evaluate_held_out()
     trainer.measure_steps()
     encoder._command = ["sleep", "600"]
     try:

@@ -122,10 +122,10 @@ def test_first_losses_of_a_diverged_round_do_not_shrink_later_steps(tmp_path):
     assert trainer.dataset.guard.compute_step_factor(batch, [healthy_loss]) == 1
 
 
-def load_trainer_with_losses(tmp_path, policy=None, **settings):
+def load_trainer_with_losses(tmp_path, policy=None, questions="abcd", **settings):
     """Return a trainer whose losses per token come from the returned state, and its three examples."""
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy, **settings)
-    trainer = TransformersTrainer(write_questions(tmp_path / "chats.jsonl", *"abcd"))
+    trainer = TransformersTrainer(write_questions(tmp_path / "chats.jsonl", *questions))
     job.load_trainer(trainer)
     state = SimpleNamespace(stored_loss=3.0, held_out_loss=4.0, step_losses=[], pass_count=0)
 
@@ -195,6 +195,34 @@ def test_checks_of_first_losses_fit_into_the_fixed_schedule(tmp_path, monkeypatc
     assert train_steps(trainer, state, [3.0, 4.0, 4.0]) == [0, 1, 0, 1]
     train_steps(trainer, state, [3.0] * 3)
     assert train_steps(trainer, state, [3.0] * 3) == [0] * 4
+
+
+def test_last_step_and_end_of_a_private_round_share_one_forward_pass(tmp_path, monkeypatch):
+    monkeypatch.setattr(update_rules, "_MAX_STATIC_BLOCK_RATE", 0)
+    trainer, state, examples = load_trainer_with_losses(tmp_path, PrivacyPolicy(min_sum_size=2))
+
+    assert train_steps(trainer, state, [3.0, 4.0]) == [0, 1, 0]
+    assert list_step_factors(trainer, examples, 3.0) == [1] * 3
+    assert sum(factor < 0.01 for factor in list_step_factors(trainer, examples, 1.5)) == 1
+
+
+@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
+@pytest.mark.parametrize(
+    "healthy_step_count",
+    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="the client has no reference loss"))],
+)
+def test_diverged_version_does_not_shrink_later_steps_without_a_held_out_chat(
+    tmp_path, policy, healthy_step_count
+):
+    trainer, state, examples = load_trainer_with_losses(tmp_path, policy, questions="abc")
+    train_steps(trainer, state, [3.0] * healthy_step_count)
+    state.stored_loss = 12.0
+    train_steps(trainer, state, [12.0] * 3)
+    state.stored_loss = 3.0
+
+    assert list_step_factors(trainer, examples, 3.0) == [1] * 3
+    train_steps(trainer, state, [3.0] * 3)
+    assert max(list_step_factors(trainer, examples, 1.5)) < 0.01
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -1,6 +1,7 @@
 """Streamed weights, on a tiny model whose size thresholds are lowered."""
 
 import tracemalloc
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -10,11 +11,12 @@ import transformers
 
 from fedlap.model.tensor_file import list_tensors
 from fedlap.protocol.errors import IntegrityError
+from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training import stored_model
 from fedlap.training.causal_model import choose_compute_dtype
 from fedlap.training.examples import Example
 from fedlap.training.stored_model import StoredModel, map_tensors
-from fedlap.training.streaming import weights
+from fedlap.training.streaming import heap, weights
 from fedlap.training.trainer import TransformersTrainer
 from fedlap.training.working_copy import WorkingCopy
 from tests.support.checkpoints import create_checkpoint, write_chats
@@ -110,6 +112,36 @@ def test_a_streamed_round_equals_a_resident_round_and_copies_written_blocks(tmp_
         np.testing.assert_array_equal(np.concatenate(list(trainer.read_block(2))), job.blocks[0])
 
     assert np.linalg.norm(deltas[0] - deltas[1]) < 0.01 * np.linalg.norm(deltas[1])
+
+
+def test_passes_within_the_activation_budget_trim_the_heap(tmp_path, monkeypatch):
+    model, trim_calls = load_stored_model(create_checkpoint(tmp_path)), []
+    monkeypatch.setattr(heap, "_malloc_trim", trim_calls.append)
+    monkeypatch.setattr(heap, "_MAX_GROWTH_BYTES", -np.inf)
+    model.compute_mean_loss(create_batch()[:1])
+    assert len(trim_calls) == 1
+
+    name = "model.layers.0.mlp.up_proj.weight"
+    working_copy = WorkingCopy({name: model.get_parameter(name).numel()}, 256)
+    model.accumulate_gradients(create_batch()[:1], working_copy)
+    assert len(trim_calls) == 2 + 2 * model.module.config.num_hidden_layers
+
+
+@pytest.mark.parametrize(
+    ("policy", "expected_bytes"), [(None, 0.8e9), (PrivacyPolicy(min_sum_size=2), 0.64e9)]
+)
+def test_activation_budget_leaves_memory_for_the_tokenizer_process(
+    tmp_path, monkeypatch, policy, expected_bytes
+):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy)
+    job.load_trainer(trainer := TransformersTrainer(write_chats(tmp_path / "chats.jsonl")))
+    monkeypatch.setattr(stored_model, "limit_activations", spy := Mock(wraps=stored_model.limit_activations))
+    trainer.measure_steps()
+    trainer.start_round(0, seed=0)
+    assert trainer.train_step()
+    trainer.unload_model()
+
+    assert {call.args[2] for call in spy.call_args_list} == {expected_bytes}
 
 
 def test_a_provisional_block_costs_only_its_changed_values(tmp_path):

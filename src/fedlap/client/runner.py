@@ -52,7 +52,10 @@ async def serve_client(
                 tokens=tokens,
                 suspension_seconds=suspension_seconds,
             )
-            await client.run(stop_after_job)
+            try:
+                await client.run(stop_after_job)
+            finally:  # A running step can take a minute, and the event loop may be the application's.
+                await asyncio.to_thread(learner.close_threads)
 
 
 def run_client(

@@ -67,11 +67,16 @@ class IsolatedEncoder:
         """By request. That of a cancelled call stays, so that a chat may take longer than one call."""
         self._pipe_thread.submit(self._start_process).result()  # The process dies with its starting thread.
 
+    @property
+    def has_exited(self) -> bool:
+        return self._process.poll() is not None
+
     def wait_until_ready(self) -> None:
         self._send_request(b"")
 
     def complete_restart(self) -> None:
         """Replace a killed process, and wait for seconds until it is ready. Only before the first chat."""
+        self.cancel_event = threading.Event()  # That of an ended call would suspend the restart.
         self._pipe_thread.submit(self._fetch_reply, b"").result()
 
     def encode_segment(self, chat: Chat, segment: int, should_await_restart: bool = True) -> list[Example]:

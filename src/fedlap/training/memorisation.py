@@ -43,6 +43,10 @@ class MemorisationGuard:
     def has_first_loss(self, example: Example) -> bool:
         return example.key in self._first_relative_losses
 
+    def compute_expected_loss(self, example: Example) -> float:
+        """Return the first loss of `example`, scaled by the change of the held-out loss."""
+        return self._held_out_loss * self._first_relative_losses[example.key]
+
     def is_inflated(self, loss: float, true_loss: float) -> bool:
         """Return whether `true_loss` would look memorised after a first loss of `loss`, which may be NaN."""
         return not self._loss_ratio * loss <= true_loss

@@ -26,6 +26,7 @@ from fedlap.training.loss import (
     group_examples,
 )
 from fedlap.training.streaming.activations import limit_activations
+from fedlap.training.streaming.heap import HeapTrimmer
 from fedlap.training.streaming.selective_scan import replace_selective_scan
 from fedlap.training.streaming.tiles import Tile, release_pages
 from fedlap.training.streaming.weights import (
@@ -107,8 +108,13 @@ class StoredModel:
         tensors: Mapping[str, TensorData],
         *,
         must_use_all: bool = False,
+        activation_factor: float = 1.0,
     ) -> None:
-        """`directory` holds config.json. Mapped files must not change while the model uses them."""
+        """`directory` holds config.json. Mapped files must not change while the model uses them.
+
+        `activation_factor` scales ACTIVATION_BUDGET_BYTES.
+        """
+        self._activation_factor = activation_factor
         names = resolve_tensor_names(directory, {name: tensor.shape for name, tensor in tensors.items()})
         self.names, self._stream = names, WeightStream()
         self._ranges: dict[str, slice] = {}
@@ -213,8 +219,13 @@ class StoredModel:
             for indexes in group_examples(batch):
                 examples = [batch[index] for index in indexes]
                 length_factor = max((len(examples[0].token_ids) - 1) / MAX_PASS_TOKENS, 1)
-                budget_bytes = memory_factor * length_factor * ACTIVATION_BUDGET_BYTES
-                with self._run_pass(), limit_activations(layers, self._stream, budget_bytes):
+                budget_bytes = (
+                    self._activation_factor * memory_factor * length_factor * ACTIVATION_BUDGET_BYTES
+                )
+                with (
+                    self._run_pass() as trimmer,
+                    limit_activations(layers, self._stream, budget_bytes, trimmer),
+                ):
                     loss_sums = compute_loss_sums(self.module, examples, memory_factor * MAX_LOGIT_BYTES)
                 for index, loss in zip(indexes, loss_sums, strict=True):
                     losses[index] = loss
@@ -257,9 +268,13 @@ class StoredModel:
             yield
 
     @contextlib.contextmanager
-    def _run_pass(self) -> Iterator[None]:
+    def _run_pass(self) -> Iterator[HeapTrimmer]:
+        """A streamed model trims in every pass: one within the activation budget also fragments the heap."""
+        trimmer = HeapTrimmer()
+        trimmer.is_enabled = bool(self._tiles)
         try:
             with replace_selective_scan(self.module):
-                yield
+                yield trimmer
         finally:
             self._stream.reader.finish_pass()
+            trimmer.trim_heap()

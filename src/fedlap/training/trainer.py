@@ -32,6 +32,8 @@ from fedlap.training.working_copy import WorkingCopy
 
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
+# A smaller activation budget under a guarantee compensates for the memory of the tokenizer's process.
+_PRIVATE_ACTIVATION_FACTOR = 0.8
 
 logger = logging.getLogger(__name__)
 
@@ -126,7 +128,6 @@ class TransformersTrainer:
 
     def set_cancel_event(self, event: threading.Event) -> None:
         """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError."""
-        self._has_started_calls = True
         if self._isolated_encoder is not None:
             self._isolated_encoder.cancel_event = event
 
@@ -149,7 +150,8 @@ class TransformersTrainer:
         for block in range(len(job.layout.blocks)):
             tensors |= self._split_bits(block, read_block(block))
         compute_dtype = choose_compute_dtype(job.layout.dtype)
-        self.model = StoredModel(asset_directory, compute_dtype, tensors)
+        activation_factor = 1.0 if job.guarantee is None else _PRIVATE_ACTIVATION_FACTOR
+        self.model = StoredModel(asset_directory, compute_dtype, tensors, activation_factor=activation_factor)
         if job.spec.max_length <= _MAX_EAGER_ATTENTION_LENGTHS[compute_dtype]:
             self.model.module.set_attn_implementation("eager")
         for tensor in (tensor for layout in job.layout.blocks for tensor in layout.tensors):
@@ -177,7 +179,7 @@ class TransformersTrainer:
         self._round_number = round_number
 
     def start_round(self, block: int, seed: int) -> None:
-        self._round = None
+        self._round, self._has_started_calls = None, True
         self.dataset.start_round(seed)
         if not self.dataset.guard.has_held_out_loss:
             self._evaluate_held_out_example()
@@ -222,6 +224,9 @@ class TransformersTrainer:
         return RoundResult(delta, len(current.loss_sums), train_loss, is_trained_only=True)
 
     def evaluate_held_out(self) -> float | None:
+        if not self._has_started_calls and self._isolated_encoder and self._isolated_encoder.has_exited:
+            return None  # It reads no chat, so the next measure_steps may wait for the restart.
+        self._has_started_calls = True
         self.dataset.count_examples()  # This also caches an example, for rounds during an encoder's restart.
         return self._evaluate_held_out_example()
 

@@ -98,6 +98,10 @@ class TrainerLearner:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
+        self.close_threads()
+
+    def close_threads(self) -> None:
+        """Block until the trainer's running call has ended. It may be called repeatedly."""
         self._interrupt_trainer()
         self._trainer_thread.shutdown()
         self._check_thread.shutdown()

@@ -125,14 +125,14 @@ class _LayerCall:
 
 @contextlib.contextmanager
 def limit_activations(
-    layers: Iterable[torch.nn.Module], stream: WeightStream, budget_bytes: float
+    layers: Iterable[torch.nn.Module], stream: WeightStream, budget_bytes: float, trimmer: HeapTrimmer
 ) -> Iterator[None]:
     """Keep the activations of `layers` in one pass, with room to recompute the largest, in `budget_bytes`.
 
-    If even the layers' inputs exceed that, only they are kept.
+    If even the layers' inputs exceed that, only they are kept. Reaching the budget enables `trimmer`.
     """
     calls: list[_LayerCall] = []
-    trimmer, largest_bytes = HeapTrimmer(), 0
+    largest_bytes = 0
 
     def run_layer(layer: torch.nn.Module, forward: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         nonlocal largest_bytes
@@ -160,4 +160,3 @@ def limit_activations(
         finally:
             while calls:
                 calls.pop().discard_inputs()
-            trimmer.trim_heap()
