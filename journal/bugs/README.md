@@ -185,6 +185,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A restarted aggregator had no health metrics if nothing was ever revoked](new-empty-revocation-list-not-stored.md)
 - [A plain round never closed if its clients shared only a draining aggregator](new-gathering-skips-draining-aggregator.md)
 - [`end-job` of a suspended key deleted a running job's key](new-end-job-deletes-live-key.md)
+- [The key of a job of 0.3.0 was suspended at its end, not deleted](new-upgraded-job-key-suspended.md)
 - [Saturated links delayed a failover, or replaced every leader in turn](new-saturated-links-rotate-leaders.md)
 - [`token revoke` hung for 10 minutes if the leader fell silent while it waited](new-revocation-hangs-on-silent-leader.md)
 - [The steps for a stolen directory kept the keys of the operator's own certificates](new-stolen-directory-keeps-own-certificates.md)

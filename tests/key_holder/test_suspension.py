@@ -172,3 +172,27 @@ async def test_claim_waits_for_the_end_of_another_job_with_its_id():
         await suspend_job(holders)
         (key,) = (await holders.leader.list_keys(claim)).keys
         assert key.descriptor_digest == first.digest
+
+
+async def test_key_without_a_lineage_survives_a_restore_and_is_deleted_at_its_job_s_end(
+    deployment, tmp_path, monkeypatch
+):
+    create_key, register_job = KeyHolderClient.create_key, KeyHolderClient.register_job
+
+    async def omit_recovery_key(client, descriptor_bytes):
+        await register_job(client, descriptor_bytes)
+        return b""
+
+    monkeypatch.setattr(api, "CLAIM_SECONDS", 0.5)
+    monkeypatch.setattr(KeyHolderClient, "create_key", lambda client, job_id, *_: create_key(client, job_id))
+    monkeypatch.setattr(KeyHolderClient, "register_job", omit_recovery_key)
+    async with deployment.run_coordinator():
+        await deployment.submit_job("upgraded")
+        await wait_until(lambda: all(job.recovery_key for job in read_jobs(deployment.coordinator / "data")))
+        await asyncio.to_thread(create_backup, deployment.coordinator, tmp_path / "backup")
+    volume = await restore_until_keys_are_deleted(deployment, tmp_path / "backup")
+    await undo_restore(deployment, volume, {"upgraded"})
+    async with deployment.run_coordinator():
+        await deployment.operator.control_job("upgraded", "cancel")
+        await wait_until(lambda: not deployment.job_ids)
+    assert await deployment.run_command("jobs", "--suspended") == ""

@@ -70,19 +70,20 @@ class KeyExpiry:
 
     async def _delete_unused_keys(self) -> bool:
         """Claim the jobs that have not ended. Return whether the key holders had any key of this cluster."""
-        state = self._store.state
+        state, lineage_id = self._store.state, self._store.lineage_id
         digests = {job.descriptor_digest for job in state.jobs}
         claims = {job.descriptor_digest: job.recovery_key for job in state.jobs if not job.has_ended}
+        lineage_ids = {job.descriptor_digest: job.key_lineage_id for job in state.jobs}
         # A key without a descriptor has opened no envelope, and a submission may be about to use it.
         keys = [
-            key
+            replace(key, lineage_id=key.lineage_id or lineage_ids.get(key.descriptor_digest, ""))
             for key in await self._key_holders.list_keys(claims)
             if key.descriptor_digest
             and (key.cluster_id == state.cluster_id or key.descriptor_digest in digests)
         ]
         if any(key.recovery_key and not claims[key.descriptor_digest or ""] for key in keys):
-            await self._store.update_state(lambda state: _add_recovery_keys(state, keys))
-        free_keys = [key for key in keys if is_key_free(key, self._store.lineage_id)]
+            await self._store.update_state(lambda state: _record_first_claims(state, keys, lineage_id))
+        free_keys = [key for key in keys if is_key_free(key, lineage_id)]
         ended_digests = digests - claims.keys()
         await self._delete_keys([key for key in free_keys if key.descriptor_digest in ended_digests])
         # A listed key may be that of a submission in progress, here or under a later leader.
@@ -114,10 +115,13 @@ class KeyExpiry:
         ]
 
 
-def _add_recovery_keys(state: ServiceState, keys: Iterable[api.HeldKey]) -> ServiceState:
-    """A job from before release 0.4.0 did not get its recovery key at its submission."""
+def _record_first_claims(state: ServiceState, keys: Iterable[api.HeldKey], lineage_id: str) -> ServiceState:
+    """A job from before release 0.4.0 has no recovery_key, and its key has no lineage_id.
+
+    A restore cancels every job, so a restored lineage never makes a first claim.
+    """
     recovery_keys = {key.descriptor_digest: key.recovery_key for key in keys}
     for job in state.jobs:
         if not (job.has_ended or job.recovery_key) and (key := recovery_keys.get(job.descriptor_digest)):
-            state = state.replace_job(replace(job, recovery_key=key))
+            state = state.replace_job(replace(job, recovery_key=key, key_lineage_id=lineage_id))
     return state

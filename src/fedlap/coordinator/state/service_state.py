@@ -68,6 +68,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     descriptor_digest: str
     recovery_key: bytes = b""
     """Undoes a suspension of its key at the key holders. No ended job has one, and so no backup."""
+    key_lineage_id: str = ""
+    """The lineage that first claimed a key from before release 0.4.0. Later keys record their own."""
     manifest_digests: BlobLog
     permanent_blobs: BlobLog
     """Descriptor, assets, version 0's blocks, patches and contributor lists."""
