@@ -229,3 +229,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [One unpaired surrogate made a client refuse a whole UTF-16 file](new-utf16-record-refuses-file.md)
 - [A cancelled client blocked its application's event loop](new-shutdown-blocks-event-loop.md)
 - [A 3B client exceeded 2 GB](new-client-memory-growth.md)
+- [A changed held-out chat paused a healthy job](new-held-out-change-pauses-job.md)
+- [In a newest-first file, no chat followed a deleted held-out chat](new-held-out-chat-not-replaced.md)

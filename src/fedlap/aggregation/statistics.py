@@ -26,12 +26,12 @@ _MAX_EXACT_LOSS = 2.0**20
 EXACT_KNOTS = np.array([0, *(2.0**power for power in (-4, -2, 0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 17, 20))])
 # Every bin that is read adds its noise, so the first two span a language model's losses.
 NOISY_KNOTS = np.array([0, *(HIGH_LOSS * 2.0**power for power in range(BIN_COUNT - 2))])
-_EVALUATION_INTERVAL_STEPS = 100
+EVALUATION_INTERVAL_STEPS = 100
 
 
 def compute_evaluation_interval(job: JobDescriptor) -> int:
     """Return the number of rounds from one evaluation round to the next."""
-    return math.ceil(_EVALUATION_INTERVAL_STEPS / job.spec.local_steps)
+    return math.ceil(EVALUATION_INTERVAL_STEPS / job.spec.local_steps)
 
 
 def is_evaluation_round(job: JobDescriptor, round_number: int) -> bool:

@@ -34,6 +34,8 @@ class LossDetail(Message, frozen=True):
     Without noise it ends at the highest finite loss."""
     bin_error: float = 0.0
     """The standard deviation of the privacy noise on each bin."""
+    report_count: int = 0
+    """Only for a plain job's held-out loss: the number of reports in the median."""
 
 
 class MeasuredLoss(NamedTuple):

@@ -218,7 +218,10 @@ class ClientDataset:
     def _find_held_out_example(self) -> tuple[int | None, Example | None]:
         """Return the key of the chat to hold out, and its example. The earlier choice comes first."""
         history, index = self._history, self._index
-        for row in itertools.chain(index[index["key"] == history.held_out_key], index[_HELD_OUT_INDEX:]):
+        candidates = [index[index["key"] == history.held_out_key], index[_HELD_OUT_INDEX:]]
+        if history.trained_keys and np.count_nonzero(index["reply_count"]) > _HELD_OUT_INDEX:
+            candidates.append(index[:_HELD_OUT_INDEX][::-1])  # A newest-first file's untrained chats.
+        for row in itertools.chain(*candidates):
             is_eligible = row["reply_count"] and int(row["key"]) not in history.trained_keys
             chat = self._chat_file.read_chat(row) if is_eligible else None
             is_new_choice = row["key"] != history.held_out_key

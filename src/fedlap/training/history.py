@@ -37,6 +37,8 @@ class TrainingHistory(msgspec.Struct):
     """The index in job_ids and the round at which each of first_relative_losses was recorded."""
     trained_reply_keys: set[int] = msgspec.field(default_factory=set)
     """The replies of all drawn chats. Unlike trained_keys they survive an edit of the record."""
+    reported_example_keys: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """By job digest, the only held-out example whose loss that job gets. A paused job may return."""
 
     def select_job(self, job: JobDescriptor) -> None:
         """A continuation's model has already learnt the examples, so their first losses still apply."""

@@ -100,7 +100,8 @@ class TransformersTrainer:
         if isinstance(encoder, IsolatedEncoder):
             encoder.wait_until_ready()  # The operator sees the time of the load, so it encodes no chat.
         else:
-            self.evaluate_held_out()  # The guard's first reference.
+            self.dataset.refresh_chats()
+            self._evaluate_held_out_example()  # The guard's first reference.
         return self.count_examples()
 
     def measure_steps(self) -> StepTimes:
@@ -228,7 +229,17 @@ class TransformersTrainer:
             return None  # It reads no chat, so the next measure_steps may wait for the restart.
         self._has_started_calls = True
         self.dataset.count_examples()  # This also caches an example, for rounds during an encoder's restart.
-        return self._evaluate_held_out_example()
+        loss, example = self._evaluate_held_out_example(), self.dataset.held_out_example
+        if loss is None or example is None:
+            return None
+        # The leader compares a job's held-out losses, so they must all be of one example.
+        reported_keys, job_digest = self._history.reported_example_keys, self._history.job_digest
+        if job_digest not in reported_keys:
+            reported_keys[job_digest] = example.key
+            # Under a guarantee the loss leaves only in an update, and finish_round saves the history.
+            if self._history_writer is not None and self._job.guarantee is None:
+                self._history_writer.save_history(self._history).result()
+        return loss if reported_keys[job_digest] == example.key else None
 
     @contextlib.contextmanager
     def _hide_model_errors(self) -> Iterator[None]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence, Set
 
+from fedlap.coordinator.feedback.loss_curve import LATEST_COUNT, list_held_out_losses
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.operator_messages import RoundSummary
 
@@ -16,6 +17,27 @@ def list_change_rounds(summaries: Sequence[RoundSummary]) -> list[int]:
         if item.is_cohort_changing and (not rounds or item.round <= rounds[-1] - _MAX_FLAGS_PER_CHANGE):
             rounds.append(item.round)
     return rounds[::-1]
+
+
+def find_reporter_change(history: Sequence[RoundSummary]) -> int | None:
+    """Return the last version before the held-out loss had its latest number of reporting clients.
+
+    A member stops or starts reporting with its held-out chat. Single reports may be missing or late, so the
+    latest number is the maximum of LATEST_COUNT. Privacy noise hides the number, and one member's effect.
+    """
+    counts = [
+        (version, count)
+        for version, loss, detail in list_held_out_losses(history)
+        if loss is not None and not detail.bin_error
+        if (count := detail.report_count or round(sum(detail.bins)) + detail.diverged_count)
+    ]
+    latest_count = max((count for _, count in counts[-LATEST_COUNT:]), default=0)
+    change_version, has_latest_count = None, False
+    for version, count in counts:
+        has_latest_count = count == latest_count or (has_latest_count and count < latest_count)
+        if not has_latest_count:
+            change_version = version
+    return change_version
 
 
 class CohortTracker:

@@ -6,7 +6,7 @@ from statistics import fmean
 
 import numpy as np
 
-from fedlap.coordinator.feedback.cohort_changes import list_change_rounds
+from fedlap.coordinator.feedback.cohort_changes import find_reporter_change, list_change_rounds
 from fedlap.coordinator.feedback.loss_curve import (
     LATEST_COUNT,
     LossCurve,
@@ -41,9 +41,12 @@ def find_divergence(job: JobRecord, *, allows_cohort_difference: bool = True) ->
     # The latest cohort's own losses need no margin for the difference between cohorts.
     change_version = max((item.round for item in history if item.is_cohort_changing), default=0)
     margin = job.spec.divergence_factor - 1
-    train_share, cohort_share = (
-        _estimate_cohort_share(items) if allows_cohort_difference else 0.0 for items in (summaries, history)
-    )
+    reporter_version = find_reporter_change(history)
+    held_out_version = max(change_version, reporter_version or 0)
+    train_share = cohort_share = 0.0
+    if allows_cohort_difference:
+        train_share = _estimate_cohort_share(summaries)
+        cohort_share = _estimate_cohort_share(history, has_other_reporters=reporter_version is not None)
     is_held_out_widened = cohort_share > HELD_OUT_MARGIN_SHARE * margin
     return (
         _find_diverged_majority(summaries, has_noise=job.loss_error > 0)
@@ -51,14 +54,14 @@ def find_divergence(job: JobRecord, *, allows_cohort_difference: bool = True) ->
         or (_find_train_rise(job, history[change_version:], 0.0) if train_share > margin else None)
         or _find_diverged_held_out(history, accepted_version)
         or _find_held_out_rise(job, history, accepted_version, cohort_share)
-        or (_find_latest_cohort_rise(job, history, change_version) if is_held_out_widened else None)
+        or (_find_latest_cohort_rise(job, history, held_out_version) if is_held_out_widened else None)
         or (_find_pooled_divergence(job, history, cohort_share) if job.loss_error else None)
     )
 
 
-def _estimate_cohort_share(summaries: Sequence[RoundSummary]) -> float:
+def _estimate_cohort_share(summaries: Sequence[RoundSummary], has_other_reporters: bool = False) -> float:
     """Return the share by which a change of clients can raise the loss within `summaries`."""
-    if not any(item.is_cohort_changing for item in summaries):
+    if not has_other_reporters and not any(item.is_cohort_changing for item in summaries):
         return 0.0
     cohort_size = fmean(item.counted_count for item in summaries)
     return math.expm1(_COHORT_LOG_DIFFERENCE / math.sqrt(max(cohort_size - 1, 1)))

@@ -4,6 +4,7 @@ import weakref
 
 import numpy as np
 
+from fedlap.aggregation.statistics import EVALUATION_INTERVAL_STEPS
 from fedlap.coordinator.feedback.divergence import HELD_OUT_MARGIN_SHARE, find_divergence
 from fedlap.coordinator.feedback.loss_curve import (
     LATEST_COUNT,
@@ -57,6 +58,9 @@ def _describe_limitation(job: JobRecord) -> str | None:
         return f"with privacy noise the self-pause can miss a rise of {' and of '.join(hidden_rises)}"
     if all(item.train_loss is None for item in history[-LATEST_COUNT:]):
         return f"the last {LATEST_COUNT} have no training loss, so they are not checked for divergence"
+    max_gap = LATEST_COUNT * max(EVALUATION_INTERVAL_STEPS / job.spec.local_steps, 1)
+    if held_out_curve.size and len(history) - (version := held_out_curve.versions[-1]) > max_gap:
+        return f"no version after {version:.0f} has a held-out loss"
     return None
 
 

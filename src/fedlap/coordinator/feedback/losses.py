@@ -69,15 +69,20 @@ class LossReportStore:
     ) -> RoundSummary:
         min_count = max(min(3, self._job.min_updates), _MIN_REPORT_SHARE * summary.counted_count)
 
-        def find_median(losses: Mapping[str, float], default: MeasuredLoss) -> MeasuredLoss:
+        def find_median(
+            losses: Mapping[str, float], default: MeasuredLoss, report_count: int = 0
+        ) -> MeasuredLoss:
             usable_losses = [loss for loss in losses.values() if abs(loss) < 1e30]
             diverged_count = len(losses) - len(usable_losses)
             if len(losses) >= min_count and diverged_count > len(usable_losses):
                 return MeasuredLoss(None, LossDetail(diverged_count=diverged_count, has_diverged=True))
-            return MeasuredLoss(median_low(usable_losses)) if len(usable_losses) >= min_count else default
+            if len(usable_losses) < min_count:
+                return default
+            return MeasuredLoss(median_low(usable_losses), LossDetail(report_count=report_count))
 
         def find_held_out_loss(version: int, default: MeasuredLoss) -> MeasuredLoss:
-            return find_median(self._held_out_losses.get(version, {}), released_losses.get(version, default))
+            losses = self._held_out_losses.get(version, {})
+            return find_median(losses, released_losses.get(version, default), len(losses))
 
         train_loss = find_median(self._train_losses.get(summary.round, {}), MeasuredLoss(summary.train_loss))
         held_out_loss = find_held_out_loss(
