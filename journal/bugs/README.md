@@ -231,3 +231,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A 3B client exceeded 2 GB](new-client-memory-growth.md)
 - [A changed held-out chat paused a healthy job](new-held-out-change-pauses-job.md)
 - [In a newest-first file, no chat followed a deleted held-out chat](new-held-out-chat-not-replaced.md)
+- [A coordinator ignored a correction of its clock](new-corrected-clock-ignored.md)
+- [A synthetic phone's `corrupt_disk` could miss every block](new-ineffective-corrupt-disk.md)

@@ -6,7 +6,7 @@ from fedlap.coordinator.aggregators.channel import AggregatorChannels
 from fedlap.coordinator.aggregators.leases import LeaseKeeper
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
-from fedlap.coordinator.clock import get_time
+from fedlap.coordinator.clock import get_time, wait_for_clock_change
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.feedback.final_verdict import describe_finished_job
 from fedlap.coordinator.job_runner import JobRunner
@@ -64,6 +64,7 @@ class Leader:
         """Lead until the epoch ends. `on_ready` is called once requests can be answered."""
         await run_until_first_exit(
             self._leadership.wait_until_lost(),
+            wait_for_clock_change(),
             self._channels.run(),
             self.leases.run(),
             self._monitor.run(),

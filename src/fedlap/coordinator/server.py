@@ -12,6 +12,7 @@ from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.metrics import LeaderCollector
 from fedlap.coordinator.api.operator_api import OperatorApi
+from fedlap.coordinator.clock import synchronise_clock
 from fedlap.coordinator.dashboard.overview import OverviewApi
 from fedlap.coordinator.dashboard.page_files import create_page_routes
 from fedlap.coordinator.key_holder_monitor import KeyHolderMonitor
@@ -109,6 +110,7 @@ class Coordinator:
             )
 
     async def _lead(self, leadership: Leadership) -> None:
+        synchronise_clock()
         store = StateStore(leadership, self._blobs, await self._blobs.codec.decode_state(leadership.payload))
         job_count = self._node.config.retained_job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.

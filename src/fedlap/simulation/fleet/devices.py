@@ -50,5 +50,4 @@ class SyntheticDevice:
         elif damage == "restore_old_disk":
             self._store.restore_old_state()
         else:
-            digests = sorted(self._store.get_blob_digests())
-            self._store.corrupt_digests.update(generator.sample(digests, (len(digests) + 1) // 2))
+            self._store.corrupt_blobs(generator)

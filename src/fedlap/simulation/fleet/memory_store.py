@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import random
 from collections import deque
 from collections.abc import Collection, Sequence, Set
 
@@ -102,6 +103,15 @@ class MemoryStore:
 
     async def delete_update(self, update: PendingUpdate) -> None:
         self._updates.pop(update.round, None)
+
+    def corrupt_blobs(self, generator: random.Random) -> None:
+        """Corrupt half of the blobs, and at least one block of the installed version."""
+        digests = sorted(self._digests)
+        self.corrupt_digests.update(generator.sample(digests, (len(digests) + 1) // 2))
+        if self._installs and (job := self._installs[-1].job).installed_version >= 0:
+            blocks = job.chain.manifests[job.installed_version].blocks
+            if self.corrupt_digests.isdisjoint(blocks):
+                self.corrupt_digests.add(generator.choice(blocks))
 
     def restore_old_state(self) -> None:
         """Return to the oldest install that is still known, or to version 0."""
