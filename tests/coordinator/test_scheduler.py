@@ -359,6 +359,25 @@ def test_round_1_is_below_min_updates_if_its_members_leave_without_a_pace(presen
         assert scheduler.reason.code == (expected_code if now > 10 else "measuring")
 
 
+@pytest.mark.parametrize(("spare_count", "expected_code"), [(-1, "below_min_updates"), (0, "measuring")])
+def test_round_1_without_a_pace_names_the_refused_credentials_that_block_it(spare_count, expected_code):
+    fleet = ScheduledFleet(11)
+    scheduler = Scheduler(fleet.descriptor, fleet.job, 0.0)
+    member_ids = fleet.job.cohorts[0].client_ids
+    refused_ids = member_ids[fleet.descriptor.min_updates + spare_count :]
+    reports = [
+        ClientReport(key, CheckIn("job", 0, 0, is_credential_refused=key in refused_ids), True)
+        for key in member_ids
+    ]
+    for now in range(1, 16):
+        scheduler.invitations.record_reports(reports, now)
+        scheduler.refresh_plans(now)
+        scheduler.decide_action(now)
+    code, message = scheduler.reason
+    assert code == expected_code
+    assert (f"refuse the credentials of {len(refused_ids)} clients" in message) == (spare_count < 0)
+
+
 def test_members_whose_deliveries_close_each_round_are_not_stalled():
     fleet = ScheduledFleet(11)
     for _ in range(8):

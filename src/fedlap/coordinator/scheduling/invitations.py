@@ -51,7 +51,7 @@ class Invitations:
         self._oldest_member_ids: set[str] = set()
         self._exhausted_ids: set[str] = set()
         """Clients that have reported too little privacy budget for the oldest open round."""
-        self._refused_ids: set[str] = set()
+        self.refused_ids: set[str] = set()
         """Clients that have reported that the key holders refuse their credential."""
         self._excluded_until: dict[str, int] = {}
         self._invitation_counts: Counter[str] = Counter()
@@ -104,7 +104,7 @@ class Invitations:
     @property
     def lacks_privacy_budget(self) -> bool:
         """Whether some clients cannot pay for the oldest open round, and too few of the invited ones can."""
-        paying_ids = self.clients.keys() - self._exhausted_ids - self._refused_ids
+        paying_ids = self.clients.keys() - self._exhausted_ids - self.refused_ids
         return bool(self._exhausted_ids) and len(paying_ids) < self._job.min_updates
 
     def list_unassigned_ids(self) -> tuple[str, ...]:
@@ -118,8 +118,8 @@ class Invitations:
         ]
         if self._exhausted_ids:
             parts.append(f"{len(self._exhausted_ids)} clients have too little privacy budget left")
-        if self._refused_ids:
-            parts.append(f"the key holders refuse the credentials of {len(self._refused_ids)} clients")
+        if self.refused_ids:
+            parts.append(f"the key holders refuse the credentials of {len(self.refused_ids)} clients")
         if self.budget.saturation:
             parts.append("busy aggregators limit the catch-up traffic")
         return "; ".join(parts)
@@ -147,9 +147,9 @@ class Invitations:
             else:
                 self._exhausted_ids.add(client_id)
             if check_in.is_credential_refused:
-                self._refused_ids.add(client_id)
+                self.refused_ids.add(client_id)
             else:
-                self._refused_ids.discard(client_id)
+                self.refused_ids.discard(client_id)
             if not check_in.is_available:
                 if client is not None and not client.has_delivered:
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
@@ -175,7 +175,7 @@ class Invitations:
         self.supply.record_revocations(client_ids)
         self.withdrawn_ids |= self._member_ids & client_ids
         self._exhausted_ids.difference_update(client_ids)
-        self._refused_ids.difference_update(client_ids)
+        self.refused_ids.difference_update(client_ids)
         for client_id in client_ids:
             self.clients.pop(client_id, None)
 

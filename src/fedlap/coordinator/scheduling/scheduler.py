@@ -46,7 +46,7 @@ class Scheduler:
         self._previous_end = -math.inf
         self._started_at = self._next_refresh_at = now
         self._lacks_members = False
-        """Fewer than min_updates members of the oldest open round are present or have delivered."""
+        """Fewer than min_updates members of the oldest open round have delivered or can deliver."""
         if job.latest_version >= max(job.resumed_version, 1) and descriptor.spec.overlap:
             last = job.history[-1]
             self._previous_end = min(last.committed_unix_seconds - last.commit_seconds, now)
@@ -128,7 +128,7 @@ class Scheduler:
         # A new scheduler has no reports at first.
         if self.open_rounds and now > self._started_at + invitations.stall_timeout_seconds:
             oldest = self.open_rounds[0]
-            present_ids = active_ids | idle_ids
+            present_ids = (active_ids | idle_ids) - invitations.refused_ids
             member_ids = present_ids.intersection(oldest.client_ids).union(oldest.progress.delivered_ids)
             self._lacks_members = len(member_ids) < self.descriptor.min_updates
         return has_changed
