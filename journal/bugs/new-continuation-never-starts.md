@@ -6,4 +6,6 @@
 
 **Fix.** None was attempted. The plan could also use the budgets that the clients report.
 
+**Test.** `test_a_continuation_is_planned_with_updates_that_no_key_holder_saw` is expected to fail. It halves the key holders' costs instead of filling a spool.
+
 **Cost.** The job spends nothing and `job status` names the budgets, but it blocks the queue until it is cancelled.

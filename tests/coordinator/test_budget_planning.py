@@ -26,6 +26,7 @@ from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
@@ -120,6 +121,24 @@ async def test_a_continuation_is_planned_for_clients_that_spent_more_than_the_me
         guarantee = (await load_descriptor(operator, tmp_path, "second")).guarantee
         assert guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
         await wait_for_phase(operator, "second", "finished")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan ignores the clients' reports")
+async def test_a_continuation_is_planned_with_updates_that_no_key_holder_saw(tmp_path, monkeypatch):
+    get_costs = KeyHolderClient.get_costs
+
+    async def halve_costs(client, account):
+        costs = await get_costs(client, account)
+        return replace(costs, quantiles=tuple(item._replace(cost=item.cost / 2) for item in costs.quantiles))
+
+    monkeypatch.setattr(KeyHolderClient, "get_costs", halve_costs)
+    async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
+        spec = replace(SPEC, privacy_epsilon=4.0, fleet_size=3)
+        await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await wait_for_phase(operator, "first", "finished")
+        await operator.submit_job(JobSubmission("second", SPEC, origin=VersionReference("first", 6)))
+        guarantee = (await load_descriptor(operator, tmp_path, "second")).guarantee
+    assert guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
 
 
 @pytest.mark.parametrize("has_total_limit", [False, True], ids=["continuation", "total limit"])
