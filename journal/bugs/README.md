@@ -235,3 +235,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [In a newest-first file, no chat followed a deleted held-out chat](new-held-out-chat-not-replaced.md)
 - [A coordinator ignored a correction of its clock](new-corrected-clock-ignored.md)
 - [A synthetic phone's `corrupt_disk` could miss every block](new-ineffective-corrupt-disk.md)
+- [`key-holder status` reset the enrolled count after the loss of the registry](new-status-resets-enrolled-count.md)
+- [`key-holder merge` mishandles some disks (open)](new-merge-of-earlier-formats.md)
+- [Without its node directories, the key holders' directory records no revocation (open)](new-moved-node-directory-loses-revocations.md)

@@ -336,3 +336,24 @@ async def test_copy_that_released_a_round_again_without_a_new_batch_is_added(
         await merge_history(LeaderClient(holders, "saved"), tmp_path)
         expected_costs = {key: cost + copy_costs[key] for key, cost in own_costs.items()}
         assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record of 0.3.0 does not identify a branch")
+async def test_job_that_0_3_0_ran_in_two_branches_counts_in_both(tmp_path, monkeypatch):
+    monkeypatch.setattr(JobKeyRecord, "_count_record", lambda job, term_id: job)
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        costs = await run_branches(former, tmp_path, False)
+    async with run_key_holders(POLICY, job_id="current", **SETTINGS) as holders:
+        for name in ("first", "second"):
+            await merge_history(LeaderClient(holders, "current"), tmp_path / name)
+        merged_costs = await get_client_costs(holders)
+    assert merged_costs == pytest.approx({key: 2 * cost for key, cost in costs.items()})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspended job can become another branch")
+async def test_later_state_of_a_suspended_job_counts_once(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        expected_costs = await roll_back_second_round(holders, tmp_path)
+        await suspend_job(holders)
+        await merge_history(LeaderClient(holders, "saved"), tmp_path)
+        assert await get_client_costs(holders) == pytest.approx(expected_costs)

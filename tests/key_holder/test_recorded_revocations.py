@@ -3,10 +3,12 @@
 import pytest
 
 from fedlap.operations.changes import replace_node
-from fedlap.operations.enrolment_registry import count_enrolments
+from fedlap.operations.enrolment_registry import count_enrolments, list_revocations, record_revocation
 from fedlap.operations.key_holder_access import KeyHolderGrant
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.log import LogLoader
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.runtime.config import load_node_config
 from fedlap.security.files import load_node_credentials
@@ -15,6 +17,7 @@ from fedlap.storage.toml_files import load_toml_file
 from tests.key_holder.service import run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS
 from tests.key_holder.test_merge import save_history
+from tests.support.cluster import provision_cluster
 
 
 async def add_unrecorded_revocation(deployment, entry):
@@ -64,3 +67,36 @@ async def test_new_grant_never_has_a_revoked_id(deployment, tmp_path, generation
     profile = load_toml_file(tmp_path / "grant.toml", KeyHolderGrant).create_profile("coordinator")
     async with OperatorClient(profile) as client:
         assert not await client.list_job_keys()
+
+
+async def test_status_keeps_the_enrolled_count_after_the_registry_is_lost(deployment):
+    for client_id in ("kept", "stolen"):
+        create_access_profile(deployment.directory, "device", client_id)
+    await deployment.run_command("revoke", "subject:stolen")
+    node_directory = get_node_directory(deployment.directory, "key-holder-1")
+    expected_count = load_node_config(node_directory).enrolled_count
+    (deployment.directory / "key-holders" / "enrolled.sqlite").unlink()
+    await deployment.run_command("status")
+    assert load_node_config(node_directory).enrolled_count == expected_count > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="node directories identify the key holders'")
+def test_revocation_is_recorded_after_the_node_directories_are_moved(tmp_path):
+    provision_cluster(tmp_path, 1, 1)
+    (tmp_path / "key-holders" / "nodes").rename(tmp_path / "deployed")
+    record_revocation(tmp_path / "key-holders", "subject:stolen")
+    assert list_revocations(tmp_path / "key-holders") == ["subject:stolen"]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="stored entries are validated as new ones")
+async def test_merge_accepts_a_revocation_of_a_whole_token_from_0_3_0(deployment, tmp_path, monkeypatch):
+    credential = create_access_profile(deployment.directory, "device", "stolen").privacy.credential
+
+    class EarlierLogLoader(LogLoader):
+        async def load_log(self, reference, entry_type):
+            return [f"token:{credential}"]
+
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        save_history(former, tmp_path / "former")
+    monkeypatch.setattr("fedlap.operations.key_holder_merge.LogLoader", EarlierLogLoader)
+    assert "costs of" in await deployment.run_command("merge", str(tmp_path / "former"))

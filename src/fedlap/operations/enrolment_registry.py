@@ -91,6 +91,8 @@ def _change_registry(directory: Path) -> Iterator[sqlite3.Connection]:
     with wait_for_directory_lock(directory), _open_registry(directory) as connection, connection:
         yield connection
         enrolled = _summarise_registry(connection)
+        if not enrolled.count:  # A revocation may have replaced a lost registry with an empty one.
+            return
         for path in directory.glob(f"nodes/*/{NODE_FILE_NAME}"):
             update_node_settings(
                 path.parent, enrolled_count=enrolled.count, credentials_summary=enrolled.summary
