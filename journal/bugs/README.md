@@ -238,3 +238,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`key-holder status` reset the enrolled count after the loss of the registry](new-status-resets-enrolled-count.md)
 - [`key-holder merge` mishandles some disks (open)](new-merge-of-earlier-formats.md)
 - [Without its node directories, the key holders' directory records no revocation (open)](new-moved-node-directory-loses-revocations.md)
+- [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (open)
+- [A congested leader stays after several others were replaced](new-successive-congested-leaders.md) (open)

@@ -302,3 +302,23 @@ async def test_corrupt_file_is_deleted_once_its_blob_is_released_or_repaired(
 
         await wait_until(lambda: os.listdir(leader.blobs.directory) == ([] if is_released else [digest]))
         assert is_released or leader.blobs.verify_blob(digest)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/new-undetected-copy-loses-blobs.md"
+)
+@pytest.mark.parametrize("trigger", ["own_record_releases_blob", "grace_ends_after_restart"])
+async def test_copied_blob_is_kept_until_the_record_of_its_copy_arrives(tmp_path, monkeypatch, trigger):
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    async with contextlib.AsyncExitStack() as stack:
+        service, leadership = await find_leader(await stack.enter_async_context(run_services(tmp_path, 1)))
+        await leadership.write(b"state", [service.blobs.write_blob(b"shared")])
+        copied_digests = set(map(BlobStore(service.blobs.directory).write_blob, (b"shared", b"copied")))
+        if trigger == "own_record_releases_blob":
+            await leadership.write(b"later", [])
+        else:
+            await stack.aclose()
+            service, _ = await find_leader(await stack.enter_async_context(run_services(tmp_path, 1)))
+            monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+        await service._garbage.collect_garbage()
+        assert service.blobs.list_digests() == copied_digests
