@@ -240,3 +240,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Without its node directories, the key holders' directory records no revocation (open)](new-moved-node-directory-loses-revocations.md)
 - [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (open)
 - [A congested leader stays after several others were replaced](new-successive-congested-leaders.md) (open)
+- [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)

@@ -399,3 +399,23 @@ async def test_blob_that_cannot_be_opened_does_not_stop_the_repair_of_others(
         await wait_until(lambda: not service.get_status().missing_blob_count)
         assert blobs.verify_blob(corrupt_digest)
         assert error_number != errno.EACCES or blobs.verify_blob(unreadable_digest)
+
+
+async def test_first_scrub_hashes_only_the_blobs_that_changed_since_their_write(tmp_path, monkeypatch):
+    async def record_and_verify_blob(digest):
+        hashed_digests.append(digest)
+        await verify_blob(digest)
+
+    monkeypatch.setattr(scrub, "INTERVAL_SECONDS", 3600.0)
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        corrupt_digest, intact_digest = map(leader.blobs.write_blob, (b"first", b"second"))
+        await leadership.write(b"state", [corrupt_digest, intact_digest])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+        leader.blobs.get_path(corrupt_digest).write_bytes(b"corrupt")
+        hashed_digests, verify_blob = [], leader._replica.verify_blob
+        monkeypatch.setattr(leader._replica, "verify_blob", record_and_verify_blob)
+
+        await leader._scrubber.scrub_files()
+        assert hashed_digests == [corrupt_digest]
+        await wait_until(lambda: leader.blobs.verify_blob(corrupt_digest))

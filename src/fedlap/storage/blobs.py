@@ -23,6 +23,12 @@ _WRITEBACK_BYTES = 8 * 2**20
 # A bad sector, and the errors of ext4, XFS and Btrfs for a failed checksum or an inconsistent structure.
 CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 
+Fingerprint = tuple[int, int, int]
+
+
+def get_fingerprint(status: os.stat_result) -> Fingerprint:
+    return status.st_mtime_ns, status.st_size, status.st_ino
+
 
 @contextlib.contextmanager
 def convert_read_errors(digest: str) -> Iterator[None]:
@@ -50,12 +56,18 @@ class BlobWriter:
     """Streams one blob into a store. Leaving the context without `finish` discards the bytes."""
 
     def __init__(
-        self, directory: Path, is_durable: bool, unsynced_digests: set[str], write_times: dict[str, float]
+        self,
+        directory: Path,
+        is_durable: bool,
+        unsynced_digests: set[str],
+        write_times: dict[str, float],
+        write_fingerprints: dict[str, Fingerprint],
     ) -> None:
         self.size_bytes = 0
         self.is_finished = False
         self._unsynced_digests = unsynced_digests
         self._write_times = write_times
+        self._write_fingerprints = write_fingerprints
         self._writeback_offset = 0
         self._is_durable = is_durable
         self._hash = hashlib.sha256()
@@ -103,6 +115,7 @@ class BlobWriter:
             self._write_times[digest] = time.monotonic()
         os.replace(self._path, self._path.with_name(digest))
         if self._is_durable:
+            self._write_fingerprints[digest] = get_fingerprint(os.fstat(self._file.fileno()))
             sync_directory(self._path.parent)
             self._unsynced_digests.discard(digest)
         self.is_finished = True
@@ -122,6 +135,8 @@ class BlobStore:
         """Blobs of this process that may be visible although their directory entry is not durable."""
         self.write_times: dict[str, float] = {}
         """The monotonic time of this process's durable writes. A modification time follows clock steps."""
+        self.write_fingerprints: dict[str, Fingerprint] = {}
+        """Each file's fingerprint at the end of this process's durable write, which hashed its content."""
         if not is_read_only:
             create_directory_durably(directory)
             self._delete_abandoned_files()
@@ -149,7 +164,9 @@ class BlobStore:
         return verify_file(self.get_path(digest), digest)
 
     def open_writer(self) -> BlobWriter:
-        return BlobWriter(self.directory, self._is_durable, self.unsynced_digests, self.write_times)
+        return BlobWriter(
+            self.directory, self._is_durable, self.unsynced_digests, self.write_times, self.write_fingerprints
+        )
 
     def write_blob(self, data: bytes | bytearray | memoryview) -> str:
         return self.write_chunks([data])
@@ -165,6 +182,7 @@ class BlobStore:
 
     def delete_blob(self, digest: str) -> None:
         self.write_times.pop(digest, None)
+        self.write_fingerprints.pop(digest, None)
         self.get_path(digest).unlink(missing_ok=True)
 
     def _delete_abandoned_files(self) -> None:

@@ -7,7 +7,7 @@ import time
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import GraphChange
 from fedlap.replication.storage.disk import FileDisk
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import BlobStore, Fingerprint, get_fingerprint
 
 INTERVAL_SECONDS = 2.0
 BUSY_FRACTION = 0.1
@@ -18,8 +18,6 @@ BATCH_SIZE = 1000
 
 logger = logging.getLogger(__name__)
 
-_Fingerprint = tuple[int, int, int]
-
 
 class Scrubber:
     """Hashes each blob after a start, after its file changes, and every REVERIFY_SECONDS."""
@@ -28,7 +26,7 @@ class Scrubber:
         self._replica = replica
         self._disk = disk
         self._blobs = blobs
-        self._verified: dict[str, tuple[_Fingerprint, float]] = {}
+        self._verified: dict[str, tuple[Fingerprint, float]] = {}
         self._unexamined_blobs: list[str] = []
         replica.change_observers.append(self._observe_change)
 
@@ -74,24 +72,24 @@ class Scrubber:
                 logger.warning("scrub of blob %s failed and is retried: %s", digest, error)
             await asyncio.sleep((time.monotonic() - start_time) * (1 / BUSY_FRACTION - 1))
 
-    def _list_due_blobs(self, fingerprints: dict[str, _Fingerprint]) -> list[str]:
+    def _list_due_blobs(self, fingerprints: dict[str, Fingerprint]) -> list[str]:
         """Return the blobs to hash, the most recently modified first."""
         now = time.monotonic()
         current = set()
         for digest, fingerprint in fingerprints.items():
-            if digest not in self._disk.inherited_blobs:
+            if self._blobs.write_fingerprints.pop(digest, None) == fingerprint:
                 self._verified.setdefault(digest, (fingerprint, now))
             verified_fingerprint, verified_time = self._verified.get(digest, (None, 0.0))
             if verified_fingerprint == fingerprint and now - verified_time < REVERIFY_SECONDS:
                 current.add(digest)
         return sorted(fingerprints.keys() - current, key=fingerprints.__getitem__, reverse=True)
 
-    def _read_fingerprints(self, digests: list[str]) -> dict[str, _Fingerprint]:
+    def _read_fingerprints(self, digests: list[str]) -> dict[str, Fingerprint]:
         fingerprints = {}
         for digest in digests:
             try:
                 status = self._blobs.get_path(digest).stat()
             except FileNotFoundError:
                 continue
-            fingerprints[digest] = status.st_mtime_ns, status.st_size, status.st_ino
+            fingerprints[digest] = get_fingerprint(status)
         return fingerprints
