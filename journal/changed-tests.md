@@ -122,6 +122,23 @@ A model reviewer that had written none of them read these and the other changes 
 |---|---|---|
 | `javascript/vectors.test.mjs` | Compared three decimals instead of six, and no longer required an update without a commitment to have no sums | Restored |
 | `coordinator/test_commands.py` | Lost the expected failure for a command without a `command_id` | Restored |
-| `test_peer_identity.py` | Lost its expected failure, although the fix omitted supplied certificates and those of 0.3.0 | See its [bug](bugs/README.md) |
-| A round after a kill of the tokenizer's process | Lost its expected failure, although the fix needed cached examples | The same |
-| A masked job over congested links | Removed as flaky | The same |
+| `replication/test_peer_identity.py` | Lost its expected failure, although the fix omitted supplied certificates and those of 0.3.0 | Those of 0.3.0 are [fixed](bugs/new-revoked-replica-gets-records.md), which `a_replaced_machine_with_a_certificate_of_release_0_3_0_gets_no_record` shows. For supplied ones, the thief's case of `only_the_replacements_own_certificate_gets_a_record` is expected to fail |
+| `training/test_crafted_templates.py`: `round_after_a_kill_of_the_tokenizer_process_has_a_step` | Lost its expected failure, although the fix needed cached examples | Not restored. It still fails on 90f134a, but it omits the `measure_steps` with which the library starts a round. With that call it passes, in the two `measurement` tests of `test_encoder_restart.py`. A kill [during the first chat](bugs/new-zeros-during-encoder-restart.md) is expected to fail there |
+| `deterministic/test_slowness.py`: `leader_and_aggregators_stay_once_congested_links_have_replaced_a_few_leaders` | Removed as flaky | Restored unchanged. It had shown a [real bug](bugs/new-probe-deposes-congested-leader.md), which is fixed |
+
+## Changes from 5249fee to 90f134a
+
+A further model reviewer, which had written none of them, read every removed or altered line of each commit's tests, benchmarks and simulator. No test was removed, no limit, seed or timeout changed, and none is less strict.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `client/test_job_end.py`: the final version two jobs later | Lost its expected failure and the code that unwrapped its exception. It also runs with three aggregators | Stricter |
+| `key_holder/test_merge.py`: an old copy in which the job ended | Lost its expected failure | Stricter |
+| `javascript/vectors.test.mjs` | Six decimals, except for the range check's limits | Stricter. The vectors have only three decimals of those limits |
+| `deterministic/test_full_spools.py` | Has a third case, with draining aggregators | The first two are unchanged |
+| `training/test_history.py`: `load_trainer_with_losses` | Takes the questions | The default is the old value |
+| `support/aggregators.py`: the scripted leader | Serves ended jobs | By default it has none |
+| The simulator's `corrupt_disk` on a client | [Always damages a block](bugs/new-ineffective-corrupt-disk.md) | A harder fault, and the test that it had failed is unchanged |
+| `benchmarks/client_memory.py` | The limit covers the tokenizer's process too | The limit is stricter. That process's figure is now its sampled private memory, 0.28 GB, instead of the kernel's peak with shared libraries, 0.37 GB. So it can miss a short peak |
+
+The other changes are new tests. `a_continuation_is_planned_with_updates_that_no_key_holder_saw`, an expected failure, halves the key holders' costs with a mock. It shows the likely cause of [its bug](bugs/new-continuation-never-starts.md), not the bug's trigger.

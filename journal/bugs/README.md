@@ -142,8 +142,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Status did not name an aggregator that damaged every spool file](new-status-omits-spool-damage.md)
 - [A job that needs its whole cohort ran out of budget with 60% absent clients](new-first-job-stalls-with-absent-clients.md)
 - [A masked job pauses when its inliers' limit moves](new-outlier-crosses-knot.md)
-- [New clients count as absent once the absent ones are revoked (open)](new-replaced-clients-count-as-absent.md)
-- [A masked job pauses when its inliers' limit moves (open)](new-outlier-crosses-knot.md)
 - [New clients counted as absent once the absent ones were revoked](new-replaced-clients-count-as-absent.md)
 - [A damaged record of a JSON array cost all later ones](new-damaged-record-costs-later-ones.md)
 - [A spreadsheet's row of totals got a token](new-row-of-totals-gets-a-token.md)
@@ -223,7 +221,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)
 - [Merging an old copy charged a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)
 - [After the return of the key holders' disks, a resumed job repeated one seal](new-returned-key-holders-never-release.md)
-- [Merging an old copy charges a job's earlier rounds again](new-merge-of-old-copy-counts-twice.md)
 - [A failover lost the losses that showed a divergence](new-failover-loses-losses.md)
 - [A client that returned late missed its job's final version](new-late-client-misses-final-version.md)
 - [Clients that never delivered were chosen again and again](new-failing-clients-rank-first.md)
