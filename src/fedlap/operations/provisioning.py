@@ -23,7 +23,7 @@ from fedlap.operations.node_certificates import (
     write_node_certificates,
 )
 from fedlap.operations.os_errors import convert_os_errors
-from fedlap.operations.topology import Topology
+from fedlap.operations.topology import TOPOLOGY_FILE_NAME, Topology
 from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.config import (
@@ -50,7 +50,6 @@ KEY_HOLDER_DIRECTORY_NAME = "key-holders"
 """In a cluster directory whose operator also runs the key holders."""
 KEY_HOLDER_GRANT_NAME = "key_holder_grant.toml"
 """In any other cluster directory with key holders."""
-_TOPOLOGY_FILE_NAME = "cluster.toml"
 _AUTHORITIES_FILE_NAME = "authorities.pem"
 _AUTHORITY_FILE_NAME = "authority.toml"
 
@@ -153,7 +152,7 @@ def validate_directory(directory: Path, new_topology: Topology) -> None:
 
 
 def _write_definition(directory: Path, topology: Topology, authority: Authority) -> None:
-    write_toml_file(directory / _TOPOLOGY_FILE_NAME, topology)
+    write_toml_file(directory / TOPOLOGY_FILE_NAME, topology)
     write_toml_file(directory / _AUTHORITY_FILE_NAME, authority)
 
 
@@ -176,7 +175,7 @@ def list_topologies(directory: Path) -> list[Topology]:
 
 
 def has_topology(directory: Path) -> bool:
-    return (directory / _TOPOLOGY_FILE_NAME).exists()
+    return (directory / TOPOLOGY_FILE_NAME).exists()
 
 
 def is_inside_cluster(directory: Path) -> bool:
@@ -192,7 +191,7 @@ def list_enclosing_clusters(directory: Path) -> list[Path]:
 def load_topology(directory: Path) -> Topology:
     if not has_topology(directory):
         raise NotFoundError(f"{directory} is not a cluster directory; create one with `fedlap cluster init`")
-    return load_toml_file(directory / _TOPOLOGY_FILE_NAME, Topology)
+    return load_toml_file(directory / TOPOLOGY_FILE_NAME, Topology)
 
 
 def load_authority(directory: Path) -> Authority:

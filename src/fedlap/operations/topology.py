@@ -12,6 +12,8 @@ from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.runtime.config import PeerConfig, PublicUrl
 from fedlap.security.roles import NodeRole
 
+TOPOLOGY_FILE_NAME = "cluster.toml"
+
 
 class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The content of cluster.toml."""
