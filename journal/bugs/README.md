@@ -233,8 +233,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A coordinator ignored a correction of its clock](new-corrected-clock-ignored.md)
 - [A synthetic phone's `corrupt_disk` could miss every block](new-ineffective-corrupt-disk.md)
 - [`key-holder status` reset the enrolled count after the loss of the registry](new-status-resets-enrolled-count.md)
-- [`key-holder merge` mishandles some disks (open)](new-merge-of-earlier-formats.md)
-- [Without its node directories, the key holders' directory records no revocation (open)](new-moved-node-directory-loses-revocations.md)
+- [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md)
+- [Without its node directories, the key holders' directory recorded no revocation](new-moved-node-directory-loses-revocations.md)
 - [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (open)
 - [A congested leader stays after several others were replaced](new-successive-congested-leaders.md) (open)
 - [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)

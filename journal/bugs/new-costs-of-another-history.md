@@ -20,7 +20,7 @@ A job has one id before and after its end. `directories_of_one_history...` faile
 **Two branches of one job** then counted only each client's higher cost, which understated epsilon. The costs cannot tell a branch from a lagging directory: both branches may have charged the same.
 A job now has a version vector, the number of batches of envelopes that each leader's term recorded. A state replaces another only if its vector and its costs are nowhere lower. Otherwise both count, also with the rounds
 before the fork. The vector is part of a link's id, and is relayed. The 14 cases of `job_that_ran_in_two_merged_branches...` and `branch_with_the_same_costs...` failed without it.
-Rounds of 0.3.0 have no vector, so only their costs are compared.
+A job of 0.3.0 has no vector, so it gets a [fingerprint](new-merge-of-earlier-formats.md).
 
 **One directory was not enough,** as a model tester of operations showed: that of the first key holder to stop lacked later costs and a revocation, and the command said to delete the others. Only a majority has every commit,
 so the command, `status` and the documents now ask for every directory. A stopped leader's uncommitted last batch would then look like a branch. The vector omits it if `committed.json` is one record behind;

@@ -10,4 +10,4 @@ The vector now counts releases too, under keys with a suffix that marks the new 
 **Test.** The last five tests of `tests/key_holder/test_merge.py`. All but that of a suspended job fail without the fix.
 On real processes, a copy in which the job had ended, one in which it had not, and the later disk each gave the exact total, and 60% to 65% more without the fix. Two real branches give their sum.
 
-**Cost.** Three cases cannot be told from a branch, so the job counts in both histories: a copy whose job last ran before this fix, a later state of a suspended job, and a stopped leader's release that reached no other disk.
+**Cost.** Two cases cannot be told from a branch, so the job counts in both histories: a copy whose job [last ran in 0.3.0](new-merge-of-earlier-formats.md), and a stopped leader's release that reached no other disk.

@@ -17,6 +17,7 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.privacy import DEMO_POLICY
+from fedlap.replication.messages import Lineage
 from fedlap.security.authority import create_authority
 from fedlap.security.tokens import TokenVerifier
 from tests.support.masking import IDENTITY_KEY, IDENTITY_KEYS, UPDATE_RMS, MaskedJob, create_range_query
@@ -27,7 +28,7 @@ class MemoryRecord:
 
     def __init__(self):
         self.payload, self.blobs, self.is_failing = None, {}, False
-        self.written_bytes = 0
+        self.written_bytes, self.lineage = 0, Lineage()
 
     async def write(self, payload, blobs, indexes=()):
         await self.confirm()

@@ -1,6 +1,7 @@
 """What key holders charged in another history counts again after `key-holder merge`."""
 
 import itertools
+import json
 from unittest.mock import AsyncMock
 
 import pytest
@@ -11,10 +12,12 @@ from fedlap.key_holder.budgets import read_archive
 from fedlap.key_holder.state import JobKeyRecord
 from fedlap.operations.key_holder_merge import merge_history
 from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlap.protocol.log import IndexBlob
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.replication.messages import Lineage, Record
-from fedlap.replication.state_files import COMMITTED_FILE_NAME, write_record
+from fedlap.replication.state_files import COMMITTED_FILE_NAME, read_record, write_record
 from fedlap.storage.blobs import BlobStore
 from tests.key_holder.service import run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS, check_clients, spend_budgets
@@ -126,7 +129,8 @@ async def test_directories_of_one_history_give_its_latest_costs_in_any_order(ord
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         client = LeaderClient(holders, "current")
         for index in order:
-            await client.merge_costs(api.ForeignCosts("saved", "a" * 64, "other", costs[index]))
+            request = api.ForeignCosts("saved", "a" * 64, "other", costs[index])
+            await client.merge_costs(replace(request, batch_counts={"term+releases": index + 1}))
         archived_costs, *_ = await holders.leader.store.list_client_costs("other")
         assert archived_costs.charged_costs == costs[1]
 
@@ -338,7 +342,6 @@ async def test_copy_that_released_a_round_again_without_a_new_batch_is_added(
         assert await get_client_costs(holders) == pytest.approx(expected_costs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record of 0.3.0 does not identify a branch")
 async def test_job_that_0_3_0_ran_in_two_branches_counts_in_both(tmp_path, monkeypatch):
     monkeypatch.setattr(JobKeyRecord, "_count_record", lambda job, term_id: job)
     async with run_key_holders(POLICY, **SETTINGS) as former:
@@ -350,10 +353,95 @@ async def test_job_that_0_3_0_ran_in_two_branches_counts_in_both(tmp_path, monke
     assert merged_costs == pytest.approx({key: 2 * cost for key, cost in costs.items()})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspended job can become another branch")
+def convert_to_format_2(payload):
+    """Return `payload` as release 0.3.0 wrote it."""
+    state = json.loads(payload) | {"format_version": 2}
+    for job in state["jobs"].values():
+        del job["batch_counts"], job["draw_secrets"], job["last_derived_round"]
+    return json.dumps(state).encode()
+
+
+async def run_format_2_branches(holders, directory):
+    """Return the costs in each of the branches "first" and "second". `holders` upgrade the second."""
+    costs = await run_branches(holders, directory, False)
+    for name in ("first", "second"):
+        record = read_record(directory / name)
+        write_record(directory / name, replace(record, payload=convert_to_format_2(record.payload)))
+    holders.record.payload = read_record(directory / "second").payload
+    await holders.restart()
+    return costs
+
+
+@pytest.mark.parametrize("is_continued", [False, True])
+@pytest.mark.parametrize("lineage_id", ["current", "saved"])
+async def test_upgraded_job_includes_only_its_own_branch_of_0_3_0(tmp_path, lineage_id, is_continued):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        branch_costs = await run_format_2_branches(former, tmp_path)
+        if is_continued:
+            await former.accept_updates(2, 3)
+        await end_job(former)
+        own_costs = await get_client_costs(former)
+        expected_costs = {key: cost + branch_costs[key] for key, cost in own_costs.items()}
+        save_history(former, tmp_path / "upgraded")
+        async with run_key_holders(POLICY, job_id="current", **SETTINGS) as other:
+            holders = former if lineage_id == "saved" else other
+            for name in ("upgraded", "second"):
+                await merge_history(LeaderClient(holders, lineage_id), tmp_path / name)
+            assert await get_client_costs(holders) == pytest.approx(own_costs)
+            for name in 2 * ("first", "upgraded", "second"):
+                await merge_history(LeaderClient(holders, lineage_id), tmp_path / name)
+            assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0), (0, 1, 0, 1)])
+async def test_different_costs_without_a_version_vector_count_as_branches(order):
+    costs = ({"client-0": 1.0}, {"client-0": 3.0, "client-1": 2.0})
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        client = LeaderClient(holders, "current")
+        for index in order:
+            await client.merge_costs(api.ForeignCosts("saved", "a" * 64, "job", costs[index]))
+        assert await get_client_costs(holders) == {"client-0": 4.0, "client-1": 2.0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two archives of 0.3.0 are identical")
+async def test_branches_that_0_3_0_ended_with_equal_costs_count_in_both(tmp_path, monkeypatch):
+    async def archive_without_source(blobs, head, account, costs, source):
+        digest = await blobs.write_blob(encode_message(costs.charged_costs))
+        link = IndexBlob(indexes=(head,) if head else (), blobs=(digest,), content=account)
+        return await blobs.write_blob(encode_message(link)), (digest,)
+
+    with monkeypatch.context() as patch:
+        patch.setattr("fedlap.key_holder.store.archive_costs", archive_without_source)
+        async with run_key_holders(POLICY, **SETTINGS) as former:
+            costs = await run_branches(former, tmp_path, True)
+    async with run_key_holders(POLICY, job_id="current", **SETTINGS) as holders:
+        for name in ("first", "second"):
+            await merge_history(LeaderClient(holders, "current"), tmp_path / name)
+        merged_costs = await get_client_costs(holders)
+    assert merged_costs == pytest.approx({key: 2 * cost for key, cost in costs.items()})
+
+
 async def test_later_state_of_a_suspended_job_counts_once(tmp_path):
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         expected_costs = await roll_back_second_round(holders, tmp_path)
         await suspend_job(holders)
         await merge_history(LeaderClient(holders, "saved"), tmp_path)
+        assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+@pytest.mark.parametrize("suspension_count", [1, 2])
+@pytest.mark.parametrize("is_continued", [False, True])
+async def test_resumed_job_counts_beside_its_later_state_only_as_a_branch(
+    tmp_path, is_continued, suspension_count
+):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        saved_costs = await roll_back_second_round(holders, tmp_path)
+        for _ in range(suspension_count):
+            claim = await suspend_job(holders)
+            await merge_history(LeaderClient(holders, "saved"), tmp_path)
+            assert (await holders.leader.list_keys(claim)).keys
+        if is_continued:
+            await holders.release_round(await holders.accept_updates(2, 2), 2)
+        await end_job(holders)
+        expected_costs = {key: (1 + is_continued) * cost for key, cost in saved_costs.items()}
         assert await get_client_costs(holders) == pytest.approx(expected_costs)

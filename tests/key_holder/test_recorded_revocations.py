@@ -7,7 +7,6 @@ from fedlap.operations.enrolment_registry import count_enrolments, list_revocati
 from fedlap.operations.key_holder_access import KeyHolderGrant
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
-from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.log import LogLoader
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.runtime.config import load_node_config
@@ -80,23 +79,34 @@ async def test_status_keeps_the_enrolled_count_after_the_registry_is_lost(deploy
     assert load_node_config(node_directory).enrolled_count == expected_count > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="node directories identify the key holders'")
 def test_revocation_is_recorded_after_the_node_directories_are_moved(tmp_path):
     provision_cluster(tmp_path, 1, 1)
     (tmp_path / "key-holders" / "nodes").rename(tmp_path / "deployed")
     record_revocation(tmp_path / "key-holders", "subject:stolen")
     assert list_revocations(tmp_path / "key-holders") == ["subject:stolen"]
+    replace_node(tmp_path / "key-holders", "key-holder-1")
+    config = load_node_config(get_node_directory(tmp_path, "key-holder-1"))
+    assert load_node_credentials(config.credentials_path).revocations == ("subject:stolen",)
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="stored entries are validated as new ones")
-async def test_merge_accepts_a_revocation_of_a_whole_token_from_0_3_0(deployment, tmp_path, monkeypatch):
+def test_revocation_is_not_recorded_in_a_cluster_directory(tmp_path):
+    provision_cluster(tmp_path, 1, 1)
+    record_revocation(tmp_path, "subject:stolen")
+    assert not (tmp_path / "enrolled.sqlite").exists()
+
+
+async def test_merge_accepts_a_revocation_of_a_whole_token_from_0_3_0(
+    deployment, tmp_path, monkeypatch, caplog
+):
     credential = create_access_profile(deployment.directory, "device", "stolen").privacy.credential
 
     class EarlierLogLoader(LogLoader):
         async def load_log(self, reference, entry_type):
-            return [f"token:{credential}"]
+            return [f"token:{credential}", "subject:other"]
 
     async with run_key_holders(POLICY, **SETTINGS) as former:
         save_history(former, tmp_path / "former")
     monkeypatch.setattr("fedlap.operations.key_holder_merge.LogLoader", EarlierLogLoader)
     assert "costs of" in await deployment.run_command("merge", str(tmp_path / "former"))
+    assert list_revocations(deployment.directory / "key-holders") == ["subject:other"]
+    assert f"token:{read_unverified_claims(credential).jti}" in caplog.text and credential not in caplog.text

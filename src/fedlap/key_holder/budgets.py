@@ -24,6 +24,8 @@ from fedlap.replication.blobs import ReplicaBlobs
 _COST_TOLERANCE = 1e-9
 RELEASE_COUNT_SUFFIX = "+releases"
 """Follows the term id in a key of `batch_counts` whose count includes releases. Earlier formats lack it."""
+FINGERPRINT_SUFFIX = "+fingerprint"
+"""Follows the digest of a job's state in an earlier format, in a key of `batch_counts` with the count 1."""
 
 
 class BlobReader(Protocol):
@@ -141,10 +143,15 @@ class JobProgress(NamedTuple):
     @property
     def identifies_branch(self) -> bool:
         """False for an earlier format, in which another branch can look like an earlier state."""
-        return any(key.endswith(RELEASE_COUNT_SUFFIX) for key in self.batch_counts)
+        return any(key.endswith((RELEASE_COUNT_SUFFIX, FINGERPRINT_SUFFIX)) for key in self.batch_counts)
 
     def includes(self, other: "JobProgress") -> bool:
         """Return whether `other` is this state or an earlier one, and not another branch."""
+        # Without a version vector, lower costs can be those of another branch.
+        is_comparable = other.identifies_branch or not other.charged_costs
+        return self._dominates(other) and (is_comparable or other._dominates(self))
+
+    def _dominates(self, other: "JobProgress") -> bool:
         return all(
             count <= self.batch_counts.get(term_id, 0) for term_id, count in other.batch_counts.items()
         ) and all(
@@ -173,9 +180,11 @@ async def archive_costs(
 async def remove_archived_costs(
     blobs: ReplicaBlobs, head: str | None, account: str, digests: tuple[str, ...]
 ) -> str | None:
-    """Undo one call of archive_costs, and return the new head."""
+    """Undo one call of archive_costs, unless a merge has replaced its link. Return the new head."""
     links = await _read_chain(blobs, head, str)
-    index = [(link.content, link.blobs) for link in links].index((account, digests))
+    if (account, digests) not in (entries := [(link.content, link.blobs) for link in links]):
+        return head
+    index = entries.index((account, digests))
     head = next(iter(links[index].indexes), None)
     for link in links[index + 1 :]:
         head = await _extend_chain(blobs, head, link.content, *link.blobs)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.keystream import derive_seed
 from fedlap.aggregation.noise import list_draw_rounds
-from fedlap.key_holder.budgets import RELEASE_COUNT_SUFFIX, SpendingChains
-from fedlap.protocol.encoding import decode_message
+from fedlap.key_holder.budgets import FINGERPRINT_SUFFIX, RELEASE_COUNT_SUFFIX, SpendingChains
+from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
@@ -191,5 +191,15 @@ def decode_state(payload: bytes | None) -> KeyHolderState:
     state = decode_message(payload, KeyHolderState)
     if state.format_version == 2:
         jobs = {key: replace(job, last_derived_round=job.released_round) for key, job in state.jobs.items()}
-        return replace(state, format_version=3, jobs=jobs)
-    return state
+        state = replace(state, format_version=3, jobs=jobs)
+    return replace(state, jobs={key: _add_fingerprint(job) for key, job in state.jobs.items()})
+
+
+def _add_fingerprint(job: JobKeyRecord) -> JobKeyRecord:
+    """Start the version vector of a job that ran without one. Only copies of one state get the same key."""
+    if any(key.endswith(RELEASE_COUNT_SUFFIX) for key in job.batch_counts):
+        return job
+    if not (rounds := sorted(item for item in job.rounds.items() if item[1].batches)):
+        return job
+    key = compute_digest(encode_message((job.spending, rounds))) + FINGERPRINT_SUFFIX
+    return replace(job, batch_counts=job.batch_counts | {key: 1})

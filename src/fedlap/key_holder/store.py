@@ -112,8 +112,13 @@ class KeyHolderStore:
             cost_digests: tuple[str, ...] = ()
             if job.rounds and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
                 costs = await self._copy_costs(job)
-                source = CostSource(job.descriptor_digest or "", None, job.batch_counts)
-                head, cost_digests = await archive_costs(self._blobs, head, guarantee.account, costs, source)
+                account, digest = guarantee.account, job.descriptor_digest or ""
+                # This state, or a later one, may have been merged while the job was suspended.
+                branches = await self._list_branches(account, digest, self._leadership.lineage.id)
+                progress = JobProgress(costs.charged_costs, job.batch_counts)
+                if not (progress.identifies_branch and any(item.includes(progress) for _, item in branches)):
+                    source = CostSource(digest, None, job.batch_counts)
+                    head, cost_digests = await archive_costs(self._blobs, head, account, costs, source)
             if is_suspension and job.descriptor_digest:
                 suspended_job = await encrypt_job(self._blobs, job, cost_digests)
                 state = state.put_suspended_job(job.descriptor_digest, suspended_job)
@@ -144,12 +149,13 @@ class KeyHolderStore:
             return await self._leadership.confirm()
         state, digest = self.state, request.descriptor_digest or request.source_digest
         progress = JobProgress(request.charged_costs, request.batch_counts)
-        head, branches = state.archived_costs, await self._list_branches(digest, request.lineage_id)
+        head = state.archived_costs
+        branches = await self._list_branches(request.account, digest, request.lineage_id)
         if any(item.includes(progress) for _, item in branches):
             return await self._leadership.confirm()
-        # resume_job needs the link of a suspended job, which can still become another branch.
-        if is_own_lineage and digest not in state.suspended_jobs:
-            own_branches = await self._list_branches(digest, None)
+        # A suspended job has its costs in its ciphertext too, so they count again once it resumes.
+        if is_own_lineage:
+            own_branches = await self._list_branches(request.account, digest, None)
             branches += [(link, item) for link, item in own_branches if item.identifies_branch]
         for link, item in branches:
             if progress.includes(item):  # It came from a directory that lagged.
@@ -164,11 +170,13 @@ class KeyHolderStore:
         await self.write_state(replace(state, archived_costs=head))
 
     async def _list_branches(
-        self, digest: str, lineage_id: str | None
+        self, account: str, digest: str, lineage_id: str | None
     ) -> list[tuple[IndexBlob[str], JobProgress]]:
-        """Return the archive's links whose CostSource has `digest` and `lineage_id`."""
+        """Return the archive's links of `account` whose CostSource has `digest` and `lineage_id`."""
         branches = []
         for link in (await read_archive(self._blobs, self.state.archived_costs)).values():
+            if link.content != account:
+                continue
             costs, source = await read_link(self._blobs, link)
             if source is not None and (source.digest, source.lineage_id) == (digest, lineage_id):
                 branches.append((link, JobProgress(costs.charged_costs, source.batch_counts)))
@@ -182,7 +190,7 @@ class KeyHolderStore:
         if not (request.is_relayed or progress.identifies_branch):
             return False
         digest = request.descriptor_digest or request.source_digest
-        branches = [item for _, item in await self._list_branches(digest, None)]
+        branches = [item for _, item in await self._list_branches(request.account, digest, None)]
         if job := self.state.find_job(digest):
             branches.append(JobProgress((await self._load_budgets(job)).costs, job.batch_counts))
         return any(item.includes(progress) for item in branches)

@@ -4,7 +4,8 @@ Keys and releases are never merged: a round could then be released twice.
 """
 
 import json
-from collections.abc import AsyncIterator
+import logging
+from collections.abc import AsyncIterator, Iterable, Iterator
 from math import inf
 from pathlib import Path
 
@@ -22,7 +23,10 @@ from fedlap.protocol.key_holder_messages import ForeignCosts
 from fedlap.protocol.log import LogLoader
 from fedlap.replication.messages import Record
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, COMMITTED_FILE_NAME, read_record
+from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
+
+logger = logging.getLogger(__name__)
 
 
 class _StoredBlobs:
@@ -46,7 +50,8 @@ async def merge_history(
     if not isinstance(json.loads(record.payload).get("jobs"), dict):
         raise InvalidInputError(f"{data_directory} is not the data directory of a key holder")
     state = decode_state(record.payload)
-    revocations = await LogLoader(blobs.read_blob).load_log(state.revocation_log, str)
+    entries = await LogLoader(blobs.read_blob).load_log(state.revocation_log, str)
+    revocations = list(_select_valid_revocations(entries))
     # Revocations come first, because the costs may have to wait for the end of a job.
     for entry in revocations:
         await client.add_revocation(entry)
@@ -64,6 +69,17 @@ async def merge_history(
     for costs in job_costs:
         await client.merge_costs(costs)
     return len(job_costs), len(revocations)
+
+
+def _select_valid_revocations(entries: Iterable[str]) -> Iterator[str]:
+    """Release 0.3.0 stored entries that match no token. They had no effect in their own history either."""
+    for entry in entries:
+        try:
+            validate_revocation(entry)
+        except InvalidInputError as error:
+            logger.warning("a stored revocation matches no token, and is not merged: %s", error)
+        else:
+            yield entry
 
 
 def _omit_unconfirmed_batch(state: KeyHolderState, record: Record, data_directory: Path) -> KeyHolderState:
