@@ -215,7 +215,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Round 1 stayed in `measuring` after its cohort had left](new-deserted-round-stays-measuring.md)
 - [Clients that the key holders had revoked still counted as budget supply](new-refused-credentials-count-as-supply.md)
 - [Round 1 stayed `measuring` while refused credentials blocked it](new-measuring-hides-refused-credentials.md)
-- [A continuation that the fleet cannot pay for is accepted (open)](new-continuation-never-starts.md)
+- [A continuation that the fleet could not pay for was accepted](new-continuation-never-starts.md)
 - [An emulated client's repeated upload had another digest](new-emulated-padding.md)
 - [Noise alone was shown as diverged clients, and paused a tiny job](new-noise-shown-as-diverged.md)
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)

@@ -1,11 +1,17 @@
-# A continuation that the fleet cannot pay for is accepted (open)
+# A continuation that the fleet could not pay for was accepted
 
-**Found by** a model tester of the core. 16 clients finished 12 rounds of 10 clients with `spool_limit_bytes = 70000`. A continuation was accepted and waited before round 1, because 9 clients had too little budget. With default spools it is refused.
+**Found by** a model tester of the core. 16 clients finished 12 rounds of 10 clients with `spool_limit_bytes = 70000`. A continuation was accepted, waited before round 1 and blocked the queue. With default spools it is refused.
 
-**Likely cause.** Clients pay for updates that a full spool refuses, and the key holders never see those. `predict_costs` takes the higher of their record and the plan's mean, which understates the clients that were in every cohort. The ledgers were not compared.
+**Cause.** Clients pay for updates that a full spool refuses, and the key holders never see those. In a repetition they had recorded a spent budget for one client, while eight reported too little for a round.
 
-**Fix.** None was attempted. The plan could also use the budgets that the clients report.
+**Fix.** The leader collects the rounds that each client reports as paid, and stores the quantiles of their costs in the job's record at its end. A plan takes the higher of those and the key holders' record at each rank.
+The same run on real processes now refuses the continuation.
 
-**Test.** `test_a_continuation_is_planned_with_updates_that_no_key_holder_saw` is expected to fail. It halves the key holders' costs instead of filling a spool.
+**Rejected.** A reported `remaining_cost` may be that of the total limit, so a plan from it would refuse jobs after that limit is raised.
 
-**Cost.** The job spends nothing and `job status` names the budgets, but it blocks the queue until it is cancelled.
+**Still open.** Quantiles have no ids, so the reported costs of several jobs cannot be added: their clients may differ. A plan after two or more jobs can still be too optimistic, and `a_second_continuation_is_planned` is expected to fail.
+A new leader knows only the clients that check in with it.
+
+**Tests.** `a_continuation_is_planned_with_updates_that_no_key_holder_saw` and `a_total_limit_includes_updates` in `tests/coordinator/test_budget_planning.py` fail without the fix. `reported_costs_outlast_the_leader` checks the record.
+
+**Cost.** The leader keeps up to 32 ranges per client. A private job's end takes one or two more commits, and its record grows by up to 256 quantiles. A client that overstates its rounds counts as one spent client.

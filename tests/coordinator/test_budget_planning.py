@@ -6,11 +6,14 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.accounting import add_round, compute_job_cost, compute_max_cost, compute_round_cost
+from fedlap.aggregation.fleet_costs import include_reported_costs
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregator.server import run_aggregator
 from fedlap.client.access import TokenSource
 from fedlap.coordinator.aggregators.census import ClientCensus
+from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.scheduling.client_charges import ClientCharges
 from fedlap.coordinator.server import run_coordinator
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.key_holder.server import run_key_holder
@@ -23,9 +26,10 @@ from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
-from fedlap.protocol.log import Log
+from fedlap.protocol.key_holder_messages import CostQuantile, PolicyReply, RecordedCosts
+from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import BudgetReport, PrivacyPolicy
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.blobs import BlobStore
@@ -123,8 +127,8 @@ async def test_a_continuation_is_planned_for_clients_that_spent_more_than_the_me
         await wait_for_phase(operator, "second", "finished")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan ignores the clients' reports")
-async def test_a_continuation_is_planned_with_updates_that_no_key_holder_saw(tmp_path, monkeypatch):
+@pytest.fixture
+def halved_costs(monkeypatch):
     get_costs = KeyHolderClient.get_costs
 
     async def halve_costs(client, account):
@@ -132,12 +136,93 @@ async def test_a_continuation_is_planned_with_updates_that_no_key_holder_saw(tmp
         return replace(costs, quantiles=tuple(item._replace(cost=item.cost / 2) for item in costs.quantiles))
 
     monkeypatch.setattr(KeyHolderClient, "get_costs", halve_costs)
+
+
+async def test_a_continuation_is_planned_with_updates_that_no_key_holder_saw(tmp_path, halved_costs):
     async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
         spec = replace(SPEC, privacy_epsilon=4.0, fleet_size=3)
         await submit_tiny_job(operator, tmp_path / "model", spec, "first")
         await wait_for_phase(operator, "first", "finished")
         await operator.submit_job(JobSubmission("second", SPEC, origin=VersionReference("first", 6)))
         guarantee = (await load_descriptor(operator, tmp_path, "second")).guarantee
+    assert guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
+
+
+async def test_a_total_limit_includes_updates_that_no_key_holder_saw(tmp_path, halved_costs):
+    async with run_servers(tmp_path, policy=TOTAL_POLICY) as operator, run_client_pair(tmp_path):
+        model = await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, fleet_size=4), "first")
+        await wait_for_phase(operator, "first", "finished")
+        with pytest.raises(InvalidInputError, match=r"max_total_epsilon = 8 .* only 0 clients"):
+            await operator.submit_job(JobSubmission("second", SPEC, model))
+
+
+@pytest.mark.parametrize("actions", [(), ("cancel",), ("pause", "cancel")], ids=str)
+async def test_reported_costs_outlast_the_leader(tmp_path, monkeypatch, actions):
+    stored, store_costs = asyncio.Event(), JobRunner.store_reported_costs
+
+    async def get_no_costs(client, account):
+        return RecordedCosts()
+
+    async def record_storage(runner):
+        await store_costs(runner)
+        if runner.job.has_ended:
+            stored.set()
+
+    monkeypatch.setattr(KeyHolderClient, "get_costs", get_no_costs)
+    monkeypatch.setattr(JobRunner, "store_reported_costs", record_storage)
+    async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
+        await submit_tiny_job(
+            operator, tmp_path / "model", replace(SPEC, rounds=60 if actions else 3), "first"
+        )
+        await wait_for_status(operator, "first", lambda status: status.latest_version >= 3)
+        for action in actions:
+            await operator.control_job("first", action)
+        await wait_until(stored.is_set, 120)
+        descriptor = await load_descriptor(operator, tmp_path, "first")
+    coordinator, key_holder = (get_node_directory(tmp_path, key) for key in ("coordinator-1", "key-holder-1"))
+    profile = create_access_profile(tmp_path, "operator", "operator")
+    async with (
+        run_tasks([run_coordinator(coordinator), run_key_holder(key_holder)]),
+        OperatorClient(profile, retry_seconds=120) as operator,
+    ):
+        last_rank, cost = (await operator.get_policy("first")).costs.account_costs.quantiles[-1]
+        assert (await operator.get_policy("other")).costs.account_costs.quantiles == ()
+    assert last_rank == 2
+    assert cost >= compute_job_cost(descriptor, ((1, 3),), 3) > 0
+
+
+async def test_the_cost_of_reported_rounds_equals_the_sum_of_their_charges():
+    job, record = create_job(privacy_epsilon=8.0, fleet_size=10)
+    job = plan_job(job, PolicyReply(TOTAL_POLICY, ()))
+    guarantee = replace(job.guarantee, noise_correlation=0.7)
+    job = replace(job, masking=replace(job.masking, guarantee=guarantee))
+    charges, charged, expected_cost = ClientCharges(job), (), 0.0
+    for number in (2, 3, 9, 8, 10, 11, 12, 30, 38):
+        expected_cost += compute_round_cost(job, charged, number)
+        charged = add_round(charged, number)
+    for rounds in (charged[:2], (*charged[1:], (41, 10**6)), ()):
+        charges.record_reports([ClientReport("a", CheckIn(budget=BudgetReport(0.0, rounds)))])
+    record = replace(record, phase="finished", manifest_digests=BlobLog(["digest"] * 41))
+    assert await charges.compute_costs(record) == ((1, pytest.approx(expected_cost)),)
+
+
+def test_reported_costs_omit_revoked_clients_and_are_not_added_over_jobs():
+    recorded = RecordedCosts((CostQuantile(4, 1.0),), revoked_count=1)
+    job_costs = [(CostQuantile(1, 9.0), CostQuantile(3, 2.0)), (CostQuantile(2, 3.0),)]
+    assert include_reported_costs(recorded, job_costs).quantiles == ((1, 3.0), (2, 2.0), (4, 1.0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reported costs of jobs are not added")
+async def test_a_second_continuation_is_planned_with_updates_that_no_key_holder_saw(tmp_path, halved_costs):
+    async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
+        spec = replace(SPEC, privacy_epsilon=2.0, fleet_size=3)
+        await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await wait_for_phase(operator, "first", "finished")
+        spec = replace(spec, privacy_epsilon=4.0, fleet_size=2)
+        await operator.submit_job(JobSubmission("second", spec, origin=VersionReference("first", 6)))
+        await wait_for_phase(operator, "second", "finished")
+        await operator.submit_job(JobSubmission("third", SPEC, origin=VersionReference("second", 6)))
+        guarantee = (await load_descriptor(operator, tmp_path, "third")).guarantee
     assert guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
 
 

@@ -7,7 +7,7 @@ block it is |C x|^2 / noise_multiplier^2, for noise.py's strategy C and the pass
 
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import PRIVACY_DELTA, RoundRanges
@@ -75,9 +75,28 @@ def compute_stay_cost(job: JobDescriptor, round_count: int, correlation: float) 
     return round_count + 2 * sum(overlaps)
 
 
+def compute_job_cost(job: JobDescriptor, charged: RoundRanges, last_round: int) -> float:
+    """Return the sum of compute_round_cost over the sorted, disjoint `charged` rounds up to `last_round`."""
+    if (guarantee := job.guarantee) is None:
+        return math.inf
+    cost, latest_passes = 0.0, dict[int, tuple[int, float]]()
+    for first, last in charged:
+        for number in range(max(first, 1), min(last, last_round) + 1):
+            pass_index, slot = divmod(number, len(job.layout.blocks))
+            previous_index, weight = latest_passes.get(slot, (0, 0.0))
+            overlap = weight * guarantee.noise_correlation ** (pass_index - previous_index)
+            latest_passes[slot] = pass_index, 1 + overlap
+            cost += 1 + 2 * overlap
+    return cost / job.get_masking().noise_multiplier ** 2
+
+
 def add_round(charged: RoundRanges, round_number: int) -> RoundRanges:
+    return merge_ranges((*charged, (round_number, round_number)))
+
+
+def merge_ranges(ranges: Iterable[tuple[int, int]]) -> RoundRanges:
     merged: list[tuple[int, int]] = []
-    for first, last in sorted((*charged, (round_number, round_number))):
+    for first, last in sorted(ranges):
         if merged and first <= merged[-1][1] + 1:
             merged[-1] = (merged[-1][0], max(merged[-1][1], last))
         else:

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
@@ -52,6 +53,24 @@ def _combine_costs(operation: np.ufunc, distributions: Sequence[CostQuantiles]) 
     for quantiles in distributions:
         costs = operation(costs, get_costs(quantiles, ranks))
     return tuple(map(CostQuantile, ranks.tolist(), costs.tolist()))
+
+
+def select_highest_costs(distributions: Sequence[CostQuantiles]) -> CostQuantiles:
+    """Return the highest cost at each rank."""
+    return _combine_costs(np.maximum, distributions)
+
+
+def include_reported_costs(recorded: RecordedCosts, job_costs: Iterable[CostQuantiles]) -> RecordedCosts:
+    """Raise `recorded` to what the clients have paid in each single job, by their own reports.
+
+    Jobs may have different clients, so their costs are not added. The revoked may have had the first ranks.
+    """
+    revoked_count = recorded.revoked_count
+    unrevoked = [
+        tuple(CostQuantile(rank - revoked_count, cost) for rank, cost in quantiles if rank > revoked_count)
+        for quantiles in job_costs
+    ]
+    return replace(recorded, quantiles=select_highest_costs([recorded.quantiles, *unrevoked]))
 
 
 def _compute_max_client_cost(job: JobDescriptor, guarantee: FormalGuarantee, round_count: int) -> float:

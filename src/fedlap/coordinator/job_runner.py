@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from fedlap import failpoints
+from fedlap.aggregation.fleet_costs import select_highest_costs
 from fedlap.aggregation.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool
@@ -19,6 +20,7 @@ from fedlap.coordinator.feedback.cohort_changes import CohortTracker
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
+from fedlap.coordinator.scheduling.client_charges import ClientCharges
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -26,6 +28,7 @@ from fedlap.coordinator.state import service_state as transitions
 from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.announcements import AnnouncedRound, Announcement, ClientReport, JobState
+from fedlap.protocol.key_holder_messages import CostQuantiles
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.runtime.tasks import run_until_first_exit
@@ -62,6 +65,7 @@ class JobRunner:
         self._cohort_tracker = CohortTracker(self.job)
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self._divergence_reason = find_divergence(self.job)
+        self._charges = ClientCharges(chain.descriptor)
         self.feedback = FeedbackCollector(chain.descriptor, self._list_recent_summaries())
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time())
         self.change_count = 0
@@ -96,12 +100,22 @@ class JobRunner:
             self._pool.incomplete_round = None
             self._announce_record()
         if self.job.phase == "finished":
+            await self.store_reported_costs()
             # The last round's losses arrive after its announcement, while clients fetch the final version.
             await asyncio.sleep(self._pool.timeout_seconds)
             summaries = self.feedback.losses.merge_into_summaries(self._list_recent_summaries(), {})
             await self._store.update_job(
                 self.job_id, lambda job: transitions.record_summaries(job, summaries)
             )
+
+    async def compute_reported_costs(self) -> CostQuantiles:
+        job = self.job
+        return select_highest_costs([job.reported_costs, await self._charges.compute_costs(job)])
+
+    async def store_reported_costs(self) -> None:
+        """Keep them for the plan of a later job, if this one has ended."""
+        if self.job.has_ended and (costs := await self.compute_reported_costs()) != self.job.reported_costs:
+            await self._store.update_job(self.job_id, lambda job: replace(job, reported_costs=costs))
 
     def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
         """Return the clients that are invited and await that answer."""
@@ -114,6 +128,7 @@ class JobRunner:
         ]
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
+        self._charges.record_reports(reports)
         self._update_supply()
         invited_ids = invitations.record_reports(reports, get_time())
         # A new leader's first announcement must have deadlines, or clients would plan without them.
@@ -259,6 +274,7 @@ class JobRunner:
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
         contributor_ids = {item.client_id for item in version.contributions}
+        self._charges.record_contributors(open_round.number, contributor_ids)
         is_changing = self._cohort_tracker.record_round(
             open_round.client_ids, contributor_ids, change.cohorts
         )

@@ -93,6 +93,9 @@ class JobSupervisor:
             # A pause or a cancellation makes the runner's next transition fail.
             with contextlib.suppress(ConflictError):
                 await self.runner.run()
+        if (runner := self.runner) is not None:
+            await self._store.changed.wait_until(lambda: runner.job.has_ended or self._has_job_to_run())
+            await runner.store_reported_costs()
         await self._store.changed.wait_until(self._has_job_to_run)
 
     async def _raise_interruption(self) -> None:

@@ -5,10 +5,10 @@ import math
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, predict_costs
+from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, include_reported_costs, predict_costs
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
-from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
+from fedlap.protocol.key_holder_messages import CostQuantiles, FleetCosts, PolicyReply, RecordedCosts
 
 
 async def list_runs(leader: Leader) -> list[JobRun]:
@@ -18,6 +18,14 @@ async def list_runs(leader: Leader) -> list[JobRun]:
     ]
 
 
+async def _collect_reported_costs(leader: Leader) -> dict[str, CostQuantiles]:
+    """Return by job id what the clients have paid by their own reports."""
+    costs = {job.job_id: job.reported_costs for job in leader.store.state.jobs}
+    if (runner := leader.runner) is not None and runner.job_id in costs:
+        costs[runner.job_id] = await runner.compute_reported_costs()
+    return costs
+
+
 async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     """Return the key holders' reply with the costs and the clients that limit a new job in `account`."""
     key_holders = leader.key_holders
@@ -25,10 +33,13 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     # In this order a round that commits in between counts twice, and not never.
     runs = await list_runs(leader)
     recorded = RecordedCosts() if account is None else await key_holders.get_costs(account)
-    costs = FleetCosts(recorded)
+    job_costs = await _collect_reported_costs(leader)
+    account_ids = {job.job_id for job, *_ in runs if job.guarantee and job.guarantee.account == account}
+    costs = FleetCosts(include_reported_costs(recorded, (job_costs.get(key, ()) for key in account_ids)))
     if reply.policy.total_epsilon < math.inf:
         recorded = await key_holders.get_costs(None)
-        costs = replace(costs, total_costs=await asyncio.to_thread(predict_costs, recorded, runs, None))
+        paid = include_reported_costs(recorded, job_costs.values())
+        costs = replace(costs, total_costs=await asyncio.to_thread(predict_costs, paid, runs, None))
     earlier_count = max((job.present_count for job in leader.store.state.jobs if job.history), default=0)
     present_count = leader.pool.census.present_count
     absent_count = count_absent_clients(recorded, reply.enrolled_count, earlier_count, present_count)

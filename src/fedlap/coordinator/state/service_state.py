@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedlap.protocol.accountability import AuditEntry
 from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.job import JobSpec
+from fedlap.protocol.key_holder_messages import CostQuantiles
 from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.manifest import Change
 from fedlap.protocol.operator_messages import JobPhase, RoundSummary
@@ -98,6 +99,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The most clients that had checked in with one leader at a commit, else at the submission. Or 0."""
     uncounted_revoked_count: int = 0
     """The revocations at that time, less the revoked clients that present_count includes."""
+    reported_costs: CostQuantiles = ()
+    """What the clients had paid for this job at its end. Releases before 0.4.0 did not record it."""
 
     @property
     def latest_version(self) -> int:
