@@ -43,11 +43,16 @@ def convert_read_errors(digest: str) -> Iterator[None]:
         raise IntegrityError(f"blob {digest} is unreadable: {error.strerror}") from error
 
 
+def compute_file_digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
 def verify_file(path: Path, digest: str) -> bool:
     """Return whether `path` exists, is readable and matches `digest`, in constant memory."""
     try:
-        with convert_read_errors(digest), path.open("rb") as file:
-            return hashlib.file_digest(file, "sha256").hexdigest() == digest
+        with convert_read_errors(digest):
+            return compute_file_digest(path) == digest
     except (IntegrityError, NotFoundError):
         return False
 

@@ -15,6 +15,8 @@ BUSY_FRACTION = 0.1
 REVERIFY_SECONDS = 6 * 3600.0
 BATCH_SIZE = 1000
 """Blobs whose files are examined per interval."""
+_UNKNOWN_FINGERPRINT = (0, 0, 0)
+"""Of a file whose `stat` fails. The blob is then due, and its verification reports the error."""
 
 logger = logging.getLogger(__name__)
 
@@ -49,7 +51,11 @@ class Scrubber:
             if replica.is_recovered:
                 await self._disk.repair_state(replica.promised_epoch, replica.record)
 
-        await replica.run_exclusively(repair_state)
+        try:
+            await replica.run_exclusively(repair_state)
+        except OSError as error:
+            await asyncio.to_thread(self._disk.own_directory.require_ownership)
+            logger.warning("repair of the state files failed and is retried: %s", error)
         if quarantined_digests := self._disk.quarantine.list_digests():
             unneeded_digests = {item for item in quarantined_digests if not replica.is_blob_needed(item)}
             await asyncio.to_thread(self._disk.quarantine.recheck_files, unneeded_digests)
@@ -91,5 +97,8 @@ class Scrubber:
                 status = self._blobs.get_path(digest).stat()
             except FileNotFoundError:
                 continue
-            fingerprints[digest] = get_fingerprint(status)
+            except OSError:
+                fingerprints[digest] = _UNKNOWN_FINGERPRINT
+            else:
+                fingerprints[digest] = get_fingerprint(status)
         return fingerprints
