@@ -10,8 +10,8 @@
 
 The wait for the copy's end also missed overwritten files of the same size. It now compares status change times too.
 
-Blobs that arrive slowly before their record, without a restart, were already kept. A record of the lineage from which a restore forked still stops the replica:
-copying it back undoes the restore, as on a stopped node.
+Blobs that arrive slowly before their record, without a restart, were already kept. A record of the lineage from which a restore forked still stops the replica,
+[unless the backup includes it](new-earlier-record-undoes-restore.md): copying it back undoes the restore, as on a stopped node.
 
 **Limit.** A running replica cannot know of a copy that shows nothing. It still deletes a blob that its own history releases although a later record of the copy names it, and
 the first part of a copy that pauses for 120 s across a restart. Keeping such blobs for good would keep a key holder's seeds.

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import shutil
+import time
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -13,7 +14,8 @@ from msgspec.structs import replace
 
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import FedlapError
-from fedlap.replication.messages import Lineage, Record, Term
+from fedlap.replication.lineage import create_restored_lineage
+from fedlap.replication.messages import Fork, Lineage, Record, Term
 from fedlap.replication.service import LeadershipLostError, ReplicationService
 from fedlap.replication.state_files import COMMITTED_FILE_NAME, RECORD_FILE_NAME, read_record, write_record
 from fedlap.replication.storage import commit_file, garbage, own_directory, scrub
@@ -175,6 +177,48 @@ async def test_earlier_record_of_the_own_history_is_repaired(tmp_path, replica_c
         assert not task.done()
 
 
+@pytest.mark.parametrize(
+    ("source", "is_overwritten"),
+    [("earlier", True), ("backup", True), ("restored", True), ("later", False), ("other_branch", False)],
+)
+async def test_record_from_before_a_restore_is_overwritten_only_if_the_backup_includes_it(
+    tmp_path, source, is_overwritten
+):
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        directory, earlier_record = leader.blobs.directory.parent, leader._replica.record
+        await leadership.write(b"backup", [])
+        backup = leader._replica.record
+    copied_records = {
+        "earlier": earlier_record,
+        "backup": backup,
+        "restored": replace(backup, lineage=create_restored_lineage(backup)),
+        "later": replace(backup, index=backup.index + 1),
+        "other_branch": replace(backup, terms=(Term(backup.index, "other", True),)),
+    }
+    write_record(directory, copied_records["restored"])
+
+    async with start_services(tmp_path, 1) as ((service,), (task,)):
+        await (await find_leader([service]))[1].write(b"after the restore", [])
+        async with service._replica._lock:
+            write_record(directory, copied_records[source])
+        await wait_until(lambda: task.done() or read_record(directory) != copied_records[source])
+
+        expected_record = service._replica.record if is_overwritten else copied_records[source]
+        assert (read_record(directory), task.done()) == (expected_record, not is_overwritten)
+
+
+def test_record_without_a_lineage_id_is_not_overwritten_after_an_upgrade(tmp_path):
+    """The record of any cluster of 0.3.0 has the same empty id."""
+    (tmp_path / "lock").touch()
+    directory = own_directory.OwnDirectory(tmp_path)
+    write_record(tmp_path, copied_record := Record(1, 2, (), b"copied"))
+    own_record = Record(2, 9, (), b"own", lineage=Lineage("own", "upgrade", (Fork("", (1, 5)),)))
+
+    with pytest.raises(OSError, match="was replaced"):
+        directory.write_record(own_record, RECORD_FILE_NAME)
+    assert read_record(tmp_path) == copied_record
+
+
 async def test_record_of_a_write_that_failed_after_its_rename_is_overwritten(tmp_path, monkeypatch):
     async with run_leader(tmp_path, 1) as (leader, leadership, task):
         with monkeypatch.context() as patch:
@@ -304,10 +348,64 @@ async def test_corrupt_file_is_deleted_once_its_blob_is_released_or_repaired(
         assert is_released or leader.blobs.verify_blob(digest)
 
 
-@pytest.mark.xfail(
+@pytest.mark.parametrize("outcome", ["deleted", "referenced"])
+async def test_orphan_from_before_the_start_is_collected_once_no_copied_blob_remains(
+    tmp_path, monkeypatch, outcome
+):
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    async with run_services(tmp_path, 1) as (service,):
+        orphan_digest = service.blobs.write_blob(b"mask seeds")
+    async with run_services(tmp_path, 1) as (service,):
+        _, leadership = await find_leader([service])
+        copied_digest = BlobStore(service.blobs.directory).write_blob(b"copied")
+        monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+        await service._garbage.collect_garbage()
+        assert service.blobs.has_blob(orphan_digest)
+
+        if outcome == "deleted":
+            service.blobs.get_path(copied_digest).unlink()
+        else:
+            await leadership.write(b"state", [copied_digest])
+        await service._garbage.collect_garbage()
+        assert not service.blobs.has_blob(orphan_digest)
+
+
+async def test_released_blob_is_kept_until_a_copy_has_been_idle_for_the_grace(tmp_path, monkeypatch):
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    monkeypatch.setattr(garbage, "time", clock := Mock(wraps=time))
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        await leadership.write(b"state", [shared_digest := leader.blobs.write_blob(b"shared")])
+        copied_path = leader.blobs.get_path(BlobStore(leader.blobs.directory).write_blob(b"copied"))
+        await leadership.write(b"later", [])
+
+        for grace_count, is_copying in enumerate([True, True, True, False]):
+            clock.monotonic.return_value = time.monotonic() + grace_count * (garbage.GRACE_SECONDS + 1)
+            if is_copying:
+                copied_path.write_bytes(b"copied"[: grace_count + 1])
+            await leader._garbage.collect_garbage()
+            assert leader.blobs.has_blob(shared_digest) == is_copying
+        assert copied_path.exists()
+
+
+UNDETECTED_COPY = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/new-undetected-copy-loses-blobs.md"
 )
-@pytest.mark.parametrize("trigger", ["own_record_releases_blob", "grace_ends_after_restart"])
+
+
+@UNDETECTED_COPY
+async def test_released_blob_is_kept_although_its_copy_has_added_no_blob_yet(tmp_path, monkeypatch):
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        await leadership.write(b"state", [leader.blobs.write_blob(b"shared")])
+        shared_digest = BlobStore(leader.blobs.directory).write_blob(b"shared")
+        await leadership.write(b"later", [])
+        await leader._garbage.collect_garbage()
+        assert leader.blobs.has_blob(shared_digest)
+
+
+@pytest.mark.parametrize(
+    "trigger", ["own_record_releases_blob", pytest.param("grace_ends_after_restart", marks=UNDETECTED_COPY)]
+)
 async def test_copied_blob_is_kept_until_the_record_of_its_copy_arrives(tmp_path, monkeypatch, trigger):
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
     async with contextlib.AsyncExitStack() as stack:

@@ -30,7 +30,10 @@ class GarbageCollector:
         self._released_times: dict[str, float] = {}
         """Monotonic time at which a record stopped referencing a blob. Such a blob needs no grace."""
         self._unscanned_blobs: list[str] = []
-        self._has_copied_blobs = False
+        self._copied_sizes: dict[str, int | None] = {}
+        """By digest, the last seen size of each unreferenced blob that another process has added."""
+        self._copy_time = -math.inf
+        """Monotonic time at which such a blob was last seen to appear or grow."""
         replica.change_observers.append(self._observe_change)
 
     def pin_blob(self, digest: str, seconds: float) -> None:
@@ -60,15 +63,25 @@ class GarbageCollector:
             if digest not in self._replica.live_blobs and digest not in self._pin_expiry_times
         ]
         expired_blobs = await asyncio.to_thread(lambda: set(filter(self._is_expired, candidates)))
+        # The record of a copy in progress may reference a blob that the own history has released.
+        is_copy_active = bool(self._copied_sizes) and time.monotonic() < self._copy_time + GRACE_SECONDS
         for digest in candidates:
-            if digest in expired_blobs:
-                await self._delete_blob(digest)
-            else:
+            if digest not in expired_blobs:
                 self._released_times.pop(digest, None)
+            elif not (is_copy_active and digest in self._released_times):
+                await self._delete_blob(digest)
 
     def _continue_scan(self) -> list[str]:
         if not self._unscanned_blobs:
             self._unscanned_blobs = list(self._blobs.list_digests())
+            copied_blobs = {
+                digest
+                for digest in self._unscanned_blobs
+                if digest not in self._blobs.write_times and digest not in self._disk.own_blobs
+            }
+            if copied_blobs - self._copied_sizes.keys():
+                self._copy_time = time.monotonic()
+            self._copied_sizes = {digest: self._copied_sizes.get(digest) for digest in copied_blobs}
         return [self._unscanned_blobs.pop() for _ in range(min(len(self._unscanned_blobs), SCAN_BATCH_SIZE))]
 
     def _observe_change(self, change: GraphChange) -> None:
@@ -87,11 +100,12 @@ class GarbageCollector:
                 return write_time < max(time.monotonic() - GRACE_SECONDS, released_time)
             if digest not in self._disk.own_blobs:
                 # Another process has copied it here, and its record may follow.
-                self._has_copied_blobs = True
+                if self._copied_sizes.get(digest) != status.st_size:
+                    self._copied_sizes[digest], self._copy_time = status.st_size, time.monotonic()
                 return False
             # A blob from before the start may be part of a copy that continues. That preserves st_mtime.
             age_seconds = abs(time.time() - max(status.st_mtime, status.st_ctime))
-            return released_time > -math.inf or (age_seconds > GRACE_SECONDS and not self._has_copied_blobs)
+            return released_time > -math.inf or (age_seconds > GRACE_SECONDS and not self._copied_sizes)
         return False
 
     async def _delete_blob(self, digest: str) -> None:

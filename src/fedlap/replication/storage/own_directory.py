@@ -10,7 +10,7 @@ from pathlib import Path
 
 from fedlap.protocol.errors import IntegrityError
 from fedlap.replication import state_files
-from fedlap.replication.lineage import lacks_commit
+from fedlap.replication.lineage import contains_record, lacks_commit, list_origins
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.storage.locks import LOCK_FILE_NAME
 
@@ -109,8 +109,10 @@ class OwnDirectory:
 
 
 def _descends_from(record: Record, other: Record) -> bool:
-    return (
-        record.lineage.id == other.lineage.id
-        and other.position <= record.position
-        and not lacks_commit(record, other)
-    )
+    if record.lineage.id == other.lineage.id:
+        is_included = other.position <= record.position
+    else:
+        # All clusters of releases before 0.4.0 share the empty lineage id, so it identifies no history.
+        origins = list_origins(other)
+        is_included = bool(origins and origins[-1].lineage_id) and contains_record(record, other)
+    return is_included and not lacks_commit(record, other)
