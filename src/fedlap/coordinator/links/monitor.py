@@ -228,11 +228,18 @@ class LinkMonitor:
         """Hand over to a follower that reaches a majority of the key holders, if this node does not."""
         holder_count = len(self._key_holders.urls)
         majority_count = holder_count // 2 + 1
-        if holder_count - sum(source_id == LEADER_ID for source_id, _ in probe.failed_links) < majority_count:
-            follower = await self._prober.find_better_follower(own_request, majority_count)
-            if follower and await self._key_holders.find_leader_id(own_request.timeout_seconds) is None:
-                message = f"it reached no majority of the key holders, unlike {follower[0]}"
-                await self._leadership.resign(Resignation("no_key_holder_reachable", message), follower[0])
+        failed_count = sum(source_id == LEADER_ID for source_id, _ in probe.failed_links)
+        if holder_count - failed_count < majority_count and (
+            follower := await self._prober.find_better_follower(own_request, majority_count)
+        ):
+            follower_id, follower_seconds = follower
+            message = f"it reached no majority of the key holders, unlike {follower_id}"
+            cause = Resignation("no_key_holder_reachable", message)
+            timeout_seconds = self._leadership.extend_link_timeout(
+                cause.code, own_request.timeout_seconds, _CONGESTED_LEADER_SLOWDOWN * follower_seconds
+            )
+            if await self._key_holders.find_leader_id(timeout_seconds) is None:
+                await self._leadership.resign(cause, follower_id)
 
     async def _run_probe(
         self, own_request: ProbeRequest, requests: Mapping[str, ProbeRequest], urls: Mapping[str, str]

@@ -57,7 +57,7 @@ class Prober:
     async def find_better_follower(
         self, failed_request: ProbeRequest, min_link_count: int = 1
     ) -> tuple[str, float] | None:
-        """Return a follower that passes `min_link_count` links of the probe, and its duration in seconds."""
+        """Return the follower that passes `min_link_count` links fastest, and its duration in seconds."""
         request = replace(
             failed_request, timeout_seconds=failed_request.timeout_seconds / _MIN_FOLLOWER_SPEEDUP
         )
@@ -71,7 +71,7 @@ class Prober:
             return None
 
         results = await asyncio.gather(*(probe_from(*item) for item in self._get_follower_urls().items()))
-        return min(filter(None, results), default=None)
+        return min(filter(None, results), key=lambda result: result[1], default=None)
 
     async def fetch_registrations(self, timeout_seconds: float) -> Collection[Registration]:
         """Return the aggregators that have registered with followers. They may not reach the leader."""
