@@ -235,6 +235,10 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`key-holder status` reset the enrolled count after the loss of the registry](new-status-resets-enrolled-count.md)
 - [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md)
 - [Without its node directories, the key holders' directory recorded no revocation](new-moved-node-directory-loses-revocations.md)
-- [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (open)
+- [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (partly open)
+- [The quarantine could delete or ignore an intact blob](new-quarantine-deletes-unreadable-blob.md)
+- [A backup's record, copied into a running replica, undid the restore](new-earlier-record-undoes-restore.md)
+- [One copied blob kept all orphans until the next start](new-copied-blob-keeps-orphans.md)
+- [Handovers ignored the follower's speed, and one kind had no backoff](new-handover-without-backoff.md)
 - [A congested leader stays after several others were replaced](new-successive-congested-leaders.md) (open)
 - [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)
