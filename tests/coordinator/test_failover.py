@@ -1,9 +1,15 @@
+import asyncio
+
+import pytest
+
 from fedlap import failpoints
+from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.client import events
 from fedlap.coordinator.feedback.collector import FeedbackCollector
+from fedlap.coordinator.job_runner import JobRunner
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
-from tests.coordinator.fleet import run_servers, wait_for_phase
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
 from tests.coordinator.test_reported_losses import ScriptedTrainer, run_job
 from tests.support.clients import Device, run_devices
 from tests.support.cluster import wait_until
@@ -67,4 +73,74 @@ async def test_a_change_of_leader_keeps_the_losses_that_show_a_divergence(tmp_pa
     finally:
         failpoints.install_handler(None)
     assert len(repeated_ids) == 2
+    assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
+
+
+@pytest.fixture
+def last_loss_reported(monkeypatch):
+    """Set when both clients have reported the training loss of round 8, and have checked in again."""
+    event, reported_ids, repeated_ids = asyncio.Event(), set(), set()
+    record_reports = FeedbackCollector.record_reports
+
+    def track_reports(collector, reports, *arguments):
+        for report in reports:
+            if any(item.round == 8 and item.train_loss for item in report.check_in.losses):
+                reported_ids.add(report.client_id)
+            elif report.client_id in reported_ids:
+                repeated_ids.add(report.client_id)
+        if len(repeated_ids) == 2:
+            event.set()
+        record_reports(collector, reports, *arguments)
+
+    monkeypatch.setattr(FeedbackCollector, "record_reports", track_reports)
+    yield event
+    failpoints.install_handler(None)
+
+
+async def test_a_pause_keeps_the_losses_that_show_a_divergence(tmp_path, monkeypatch, last_loss_reported):
+    stopped, run_rounds = asyncio.Event(), JobRunner.run
+
+    async def record_stop(runner):
+        try:
+            await run_rounds(runner)
+        finally:
+            stopped.set()
+
+    async def pause_after_reports(step, round_number):
+        if (step, round_number) == ("seal.started", 8) and not stopped.is_set():
+            await last_loss_reported.wait()
+            await operator.control_job("tiny", "pause")
+
+    monkeypatch.setattr(JobRunner, "run", record_stop)
+    failpoints.install_handler(pause_after_reports)
+    trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0) for _ in range(2)]
+    spec = JobSpec(rounds=8, clients_per_round=2, local_steps=4, update_rms=0.01, secure_aggregation=False)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        await wait_until(stopped.is_set, 120)
+        await operator.control_job("tiny", "resume")
+        status = await wait_for_phase(operator, "tiny", "finished")
+    assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client sends each loss once")
+async def test_a_failure_of_the_leader_and_the_aggregators_keeps_the_losses_that_show_a_divergence(
+    tmp_path, monkeypatch, last_loss_reported
+):
+    failures, exchange_reports = [], CheckInService.exchange_reports
+
+    def forget_reports(service, *arguments):
+        service._latest_reports.clear()
+        return exchange_reports(service, *arguments)
+
+    async def fail_after_reports(step, round_number):
+        if (step, round_number) == ("seal.started", 8) and not failures:
+            failures.append(step)
+            await last_loss_reported.wait()
+            raise OSError("injected failure, which ends the leader's epoch")
+
+    monkeypatch.setattr(CheckInService, "exchange_reports", forget_reports)
+    failpoints.install_handler(fail_after_reports)
+    trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0) for _ in range(2)]
+    status = await run_job(tmp_path, trainers, rounds=8, secure_aggregation=False)
     assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)

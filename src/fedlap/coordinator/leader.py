@@ -153,7 +153,11 @@ class Leader:
         await self._supervisor.run(start_serving)
 
     def _create_runner(self, chain: ManifestChain) -> JobRunner:
-        return JobRunner(chain, self.store, self.pool, self._sealer, self._find_outage)
+        runner = JobRunner(chain, self.store, self.pool, self._sealer, self._find_outage)
+        if self.runner is not None and self.runner.job_id == runner.job_id:
+            # A client sends each loss once, and the job was paused before the commit that records it.
+            runner.feedback.losses = self.runner.feedback.losses
+        return runner
 
 
 def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
