@@ -19,7 +19,7 @@ The design was chosen on 900 others. For these runs a modelled client could trai
 A stricter admission would need more noise to keep its promise to 40% of a fleet.
 
 **Still open.** In 13 of the 16, a budget pays for exactly one pass over the blocks. The planner then chooses a high correlation, so a repeated block costs up to three rounds, and the supply counts it as one.
-`budgets_pay_for_one_pass` is expected to fail. A fix needs a supply and a selection per block.
+`budgets_pay_for_one_pass` is expected to fail. A [later fix](new-cohort-limit-ignores-repeats.md) covers most of these jobs.
 
 **Tests.** `one_client_more_than_its_smallest_cohort` and the five cases of `just_enough_clients_can_pay_for` fail without the fix, by jobs that stop. The second tester's script still failed in one run of two, because round 2 was enlarged
 beyond the limit before the first plan. `the_budgets_limit_round_2` fails without the fix of that, which came after the measurements above. The script then passed three times of three.

@@ -242,3 +242,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Handovers ignored the follower's speed, and one kind had no backoff](new-handover-without-backoff.md)
 - [A congested leader stays after several others were replaced](new-successive-congested-leaders.md) (open)
 - [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)
+- [Clients that had withdrawn once kept budgets that the last rounds needed](new-interrupted-clients-strand-budgets.md)
+- [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md)
+- [A pause lost the losses that showed a divergence](new-pause-loses-losses.md)

@@ -119,6 +119,9 @@ def run_partial_fleet(rounds, block_count, population, present_count, cohort_siz
         pytest.param((60, 12, 24, 6, 4, 2), id="half cohorts"),
         pytest.param((6, 4, 140, 9, 7, 3), id="short job"),
         pytest.param((10, 4, 1000, 240, 200, None), id="first cohorts could spend half of the budgets"),
+        pytest.param((6, 4, 150, 32, 15, 15), id="one pass of 4 blocks in 6 rounds"),
+        pytest.param((10, 4, 380, 59, 19, 14), id="one pass of 4 blocks in 10 rounds"),
+        pytest.param((16, 12, 400, 34, 20, 15), id="one pass of 12 blocks"),
     ],
 )
 def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):
@@ -130,9 +133,49 @@ def test_the_budgets_limit_round_2_before_the_first_plan():
     assert second.assigned_count <= first.assigned_count < 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the supply ignores the cost of a repeat")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a modelled client trains no older round")
 def test_a_job_whose_budgets_pay_for_one_pass_finishes_or_spends_nothing():
     assert run_partial_fleet(6, 4, 200, 22, 10, 10).job.latest_version in (0, 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admission ignores the cost of a repeat")
+def test_a_job_that_needs_more_first_passes_than_it_has_clients_finishes_or_spends_nothing():
+    assert run_partial_fleet(6, 4, 200, 19, 10, 10).job.latest_version in (0, 6)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_clients_that_withdraw_once_before_a_delivery_contribute_their_scarce_budgets(seed):
+    random.seed(1)
+    scenario = Scenario(
+        rounds=40,
+        seed=seed,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=100, clients_per_round=20, train_seconds=12.0),
+        job={"fleet_size": None, "min_updates": 20},
+    )
+    service = Service(scenario, Assumptions())
+    clients, clock = list(service.clients.values()), service.clock
+
+    def set_availability(client, is_online):
+        client._is_online = is_online
+        if client.is_invited:
+            service.report_client(client)
+        client._stop_session()
+        client._check_in(client._session)
+
+    def interrupt_first_round(client):
+        if client._is_training:
+            set_availability(client, False)
+            clock.call_at(clock.now + 5, set_availability, client, True)
+        else:
+            clock.call_at(clock.now + 1, interrupt_first_round, client)
+
+    for client in clients[40:]:
+        client.stop_process(1e9)
+    for client in clients[:13]:
+        interrupt_first_round(client)
+    service.run_job()
+    assert service.job.phase == "finished"
 
 
 @pytest.mark.parametrize(

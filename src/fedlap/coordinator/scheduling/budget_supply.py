@@ -20,6 +20,8 @@ from fedlap.protocol.privacy import BudgetReport
 
 # The unmeasured clients count with a mean that is this many standard errors below that of the measured ones.
 _DEVIATION_COUNT = 2.0
+# Relative. It covers the rounding error of two sums of equal costs.
+_COST_TOLERANCE = 1e-6
 
 
 def _sum_updates(client_counts: Counter[int], round_count: int, exponent: int = 1) -> float:
@@ -28,6 +30,18 @@ def _sum_updates(client_counts: Counter[int], round_count: int, exponent: int = 
         count * math.pow(round_count if key >= round_count else USABLE_BUDGET_SHARE * key, exponent)
         for key, count in client_counts.items()
     )
+
+
+def _compute_scattered_costs(stay_costs: Sequence[float]) -> list[float]:
+    """Return by n the mean cost of n random rounds of the job, or of n consecutive ones if that is more.
+
+    Consecutive rounds repeat no block within a pass, but those of a client that leaves and returns do.
+    """
+    if (round_count := len(stay_costs) - 1) < 2:
+        return list(stay_costs)
+    first_cost = stay_costs[1]
+    pair_cost = (stay_costs[-1] - round_count * first_cost) / math.comb(round_count, 2)
+    return [max(cost, n * first_cost + math.comb(n, 2) * pair_cost) for n, cost in enumerate(stay_costs)]
 
 
 class BudgetSupply:
@@ -39,6 +53,7 @@ class BudgetSupply:
         costs = (compute_round_cost(job, ((1, number - 1),), number) for number in numbers)
         self._stay_costs = list(itertools.accumulate(costs, initial=0.0))
         """By the number of consecutive rounds."""
+        self._scattered_costs = _compute_scattered_costs(self._stay_costs)
         self.present_count = 0
         """Of the leader's census, which includes clients that have been offline since before the job."""
         self.unmeasured_ids: set[str] = set()
@@ -143,15 +158,23 @@ class BudgetSupply:
             client_counts[self._affordable_counts[client_id]] -= 1
             client_counts[max(self._affordable_counts[client_id] - unpaid_count, 0)] += 1
         client_count = self.known_count + self._predict_arrivals(round_count)
-        limit = self._estimate_update_count(client_counts, round_count, client_count) / round_count
+        share = self._compute_scattered_share()
+        limit = share * self._estimate_update_count(client_counts, round_count, client_count) / round_count
         job = self._job
         if job.spec.fleet_size is not None or self._inherited_count or len(self._known_counts) >= 2:
             return limit
         # The first cohorts precede any rate of arrivals. They spend only the surplus of describe_shortage.
         client_count = max(self.known_count, self.present_count)
-        update_count = self._estimate_update_count(client_counts, round_count, client_count)
+        update_count = share * self._estimate_update_count(client_counts, round_count, client_count)
         surplus_count = update_count - round_count * job.min_updates
         return min(limit, job.min_updates + surplus_count / (job.open_round_count + 1))
+
+    def _compute_scattered_share(self) -> float:
+        """Return the scattered rounds that the largest budget pays for, over the consecutive ones."""
+        if (stay_count := max(self._initial_client_counts, default=0)) == 0:
+            return 1.0
+        max_cost = self._stay_costs[stay_count] * (1 + _COST_TOLERANCE)
+        return (bisect.bisect_right(self._scattered_costs, max_cost) - 1) / stay_count
 
     def _estimate_update_count(
         self, client_counts: Counter[int], round_count: int, client_count: float, loading_count: int = 0
@@ -190,7 +213,7 @@ class BudgetSupply:
         )
 
     def _count_affordable_rounds(self, budget: BudgetReport) -> int:
-        """Assume consecutive rounds, which cost most."""
+        """Assume consecutive rounds."""
         charged_count = sum(max(last - first + 1, 0) for first, last in budget.charged_rounds)
         charged_count = min(charged_count, self._job.spec.rounds)
         max_cost = self._stay_costs[charged_count] + budget.remaining_cost

@@ -54,6 +54,9 @@ class Invitations:
         self.refused_ids: set[str] = set()
         """Clients that have reported that the key holders refuse their credential."""
         self._excluded_until: dict[str, int] = {}
+        self._interrupted_ids: set[str] = set()
+        """Clients that have withdrawn before a delivery, and are not in _reinstated_ids."""
+        self._reinstated_ids: set[str] = set()
         self._invitation_counts: Counter[str] = Counter()
         """Since the latest version."""
         self._supply_counts: Counter[int] = Counter()
@@ -154,6 +157,7 @@ class Invitations:
                 if client is not None and not client.has_delivered:
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
                     self._excluded_until[client_id] = self.latest_version + _EXCLUSION_ROUNDS
+                    self._interrupted_ids |= {client_id} - self._reinstated_ids
                 self.clients.pop(client_id, None)
                 self.withdrawn_ids |= {client_id} & self._member_ids
                 continue
@@ -283,6 +287,17 @@ class Invitations:
         self.cohort_size, self.is_budget_limited = cohort_size, is_budget_limited
         counts = sorted(map(self.supply.get_affordable_count, self._member_ids & self.clients.keys()))
         self._replaceable_counts = counts[::-1] if self.is_budget_limited else []
+        if is_budget_limited:
+            self._reinstate_interrupted_clients()
+
+    def _reinstate_interrupted_clients(self) -> None:
+        """Reset their failures, once each: the supply counts their budgets, so the last rounds need them."""
+        for client_id in self._interrupted_ids:
+            self._excluded_until.pop(client_id, None)
+            if client := self.clients.get(client_id):
+                client.failure_count = 0
+        self._reinstated_ids |= self._interrupted_ids
+        self._interrupted_ids.clear()
 
     def _exclude_overdue_clients(self, loading: list[InvitedClient], now: float) -> list[InvitedClient]:
         """Clients that load for ever must not keep out others, whatever they report.
