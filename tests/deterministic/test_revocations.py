@@ -17,13 +17,6 @@ from tests.deterministic.test_deposed_leader import (
 )
 
 
-@pytest.fixture(autouse=True)
-def accept_signatures(monkeypatch):
-    """The virtual date lies outside the validity of the signing certificate."""
-    for module in ("aggregator.revocations", "coordinator.aggregators.leases"):
-        monkeypatch.setattr(f"fedlap.{module}.is_signed_by_cluster", lambda *arguments: True)
-
-
 async def request_status(cluster, host, subject, path=NODE_STATUS_PATH):
     """Return the HTTP status of a viewer's request to `host`."""
     async with OperatorClient(create_access_profile(cluster.directory, "viewer", subject)) as viewer:

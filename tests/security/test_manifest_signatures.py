@@ -6,9 +6,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedlap.protocol.errors import IntegrityError
+from fedlap.protocol.log import Log
 from fedlap.security import certificates
 from fedlap.security.authority import create_authority
 from fedlap.security.manifest_signatures import sign_manifest, verify_manifest_signature
+from fedlap.security.signed_revocations import is_signed_by_cluster, sign_revocations
 from fedlap.security.signing_keys import KeyPair
 
 DIGEST = "a" * 64
@@ -48,6 +50,17 @@ def test_signature_outlives_its_certificate_but_not_the_reverse(monkeypatch):
     verify_manifest_signature(SIGNATURE, DIGEST)
     with pytest.raises(IntegrityError, match="outside the validity"):
         verify_manifest_signature(sign_manifest(KEY, DIGEST), DIGEST)
+
+
+@pytest.mark.parametrize("offset_days", [-1000, 1000])
+def test_revocation_list_is_valid_whatever_its_signer_s_clock(monkeypatch, offset_days):
+    entries, wrong_unix_seconds = ["subject:former"], time.time() + offset_days * 86_400
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: wrong_unix_seconds)
+        signature = sign_revocations(KEY, Log(entries).reference)
+    assert is_signed_by_cluster(entries, signature, AUTHORITY.ca_certificate)
+    assert not is_signed_by_cluster([*entries, "subject:other"], signature, AUTHORITY.ca_certificate)
+    assert not is_signed_by_cluster(entries, signature, create_authority().ca_certificate)
 
 
 @given(st.data())
