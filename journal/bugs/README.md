@@ -245,3 +245,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Clients that had withdrawn once kept budgets that the last rounds needed](new-interrupted-clients-strand-budgets.md)
 - [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md)
 - [A pause lost the losses that showed a divergence](new-pause-loses-losses.md)
+- [A restore rejected the revocations that a leader with a wrong clock had signed](new-revocations-signed-with-wrong-clock.md)
+- [Status gave wrong remedies during an address change, and omitted an aggregator's clock](new-status-address-and-aggregator-clock.md)

@@ -246,6 +246,23 @@ def test_leader_whose_clock_is_far_from_the_majority_hands_over(role):
     check_schedule(run_schedule, MASKED)
 
 
+@pytest.mark.parametrize("offset_seconds", [-3600, 240, 2 * DAY_SECONDS])
+def test_aggregator_whose_clock_is_far_from_the_replicas_is_named(offset_seconds):
+    async def run_schedule(cluster):
+        with shift_clocks() as offsets:
+            await cluster.start()
+            await cluster.wait_for_version(1)
+            name = cluster.list_hosts("aggregator")[0].name
+            offsets[name] = offset_seconds
+            await wait_for_commits(cluster)
+            assert await list_problems(cluster) == [("clock_skewed", name)] * (abs(offset_seconds) > 300)
+            offsets.clear()
+            await wait_for_commits(cluster)
+            assert await list_problems(cluster) == []
+
+    check_schedule(run_schedule)
+
+
 def test_key_holder_with_a_fast_clock_refuses_no_credential():
     async def run_schedule(cluster):
         with shift_clocks() as offsets:

@@ -14,6 +14,7 @@ from fedlap.protocol.operator_messages import (
     OpenRoundStatus,
     ReplicaReport,
     ReplicaStatus,
+    Resignation,
 )
 from fedlap.protocol.privacy import PLAIN_PRIVACY
 from fedlap.runtime.config import load_node_config
@@ -83,6 +84,32 @@ def test_waiting_recovery_names_the_missing_peer_and_the_fix():
     assert all(
         "coordinator-2" in problem.fix and "coordinator-3" not in problem.fix for problem in report.problems
     )
+
+
+def test_fixes_name_the_missing_steps_of_a_key_holder_s_address_change():
+    def create_report(number, role, **fields):
+        replica = replace(create_status(number, role).replica, node_id=f"key-holder-{number}", **fields)
+        return ReplicaReport(replica.node_id, "", replica, None)
+
+    def list_fixes(*key_holders):
+        report = diagnose_statuses(
+            replace(create_status(1, "leader", [create_health(1)]), key_holders=key_holders)
+        )
+        return {problem.code: problem.fix for problem in report.problems}
+
+    fixes = list_fixes(
+        create_report(1, "leader", silent_peer_ids=("key-holder-3",)),
+        create_report(2, "follower", resignation=Resignation("handover_requested", "a link was down")),
+        create_report(3, "follower"),
+    )
+    assert "deploy the other key holders' directories" in fixes["replica_cut_off"]
+    assert "new grant" in fixes["handover_requested"] and "5 minutes" in fixes["handover_requested"]
+    fixes = list_fixes(
+        create_report(1, "follower"),
+        create_report(2, "follower"),
+        ReplicaReport("key-holder-3", "", None, "connection refused"),
+    )
+    assert "new grant" in fixes["key_holder_unreachable"]
 
 
 def test_majority_without_a_leader_and_backfill_are_reported():

@@ -87,6 +87,7 @@ class ExchangeService:
                 coordinator_problem=self._coordinators.find_problem(),
                 grant_refusal=self._key_holders.grant_refusal,
                 key_holder_problem=self._key_holders.problem,
+                unix_seconds=time.time(),
             )
             return create_response(
                 ExchangeReply(

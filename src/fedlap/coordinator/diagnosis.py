@@ -54,7 +54,8 @@ def diagnose_cluster(
         default=None,
     )
     key_holders = leader.key_holders if leader else ()
-    causes = [*_find_grant_problems(answers), *find_clock_problems([*coordinators, *key_holders])]
+    clock_problems = find_clock_problems([*coordinators, *key_holders], leader.aggregators if leader else ())
+    causes = [*_find_grant_problems(answers), *clock_problems]
     problems = list(find_replica_problems(coordinators, WORDINGS[id_prefix]))
     if leader is not None and leader.awaited_aggregator_ids is not None:
         problems.append(explain_restore_wait(leader.awaited_aggregator_ids))

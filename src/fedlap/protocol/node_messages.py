@@ -96,6 +96,8 @@ class AggregatorStatus(Message, frozen=True):
     """The error with which most key holders refuse its token."""
     key_holder_problem: str | None = None
     """Why no key holder answers it."""
+    unix_seconds: float | None = None
+    """The aggregator's clock."""
 
 
 class AddressNotice(Message, frozen=True):

@@ -215,6 +215,8 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     grant_refusal: str | None = None
     key_holder_problem: str | None = None
     """Why no key holder answers it."""
+    unix_seconds: float | None = None
+    """The aggregator's clock, extrapolated from its latest answer."""
 
 
 class Resignation(msgspec.Struct, frozen=True):

@@ -43,6 +43,9 @@ class LiveAggregator:
     def check_delay_seconds(self) -> float:
         return max((progress.check_delay_seconds for progress in self.status.rounds), default=0.0)
 
+    def estimate_unix_seconds(self) -> float | None:
+        return self.status.unix_seconds and self.status.unix_seconds + time.monotonic() - self.answered_at
+
     def has_answered_since(self, start_time: float, max_pause_seconds: float) -> bool:
         return self.silent_at < start_time and time.monotonic() < self.answered_at + max_pause_seconds
 
@@ -267,4 +270,5 @@ class AggregatorPool:
             has_other_history=node_id in self.other_history_ids,
             grant_refusal=aggregator.status.grant_refusal if aggregator else None,
             key_holder_problem=aggregator.status.key_holder_problem if aggregator else None,
+            unix_seconds=aggregator.estimate_unix_seconds() if aggregator else None,
         )

@@ -7,6 +7,7 @@ from fedlap.coordinator.problems.wording import Wording
 from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.operator_messages import (
     MAX_CLOCK_SKEW_SECONDS,
+    AggregatorHealth,
     ConflictReason,
     ReplicaReport,
     ReplicaStatus,
@@ -30,7 +31,8 @@ _RESIGNATION_FIXES = {
     "unreachable_from_followers": "Check that the other replicas can connect to its replication port.",
     "no_aggregator_reachable": "Check the routes and firewalls between that node and the aggregators.",
     "no_key_holder_reachable": "Check the routes and firewalls between that node and the key holders.",
-    "handover_requested": "Check the links from the coordinators and the aggregators to that node.",
+    "handover_requested": "Check the links from the coordinators and the aggregators to that node. If its "
+    "address has changed, deploy them with a new grant. This entry lasts 5 minutes, also after a repair.",
 }
 
 
@@ -61,6 +63,7 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 node_id,
                 f"{node_id} does not answer.",
                 f"Start it. If its machine or disk is lost, run `{wording.replace_command} {node_id}`. "
+                f"If it runs at a new address, {wording.address_fix}. "
                 f"Stop no other {wording.noun} until it is back.",
             )
             continue
@@ -108,7 +111,8 @@ def _find_progress_problems(
             "replica_cut_off",
             node_id,
             f"{node_id} runs, but does not answer the leader {leader.node_id}, so it stores no commit.",
-            f"{_RESIGNATION_FIXES['unreachable_from_followers']} If its token is revoked, replace it.",
+            f"{_RESIGNATION_FIXES['unreachable_from_followers']} If its address has changed, deploy the "
+            f"other {wording.noun}s' directories and restart them. If its token is revoked, replace it.",
         )
     elif (seconds := leader.peer_lag_seconds.get(node_id, 0.0)) > _MIN_REPORTED_LAG_SECONDS and not (
         replica.disk_error or replica.role == "recovering"
@@ -129,14 +133,17 @@ def _find_progress_problems(
         yield Problem("restore_conflict", node_id, *explanation)
 
 
-def find_clock_problems(reports: Sequence[ReplicaReport]) -> Iterator[Problem]:
-    """Compare each replica's clock with the median one."""
+def find_clock_problems(
+    reports: Sequence[ReplicaReport], aggregators: Sequence[AggregatorHealth]
+) -> Iterator[Problem]:
+    """Compare each node's clock with the median one of the replicas."""
     clocks = sorted(
         (item.replica.unix_seconds, item.node_id)
         for item in reports
         if item.replica and item.replica.unix_seconds
     )
-    for unix_seconds, node_id in clocks:
+    aggregator_clocks = [(item.unix_seconds, item.node_id) for item in aggregators if item.unix_seconds]
+    for unix_seconds, node_id in (*clocks, *aggregator_clocks) if clocks else ():
         median_seconds, median_id = clocks[(len(clocks) - 1) // 2]
         if abs(offset := unix_seconds - median_seconds) > MAX_CLOCK_SKEW_SECONDS:
             yield Problem(

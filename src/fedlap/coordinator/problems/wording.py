@@ -20,6 +20,8 @@ class Wording:
     branch_fix: str
     """With a field for the id of the replica whose history continues."""
     certificate_fix: str
+    address_fix: str
+    """What to do if the report's source still has a replica's former address."""
 
 
 _KEY_HOLDER_RESET = (
@@ -43,6 +45,7 @@ WORDINGS = {
         "that backup",
         "Check the clocks. If the certificate has expired or names another host, run `fedlap cluster renew` "
         "and deploy that node. Otherwise copy the current ca.pem into your profile's ca_certificate.",
+        "put its URL into your profile",
     ),
     "key-holder": Wording(
         "key holder",
@@ -60,5 +63,6 @@ WORDINGS = {
         "Check the clocks. If the certificate has expired or names another host, run `fedlap key-holder "
         "renew` and deploy that node. Otherwise deploy a new grant to the cluster's nodes: run "
         "`fedlap cluster renew`, or `fedlap cluster add-key-holders --grant FILE`.",
+        "deploy a new grant to the cluster's nodes",
     ),
 }
