@@ -247,3 +247,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A pause lost the losses that showed a divergence](new-pause-loses-losses.md)
 - [A restore rejected the revocations that a leader with a wrong clock had signed](new-revocations-signed-with-wrong-clock.md)
 - [Status gave wrong remedies during an address change, and omitted an aggregator's clock](new-status-address-and-aggregator-clock.md)
+- [A held-out chat that returned had been trained](new-returning-held-out-chat.md)

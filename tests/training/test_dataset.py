@@ -171,3 +171,30 @@ def test_the_held_out_reply_is_not_drawn_from_a_record_that_continues_a_long_cha
     dataset = create_dataset(path)
 
     assert sorted(draw_replies(dataset, 9)) == ["a", "b", "c", "next"]
+
+
+@pytest.mark.parametrize("is_drawn_earlier", [False, True])
+def test_returning_held_out_chat_is_not_held_out_after_its_reply_was_drawn(tmp_path, is_drawn_earlier):
+    def write_chats(*chats):
+        path.write_text("".join(json.dumps({"messages": create_messages(*chat)}) + "\n" for chat in chats))
+
+    path, held_out, others = tmp_path / "chats", ("?", "held out"), [("?", reply) for reply in "abc"]
+    continued = (*held_out, "?", "next")
+    write_chats(*others, held_out, *[continued] * is_drawn_earlier)
+    dataset = create_dataset(path)
+    assert not any("held out" in reply for reply in draw_replies(dataset, 9))
+    write_chats(continued, *others[:2])
+    assert any("held out" in reply for reply in draw_replies(dataset, 9))
+
+    write_chats(*others, held_out)
+
+    dataset.refresh_chats()
+    assert dataset.held_out_example is None
+
+
+def test_returning_held_out_chat_is_held_out_if_its_reply_was_never_drawn(tmp_path):
+    dataset = create_dataset(path := write_replies(tmp_path / "chats", ["a", "b", "c", "held out"]))
+    for replies in (["a", "b", "c", "held out", "held out"], ["a", "b"], ["held out", "a", "b"]):
+        write_replies(path, replies)
+        assert "held out" not in draw_replies(dataset, 9)
+    assert decode_reply(dataset.held_out_example) == "held out"

@@ -46,6 +46,8 @@ class ClientDataset:
         self._segments = np.empty(0, _SEGMENT_DTYPE)
         self._examples: Iterator[Example] = iter(())
         self._usable_key: int | None = None
+        self._recorded_keys: set[int] = set()
+        """The chats whose replies are in the history. Which replies are drawn depends on held_out_example."""
         self._cache: dict[tuple[int, int, int], Example] = {}
         """By segment key, example count and example index, oldest first."""
 
@@ -78,6 +80,7 @@ class ClientDataset:
         index = self._index = self._chat_file.index
         if index.size:  # A file may be empty or missing for a moment while it is rewritten.
             self._history.trained_keys.intersection_update(index["key"].tolist())
+            self._recorded_keys &= self._history.trained_keys
         if self.held_out_example is None or self._history.held_out_key not in index["key"]:
             self._set_held_out_example(*self._find_held_out_example())
         self._build_segments()
@@ -164,10 +167,11 @@ class ClientDataset:
 
     def _record_training(self, row: int | np.integer) -> None:
         history, chat_row = self._history, self._index[self._segments["chat"][row]]
-        if int(chat_row["key"]) not in history.trained_keys and (chat := self._chat_file.read_chat(chat_row)):
+        if int(chat_row["key"]) not in self._recorded_keys and (chat := self._chat_file.read_chat(chat_row)):
             held_out_chat = self._held_out_chat if self.held_out_example else None
             held_out_keys = compute_reply_keys(held_out_chat) if held_out_chat else set()
             history.trained_reply_keys |= compute_reply_keys(chat) - held_out_keys
+            self._recorded_keys.add(int(chat_row["key"]))
         history.trained_keys.add(int(chat_row["key"]))
 
     def _load_example(self, row: int | np.integer, should_await_restart: bool = True) -> Example | None:
@@ -224,8 +228,7 @@ class ClientDataset:
         for row in itertools.chain(*candidates):
             is_eligible = row["reply_count"] and int(row["key"]) not in history.trained_keys
             chat = self._chat_file.read_chat(row) if is_eligible else None
-            is_new_choice = row["key"] != history.held_out_key
-            if chat and is_new_choice and not history.trained_reply_keys.isdisjoint(compute_reply_keys(chat)):
+            if chat and not history.trained_reply_keys.isdisjoint(compute_reply_keys(chat)):
                 continue
             if chat and (examples := self._encoder.encode_segment(chat, 0)):
                 example = max(examples, key=lambda item: len(item.target_positions))
@@ -243,7 +246,7 @@ class ClientDataset:
         self.guard.assume_held_out_loss((history.held_out_reference or _NO_HELD_OUT_REFERENCE)[1])
         if example is not self.held_out_example:
             # Which examples are copies has changed.
-            self._cache, self._usable_key = {}, None
+            self._cache, self._usable_key, self._recorded_keys = {}, None, set()
             self._segments["example_count"] = np.maximum(self._segments["example_count"], 1)
         if key is not None or history.held_out_key in self._index["key"]:  # An absent chat may return.
             history.held_out_key = key
