@@ -24,10 +24,12 @@ Discarding the whole round never starts the guard at a rate whose steps always r
 | Bug | Fix | Test |
 |---|---|---|
 | A client without a held-out chat recorded a diverged version's losses | It records nothing in a round in which a known example exceeds the same limit, relative to its first loss | `without_a_held_out_chat` |
+| A client that had never seen healthy weights recorded any loss | A round records nothing if the median loss of its new examples exceeds `ln(vocabulary size)` by 2 nats. An untrained model has `ln(vocabulary size)` | The cases `0-12.0` of `without_a_held_out_chat`, and `gave_the_first_held_out_loss`; these fail on 90f134a |
 | In a private round of two real steps both passes followed the last step's start. The reserve is 1.5 steps, and on the 3B layout they take 1.6 | The round omits the second pass, and records only its first step, which ran on the stored weights | `share_one_forward_pass` |
 
-**Limits.** A client that has never seen healthy weights cannot tell a diverged version from hard chats (an `xfail` test). Neither can one without a held-out chat whose round has only new examples.
-An absolute limit was rejected: an untrained model has a diverged one's loss. A rollback still discards what it recorded there.
+**Limits.** Below that absolute limit, a client that has never seen healthy weights cannot tell a diverged version from hard chats (an `xfail` test). Neither can one without a held-out chat whose round has only new examples.
+For SmolLM2-135M the limit is 12.8, and the highest of 20 healthy losses was 4.2. With 12 steps on each of three blocks, the median of the last six was 12.8 to 23 at `learning_rate` 0.1, but 4.2 to 15.6 at 0.03.
+A lower limit would turn the guard off for an untrained model. A fixed public text in place of the held-out chat could show a recovery, and was not built. A rollback still discards what the client recorded.
 
 **Tests.** In `training/test_history.py`, the former expected failure and 10 of the 12 cases of the three tests after it fail on fae4206.
 SmolLM2-135M trained 20 chats for two rounds. These are the mean step factors afterwards, on the unchanged model, in one run each:

@@ -12,6 +12,10 @@ That evaluation now returns no loss and reads no chat, so the round's probe wait
 
 **Rejected.** An idle second process needs 0.25 GB on a device that lacks memory. A forked one shares its pages, so the kill would free nothing, and the system would kill both.
 
+**A failed attempt** at the first chat's kill: a prototype kept a second, loaded process from the model's load on, and switched to it. After one unrelated kill the first round had its step within 0.1 s.
+If the chat caused the kill, it killed the second process too, and 24 calls of 0.2 s ended without a step. The process held 219 MB of its own during the measurement of the longest step,
+which makes a kill for lack of memory more likely, so it was dropped. Encoding the chat in the client's process instead would let a template crash the client depending on that chat.
+
 **What no fix can remove.** A template decides from a chat how much memory the process holds, and so whether a device that is short of memory kills it. The signal does not tell that kill from any other.
 A client that skipped or delayed a round after it would show one bit of a chat, so it must upload on time. If the kill comes while the first chat is being encoded, the client has no token to train on until the restart ends,
 and only zeros to send (an `xfail` test). It must charge them: the key holders count every update, and a ledger that omitted them would show their number in the time at which the client stops.

@@ -208,20 +208,45 @@ def test_last_step_and_end_of_a_private_round_share_one_forward_pass(tmp_path, m
 
 @pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
 @pytest.mark.parametrize(
-    "healthy_step_count",
-    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="the client has no reference loss"))],
+    ("healthy_step_count", "diverged_loss"),
+    [
+        (2, 12.0),
+        (0, 12.0),
+        (2, 7.0),
+        pytest.param(0, 7.0, marks=pytest.mark.xfail(strict=True, reason="the client has no reference loss")),
+    ],
 )
 def test_diverged_version_does_not_shrink_later_steps_without_a_held_out_chat(
-    tmp_path, policy, healthy_step_count
+    tmp_path, policy, healthy_step_count, diverged_loss
 ):
     trainer, state, examples = load_trainer_with_losses(tmp_path, policy, questions="abc")
     train_steps(trainer, state, [3.0] * healthy_step_count)
-    state.stored_loss = 12.0
-    train_steps(trainer, state, [12.0] * 3)
+    state.stored_loss = diverged_loss
+    train_steps(trainer, state, [diverged_loss] * 3)
     state.stored_loss = 3.0
 
     assert list_step_factors(trainer, examples, 3.0) == [1] * 3
     train_steps(trainer, state, [3.0] * 3)
+    assert max(list_step_factors(trainer, examples, 1.5)) < 0.01
+
+
+def test_diverged_version_does_not_shrink_later_steps_if_it_gave_the_first_held_out_loss(tmp_path):
+    trainer, state, examples = load_trainer_with_losses(tmp_path)
+    trainer._history.held_out_reference = None
+    state.stored_loss = state.held_out_loss = 12.0
+    trainer.evaluate_held_out()
+    train_steps(trainer, state, [12.0] * 3)
+    state.stored_loss, state.held_out_loss = 3.0, 4.0
+    trainer.evaluate_held_out()
+
+    assert list_step_factors(trainer, examples, 3.0) == [1] * 3
+
+
+def test_one_example_with_a_very_high_loss_does_not_disable_the_guard(tmp_path):
+    trainer, state, examples = load_trainer_with_losses(tmp_path, questions="abc")
+    state.stored_loss = 30.0
+    train_steps(trainer, state, [3.0, 30.0, 3.0])
+
     assert max(list_step_factors(trainer, examples, 1.5)) < 0.01
 
 

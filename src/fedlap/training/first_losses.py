@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from statistics import median_low
 
 from fedlap.protocol.job import JobDescriptor
 from fedlap.training.dataset import ClientDataset
@@ -29,10 +30,13 @@ class FirstLosses:
         dataset: ClientDataset,
         history: TrainingHistory,
         compute_mean_loss: Callable[[Sequence[Example]], float],
+        vocabulary_size: int,
     ) -> None:
         """`compute_mean_loss` uses the stored weights, without the round's steps."""
         self._job, self._dataset, self._history = job, dataset, history
         self._compute_mean_loss = compute_mean_loss
+        self._max_token_loss = math.log(vocabulary_size) + MIN_DIVERGENCE_NATS
+        """A limit that needs no reference loss. An untrained model has the loss log(vocabulary_size)."""
         self._loss_sums: list[tuple[Example, float]] = []
         self._step_count = self._first_step_example_count = 0
         self._has_time_for_correction = True
@@ -69,6 +73,8 @@ class FirstLosses:
             loss_sums = self._correct_losses()
         elif has_moved:  # Only the first step ran on the stored weights.
             loss_sums = loss_sums[: self._first_step_example_count]
+        if loss_sums and median_low(map(_compute_token_loss, loss_sums)) > self._max_token_loss:
+            return
         for example, loss in loss_sums:
             self._history.record_first_round(example.key, round_number)
             self._dataset.guard.record_first_loss(example, loss, self._held_out_loss)

@@ -114,7 +114,7 @@ class TransformersTrainer:
 
     def _time_synthetic_round(self, token_count: int) -> tuple[float, float]:
         """Return the seconds of a step on random tokens, and those of the whole round of that step."""
-        vocabulary_size = len(self.model.module.get_input_embeddings().weight)
+        vocabulary_size = self._get_vocabulary_size()
         shape = (self._job.spec.batch_size, token_count)
         rows = torch.randint(vocabulary_size, shape, generator=torch.Generator().manual_seed(0))
         batch = [Example(token_ids, torch.arange(1, token_count)) for token_ids in rows]
@@ -126,6 +126,9 @@ class TransformersTrainer:
         step_seconds = time.monotonic() - step_start_time
         current.update_rule.compute_update()
         return step_seconds, time.monotonic() - round_start_time
+
+    def _get_vocabulary_size(self) -> int:
+        return len(self.model.module.get_input_embeddings().weight)
 
     def set_cancel_event(self, event: threading.Event) -> None:
         """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError."""
@@ -191,7 +194,9 @@ class TransformersTrainer:
         working_copy = WorkingCopy(element_counts, self._job.stripe_count)
         self.model.add_stored_values(working_copy, 1)
         update_rule = create_update_rule(self._job, block, self.model, working_copy)
-        first_losses = FirstLosses(self._job, self.dataset, self._history, self.model.compute_mean_loss)
+        first_losses = FirstLosses(
+            self._job, self.dataset, self._history, self.model.compute_mean_loss, self._get_vocabulary_size()
+        )
         return _Round(working_copy, update_rule, first_losses)
 
     def train_step(self) -> bool:
