@@ -248,3 +248,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A restore rejected the revocations that a leader with a wrong clock had signed](new-revocations-signed-with-wrong-clock.md)
 - [Status gave wrong remedies during an address change, and omitted an aggregator's clock](new-status-address-and-aggregator-clock.md)
 - [A held-out chat that returned had been trained](new-returning-held-out-chat.md)
+- [The self-pause did not know whose held-out losses it compared](new-unidentified-reporters.md)
+- [The dashboard showed a change of the reporting members as a trend](new-dashboard-ignores-reporters.md)

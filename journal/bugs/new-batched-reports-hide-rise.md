@@ -7,9 +7,7 @@ so the rise itself became that step, for good.
 
 **Fix.** The steps end before the values that exceed the plain margin, up to the four versions for which reports are awaited.
 
-**Limit.** The same rise at version 4 is still excused, because no five changes precede it. The finished job's reason names it.
-`an_early_held_out_rise_of_every_member` is an expected failure. A summary has one loss and no client ids, so this history equals that of a healthy job whose new members have higher losses.
-A fix needs the identity of each loss's clients in the record, and was not attempted.
+The same rise at version 4, which no five changes precede, has [its own fix](new-unidentified-reporters.md).
 
 **Test.** `its_values_arrive_together` fails without the fix. Two real runs of two now pause at version 34.
 

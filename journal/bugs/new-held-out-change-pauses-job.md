@@ -9,6 +9,6 @@ The leader treats a change in the number of reporting members as a change of the
 
 **Tests.** `tests/training/test_held_out_changes.py` and `tests/coordinator/test_held_out_reporters.py`.
 
-**Limit.** The leader has only numbers, so it misses the change if one member stops and another then starts. That is an expected failure in the second file.
+One member that stops and another that starts leave the number unchanged, and have [their own fix](new-unidentified-reporters.md).
 
 **Cost.** A job with fewer than two or three remaining reports has no held-out loss. After a change, a rise from version 0 needs the wider margin of a changed cohort.

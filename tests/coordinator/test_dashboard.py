@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import math
 import os
 import signal
 
@@ -226,3 +227,33 @@ async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_
             for node_id in (leader_id, follower_id):
                 os.killpg(cluster.processes[node_id].pid, signal.SIGCONT)
             await expect(notice).to_be_hidden()
+
+
+class ReportingTrainer(TinyTrainer):
+    """Reports constant losses, the held-out one only until it has trained `max_round_count` rounds."""
+
+    def __init__(self, held_out_loss, max_round_count=math.inf):
+        super().__init__(step_seconds=0.001)
+        self._held_out_loss, self._remaining_count = held_out_loss, max_round_count
+
+    def finish_round(self):
+        self._remaining_count -= 1
+        return dataclasses.replace(super().finish_round(), train_loss=2.0)
+
+    def evaluate_held_out(self):
+        return self._held_out_loss if self._remaining_count > 0 else None
+
+
+async def test_a_member_that_stops_reporting_a_high_held_out_loss_is_no_improvement(tmp_path):
+    spec = JobSpec(rounds=30, clients_per_round=3, min_updates=3, local_steps=100)
+    trainers = [ReportingTrainer(2.0), ReportingTrainer(2.0), ReportingTrainer(5.0, max_round_count=6)]
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        async with run_clients(tmp_path, trainers):
+            await wait_for_phase(operator, "tiny", "finished")
+        profile = create_access_profile(tmp_path, "viewer", "alice")
+        async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
+            await sign_in(page, profile.token)
+            answer = page.locator("#quality-answer")
+            await expect(answer).to_contain_text("Not clear")
+            await expect(answer).to_contain_text("to 2.000, but the clients that report it have changed")

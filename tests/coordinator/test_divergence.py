@@ -200,18 +200,6 @@ def test_members_that_miss_only_a_reference_round_do_not_pause_the_job(earlier_c
     assert find_first_pause(history) is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a summary does not identify the loss's clients"
-)
-def test_an_early_held_out_rise_of_every_member_pauses_although_one_is_often_absent():
-    losses = dict.fromkeys("abcd", 2.0)
-    history = [
-        replace(item, initial_held_out_loss=2.0, held_out_loss=2.0 if item.round < 4 else 3.6)
-        for item in list_tracked_summaries(([losses] * 3 + [losses | {"d": None}] * 3) * 8)
-    ]
-    assert find_first_pause(history) is not None
-
-
 def test_a_member_that_misses_one_later_round_is_no_change():
     losses = dict.fromkeys("abcd", 2.0)
     history = list_tracked_summaries([losses, losses, losses | {"d": None}, losses])

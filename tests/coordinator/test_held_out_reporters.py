@@ -1,15 +1,18 @@
 """The self-pause when a member of a constant cohort stops or starts reporting a held-out loss."""
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.privacy import self_pause
 from fedlap.aggregation.loss_decoding import decode_losses
 from fedlap.aggregation.statistics import encode_losses
+from fedlap.coordinator.dashboard.quality import assess_quality
 from fedlap.coordinator.feedback.final_verdict import describe_finished_job
-from fedlap.coordinator.feedback.losses import LossReportStore
+from fedlap.coordinator.feedback.losses import LossReportStore, add_reporter_digest
 from fedlap.protocol.device_messages import LossReport
+from tests.coordinator import test_job_view
 from tests.coordinator.jobs import create_job, create_summary
-from tests.coordinator.test_divergence import create_record, find_first_pause
+from tests.coordinator.test_divergence import create_record, find_first_pause, list_tracked_summaries
 
 pytestmark = pytest.mark.parametrize("is_masked", [False, True], ids=["plain", "masked"])
 CHANGES = pytest.mark.parametrize(
@@ -19,19 +22,28 @@ CHANGES = pytest.mark.parametrize(
 )
 
 
-def create_history(losses_by_version, is_masked):
+def create_history(losses_by_version, is_masked, has_absent_members=False):
+    """A loss of None is not reported. With `has_absent_members` that member also delivers no update."""
     client_count = len(losses_by_version[0])
     store, released_losses = LossReportStore(create_job()[0]), {}
     masking = self_pause.plan_job(client_count, False).masking
     for version, losses in enumerate(losses_by_version):
         if is_masked:
-            words = sum(encode_losses(masking, [2.0, loss]) for loss in losses)
-            released_losses[version] = decode_losses(masking, words, client_count, 2)[1]
+            updates = {
+                str(index): loss for index, loss in enumerate(losses) if loss or not has_absent_members
+            }
+            words = sum(encode_losses(masking, [2.0, loss]) for loss in updates.values())
+            released_loss = decode_losses(masking, words, len(updates), 2)[1]
+            released_losses[version] = add_reporter_digest(released_loss, updates)
         else:
             for index, loss in enumerate(losses):
                 store.add_report(f"client-{index}", LossReport(version, held_out_loss=loss))
     rounds = range(1, len(losses_by_version))
     summaries = [create_summary(number, counted_count=client_count, train_loss=2.0) for number in rounds]
+    if has_absent_members:
+        summaries = list_tracked_summaries(
+            [{index: loss and 2.0 for index, loss in enumerate(item)} for item in losses_by_version[1:]]
+        )
     return store.merge_into_summaries(summaries, released_losses)
 
 
@@ -56,7 +68,72 @@ def test_finished_job_says_that_its_held_out_losses_ended(is_masked):
     assert "no version after 3 has a held-out loss" in describe_finished_job(create_record(history))[1]
 
 
-@pytest.mark.xfail(strict=True, reason="the number of reports equals that of version 0")
 def test_member_that_starts_after_another_stopped_does_not_pause_the_job(is_masked):
     phases = [0.5, 2.0, 4.0, 5.0, None], [None, 2.0, 4.0, 5.0, None], [None, 2.0, 4.0, 5.0, 6.0]
     assert find_first_pause(create_history([item for item in phases for _ in range(4)], is_masked)) is None
+
+
+def test_rise_after_one_member_stopped_and_another_started_pauses_the_job(is_masked):
+    phases = [0.5, 2.0, 4.0, 5.0, None], [None, 2.0, 4.0, 5.0, None], [None, 2.0, 4.0, 5.0, 6.0]
+    losses = [item for item in phases for _ in range(4)] + [[None, 2.8, 5.6, 7.0, 8.4]] * 4
+    assert find_first_pause(create_history(losses, is_masked)) == 14
+
+
+def test_member_that_starts_when_another_stops_does_not_pause_the_job(is_masked, request):
+    if is_masked:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="the sum equals that of one member's rise"))
+    losses = [[0.5, 2.0, 4.0, 5.0, None]] * 4 + [[None, 2.0, 4.0, 5.0, 6.0]] * 8
+    assert find_first_pause(create_history(losses, is_masked)) is None
+
+
+def list_losses_with_an_often_absent_member(first_losses, later_losses):
+    """The last member misses three of six rounds. `later_losses` apply from its first absence on."""
+    return [first_losses] * 4 + ([[*later_losses[:-1], None]] * 3 + [later_losses] * 3) * 8
+
+
+def test_early_rise_of_every_member_pauses_the_job_although_one_is_often_absent(is_masked):
+    losses = list_losses_with_an_often_absent_member([2.0] * 4, [3.6] * 4)
+    assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) == 9
+
+
+def test_often_absent_member_with_a_low_loss_does_not_pause_the_job(is_masked):
+    losses = list_losses_with_an_often_absent_member(*[[2.0, 3.6, 3.6, 0.4]] * 2)
+    assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) is None
+
+
+def test_resume_accepts_a_rise_of_the_members_that_were_absent(is_masked):
+    losses = [[2.0] * 4] * 4 + [[2.8, 2.8, 5.0, None]] * 4 + [[2.8, 5.0, 5.0, 5.6]] * 8
+    history = create_history(losses, is_masked, has_absent_members=True)
+    assert find_first_pause(history) is not None
+    assert find_first_pause(history, resumed_version=7) is None
+
+
+@pytest.mark.xfail(strict=True, reason="no set of clients reported a loss both before and after the rise")
+def test_early_rise_of_every_member_pauses_the_job_although_one_leaves(is_masked):
+    losses = [[2.0] * 4] * 4 + [[3.6, 3.6, 3.6, None]] * 30
+    assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) is not None
+
+
+def assess_losses(losses_by_version, is_masked):
+    history = create_history(losses_by_version, is_masked)
+    return assess_quality(replace(test_job_view.create_job([1]), history=history))
+
+
+@CHANGES
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_dashboard_shows_no_trend_for_a_change_of_the_reporting_members(
+    is_masked, before, after, is_reversed
+):
+    before, after = (after, before) if is_reversed else (before, after)
+    verdict = assess_losses([before] * 6 + [after] * 24, is_masked)
+    assert verdict.headline == "Not clear" and "the clients that report it have changed" in verdict.detail
+
+
+@CHANGES
+@pytest.mark.parametrize(("factor", "expected_headline"), [(0.95, "Yes"), (1.05, "No, worse")])
+def test_dashboard_shows_a_trend_beside_a_change_of_the_reporting_members(
+    is_masked, before, after, factor, expected_headline
+):
+    phases = [before] * 15 + [after] * 25
+    losses = [[loss and loss * factor**version for loss in item] for version, item in enumerate(phases)]
+    assert assess_losses(losses, is_masked).headline == expected_headline

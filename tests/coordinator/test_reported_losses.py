@@ -142,3 +142,12 @@ async def test_only_a_resumption_after_a_divergence_accepts_the_risen_loss(tmp_p
             )
             assert status.phase == expected_phase
             version = status.latest_version
+
+
+@pytest.mark.parametrize("settings", [{}, {"secure_aggregation": False}], ids=["masked", "plain"])
+async def test_held_out_losses_of_the_same_clients_have_one_reporter_digest(tmp_path, settings):
+    trainers = [ScriptedTrainer(lambda count: 2.0) for _ in range(2)]
+    status = await run_job(tmp_path, trainers, rounds=30, **settings)
+    details = [item.held_out_detail for item in status.history if item.held_out_loss is not None]
+    digests = {item.reporter_digest for item in (status.history[0].initial_held_out_detail, *details)}
+    assert details and len(digests) == 1 and "" not in digests

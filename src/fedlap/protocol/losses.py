@@ -36,6 +36,8 @@ class LossDetail(Message, frozen=True):
     """The standard deviation of the privacy noise on each bin."""
     report_count: int = 0
     """Only for a plain job's held-out loss: the number of reports in the median."""
+    reporter_digest: str = ""
+    """Only for a held-out loss: identifies the set of clients that reported it. Empty if that is unknown."""
 
 
 class MeasuredLoss(NamedTuple):

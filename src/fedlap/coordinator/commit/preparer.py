@@ -9,6 +9,7 @@ from fedlap.codec.stripes import get_block_values
 from fedlap.coordinator.commit.means import RoundMean
 from fedlap.coordinator.commit.source import SourceReader
 from fedlap.coordinator.commit.version_builder import BuiltRange, RevisionWriter, SourceRange
+from fedlap.coordinator.feedback.losses import add_reporter_digest
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.failpoints import reach_step
@@ -81,13 +82,16 @@ class VersionPreparer:
                 *map(self._blobs.finish_blob, filter(None, (writer.master, writer.patch, writer.snapshot))),
             )
         await reach_step("commit.blobs_written")
+        held_out_loss = add_reporter_digest(
+            mean.held_out_loss, [item.client_id for item in mean.contributions]
+        )
         return PreparedVersion(
             manifest_bytes,
             manifest_digest,
             change,
             mean.contributions,
             mean.train_loss,
-            {} if mean.held_out_loss == MeasuredLoss() else {self._base_version: mean.held_out_loss},
+            {} if held_out_loss == MeasuredLoss() else {self._base_version: held_out_loss},
         )
 
     def _encode_manifest(self, change: Change, block_digest: str) -> bytes:

@@ -1,17 +1,21 @@
 """The answer to "Is it getting better?", from the same curves and tests as the self-pause. No I/O."""
 
+import itertools
 import math
 from statistics import fmean
 from typing import Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedlap.coordinator.feedback.divergence import compute_max_cohort_share
 from fedlap.coordinator.feedback.loss_curve import (
     LATEST_COUNT,
     LossCurve,
     create_held_out_curve,
     create_train_curve,
 )
+from fedlap.coordinator.feedback.losses import count_reports
 from fedlap.protocol.losses import RISE_ERRORS
 from fedlap.protocol.operator_messages import JobStatus
 
@@ -27,6 +31,8 @@ _COHORT_SHARE = 0.5
 _MAX_COHORT_SHARE = 0.15
 # A rise that takes back less than this share of the fall leaves the improvement.
 _MINOR_RISE_SHARE = 0.1
+# The means of constant losses differ by their rounding errors.
+_ROUNDING_SHARE = 1e-9
 
 
 class Verdict(NamedTuple):
@@ -49,7 +55,7 @@ def assess_quality(job: JobStatus) -> Verdict:
     """A warning about either loss decides, then held-out loss, unless it is too sparse to show a trend."""
     held_out_curve = create_held_out_curve(job.history, job.loss_error)
     train_curve, cohort_share = create_train_curve(job.history, job.loss_error), _estimate_cohort_share(job)
-    held_out = _assess_curve("Held-out", held_out_curve, cohort_share)
+    held_out = _assess_held_out_curve(held_out_curve, cohort_share)
     train = _assess_curve("Training", train_curve, cohort_share)
     warning = next((verdict for verdict in (held_out, train) if verdict.level == "warning"), None)
     if job.reason_code in DIVERGENCE_CODES:
@@ -74,6 +80,50 @@ def _estimate_cohort_share(job: JobStatus) -> float:
         return 0.0
     cohort_size = fmean(summary.counted_count for summary in job.history)
     return min(_COHORT_SHARE / math.sqrt(cohort_size), _MAX_COHORT_SHARE)
+
+
+def _assess_held_out_curve(curve: LossCurve, cohort_share: float) -> Verdict:
+    """A verdict must also hold without the steps at which other clients began to report the loss."""
+    verdict, offsets = _assess_curve("Held-out", curve, cohort_share), _sum_reporter_steps(curve)
+    if not offsets.any():
+        return verdict
+    adjusted_curve = curve._replace(
+        losses=curve.losses - offsets,
+        reference_losses=curve.reference_losses - offsets,
+        outlier_shares=np.zeros(curve.size),  # Trimming would read the histograms, which have no offset.
+    )
+    adjusted = _assess_curve("Held-out", adjusted_curve, cohort_share)
+    has_warning = verdict.level == "warning" or adjusted.headline == "No, worse"
+    is_doubtful_gain = verdict.headline.startswith("Yes") and not adjusted.headline.startswith("Yes")
+    if verdict.level == adjusted.level == "warning" or not (has_warning or is_doubtful_gain):
+        return verdict
+    detail = (
+        f"Held-out loss went from {curve.losses[0]:.3f} to {curve.losses[-1]:.3f}, but the clients that "
+        "report it have changed. Compare versions with fedlap eval."
+    )
+    return Verdict("Not clear", detail, "warning" if has_warning else "neutral")
+
+
+def _sum_reporter_steps(curve: LossCurve) -> NDArray[np.float64]:
+    """Return for each value the sum of the steps up to it that a lasting change of its clients explains."""
+    reporters = [(count_reports(item), item.reporter_digest) for item in curve.details]
+    offsets, start, previous_end = np.zeros(curve.size), 0, 0
+    offsets_by_digest: dict[str, float] = {}
+    for (count, digest), group in itertools.groupby(reporters):
+        end = start + len(list(group))
+        if count and (start == 0 or end - start >= LATEST_COUNT):
+            index = previous_end - 1
+            if index >= 0 and start - previous_end < LATEST_COUNT and reporters[index] != (count, digest):
+                loss = curve.losses[index]
+                max_step = abs(loss) * compute_max_cohort_share(min(count, reporters[index][0]))
+                steps = np.clip(curve.losses[previous_end : start + 1] - loss, -max_step, max_step)
+                offsets[previous_end:start] += steps[:-1]
+                offsets[start:] += steps[-1]
+            if digest:  # Clients that return need no estimate, which would also remove some of the trend.
+                offsets[start:] = offsets_by_digest.setdefault(digest, offsets[start])
+            previous_end = end
+        start = end
+    return offsets
 
 
 def _assess_curve(name: str, curve: LossCurve, cohort_share: float) -> Verdict:
@@ -105,7 +155,8 @@ def _assess_curve(name: str, curve: LossCurve, cohort_share: float) -> Verdict:
     # Successive differences measure the noise without the trend.
     scatter = math.sqrt(np.mean(np.diff(curve.losses) ** 2) / 2)
     variances = (np.mean(np.maximum(part.errors, scatter) ** 2) / part.size for part in (first, latest))
-    min_change = max(_TREND_ERRORS * math.sqrt(sum(variances)), cohort_share * abs(first_loss))
+    min_share = max(cohort_share, _ROUNDING_SHARE)
+    min_change = max(_TREND_ERRORS * math.sqrt(sum(variances)), min_share * abs(first_loss))
     if first.trim_losses(latest.outlier_shares.mean()).mean() - latest_loss > min_change:
         return Verdict("Yes", detail, "good")
     if latest.trim_losses(first.outlier_shares.mean()).mean() - first_loss > min_change:

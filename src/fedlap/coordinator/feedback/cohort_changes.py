@@ -3,6 +3,7 @@
 from collections.abc import Sequence, Set
 
 from fedlap.coordinator.feedback.loss_curve import LATEST_COUNT, list_held_out_losses
+from fedlap.coordinator.feedback.losses import count_reports
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.operator_messages import RoundSummary
 
@@ -20,22 +21,29 @@ def list_change_rounds(summaries: Sequence[RoundSummary]) -> list[int]:
 
 
 def find_reporter_change(history: Sequence[RoundSummary]) -> int | None:
-    """Return the last version before the held-out loss had its latest number of reporting clients.
+    """Return the last version before the held-out loss had its latest reporting clients.
 
     A member stops or starts reporting with its held-out chat. Single reports may be missing or late, so the
-    latest number is the maximum of LATEST_COUNT. Privacy noise hides the number, and one member's effect.
+    latest clients are the most among LATEST_COUNT values. Privacy noise hides them, and one member's effect.
     """
-    counts = [
-        (version, count)
+    reporters = [
+        (version, count, detail.reporter_digest)
         for version, loss, detail in list_held_out_losses(history)
-        if loss is not None and not detail.bin_error
-        if (count := detail.report_count or round(sum(detail.bins)) + detail.diverged_count)
+        if loss is not None and (count := count_reports(detail))
     ]
-    latest_count = max((count for _, count in counts[-LATEST_COUNT:]), default=0)
-    change_version, has_latest_count = None, False
-    for version, count in counts:
-        has_latest_count = count == latest_count or (has_latest_count and count < latest_count)
-        if not has_latest_count:
+    if not reporters:
+        return None
+    _, latest_count, latest_digest = max(reversed(reporters[-LATEST_COUNT:]), key=lambda item: item[1])
+    change_version, has_latest_clients, incomplete_count = None, False, 0
+    for version, count, digest in reporters:
+        if count == latest_count and (digest == latest_digest or not (digest and latest_digest)):
+            has_latest_clients, incomplete_count = True, 0
+        else:
+            incomplete_count += 1
+            # Without a digest, the client that restores the number after a longer gap may be another one.
+            may_be_missing = count < latest_count and (bool(latest_digest) or incomplete_count < LATEST_COUNT)
+            has_latest_clients &= may_be_missing
+        if not has_latest_clients:
             change_version = version
     return change_version
 

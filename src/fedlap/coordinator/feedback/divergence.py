@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from statistics import fmean
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlap.coordinator.feedback.cohort_changes import find_reporter_change, list_change_rounds
 from fedlap.coordinator.feedback.loss_curve import (
@@ -14,7 +15,7 @@ from fedlap.coordinator.feedback.loss_curve import (
     create_train_curve,
     list_held_out_losses,
 )
-from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
+from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS, count_reports
 from fedlap.coordinator.feedback.pooled_losses import find_pooled_rise, has_pooled_diverged_majority
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.losses import HIGH_LOSS
@@ -46,7 +47,9 @@ def find_divergence(job: JobRecord, *, allows_cohort_difference: bool = True) ->
     train_share = cohort_share = 0.0
     if allows_cohort_difference:
         train_share = _estimate_cohort_share(summaries)
-        cohort_share = _estimate_cohort_share(history, has_other_reporters=reporter_version is not None)
+        cohort_share = _estimate_cohort_share(history)
+        if reporter_version is not None:
+            cohort_share = compute_max_cohort_share(_estimate_reporter_count(history))
     is_held_out_widened = cohort_share > HELD_OUT_MARGIN_SHARE * margin
     return (
         _find_diverged_majority(summaries, has_noise=job.loss_error > 0)
@@ -55,15 +58,26 @@ def find_divergence(job: JobRecord, *, allows_cohort_difference: bool = True) ->
         or _find_diverged_held_out(history, accepted_version)
         or _find_held_out_rise(job, history, accepted_version, cohort_share)
         or (_find_latest_cohort_rise(job, history, held_out_version) if is_held_out_widened else None)
+        or (_find_recurring_reporters_rise(job, history) if is_held_out_widened else None)
         or (_find_pooled_divergence(job, history, cohort_share) if job.loss_error else None)
     )
 
 
-def _estimate_cohort_share(summaries: Sequence[RoundSummary], has_other_reporters: bool = False) -> float:
+def _estimate_cohort_share(summaries: Sequence[RoundSummary]) -> float:
     """Return the share by which a change of clients can raise the loss within `summaries`."""
-    if not has_other_reporters and not any(item.is_cohort_changing for item in summaries):
+    if not any(item.is_cohort_changing for item in summaries):
         return 0.0
-    cohort_size = fmean(item.counted_count for item in summaries)
+    return compute_max_cohort_share(fmean(item.counted_count for item in summaries))
+
+
+def _estimate_reporter_count(history: Sequence[RoundSummary]) -> float:
+    """Return the mean number of clients in a held-out loss, at most the cohort's. One must be known."""
+    counts = (count_reports(detail) for _, loss, detail in list_held_out_losses(history) if loss is not None)
+    return min(fmean(filter(None, counts)), fmean(item.counted_count for item in history))
+
+
+def compute_max_cohort_share(cohort_size: float) -> float:
+    """Return the share by which the losses of two sets of `cohort_size` clients may differ."""
     return math.expm1(_COHORT_LOG_DIFFERENCE / math.sqrt(max(cohort_size - 1, 1)))
 
 
@@ -118,6 +132,27 @@ def _find_latest_cohort_rise(
     if (first_version := next(versions, None)) is None:
         return None
     return _find_held_out_rise(job, history, max(first_version, job.get_accepted_version()), 0.0)
+
+
+def _find_recurring_reporters_rise(job: JobRecord, history: Sequence[RoundSummary]) -> str | None:
+    """A rise needs no margin for other clients if the same clients reported a loss before and after it."""
+    accepted_version = job.get_accepted_version()
+    if (reason := _find_held_out_rise(job, history, accepted_version, 0.0)) is None:
+        return None
+    digests = {
+        version: detail.reporter_digest
+        for version, loss, detail in list_held_out_losses(history)[accepted_version:]
+        if loss is not None
+    }
+    for digest in set(list(digests.values())[-LATEST_COUNT:]) - {""}:
+        first_version = next(version for version, item in digests.items() if item == digest)
+        selected_history = [
+            item if digests.get(item.round) == digest else replace(item, held_out_loss=None)
+            for item in history
+        ]
+        if _find_held_out_rise(job, selected_history, first_version, 0.0):
+            return reason
+    return None
 
 
 def _find_diverged_held_out(history: Sequence[RoundSummary], accepted_version: int) -> str | None:

@@ -2,13 +2,14 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from statistics import median_low
 
 from msgspec.structs import replace
 
 from fedlap.coordinator.scheduling.round_machine import RoundMachine
 from fedlap.protocol.device_messages import LossReport
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.losses import LossDetail, MeasuredLoss
 from fedlap.protocol.operator_messages import RoundSummary
@@ -17,6 +18,25 @@ from fedlap.protocol.operator_messages import RoundSummary
 REPORT_WINDOW_ROUNDS = 4
 # A median needs the reports of this share of the counted clients.
 _MIN_REPORT_SHARE = 0.1
+_REPORTER_DIGEST_LENGTH = 12
+
+
+def _compute_reporter_digest(client_ids: Collection[str]) -> str:
+    return compute_digest(encode_message(sorted(client_ids)))[:_REPORTER_DIGEST_LENGTH]
+
+
+def count_reports(detail: LossDetail) -> int:
+    """Return the number of clients that reported a held-out loss, or 0 if privacy noise hides it."""
+    return 0 if detail.bin_error else detail.report_count or round(sum(detail.bins)) + detail.diverged_count
+
+
+def add_reporter_digest(loss: MeasuredLoss, contributor_ids: Collection[str]) -> MeasuredLoss:
+    """A masked sum identifies the clients that reported `loss` only if all of `contributor_ids` did."""
+    if loss.value is None or count_reports(loss.detail) != len(contributor_ids):
+        return loss
+    return MeasuredLoss(
+        loss.value, replace(loss.detail, reporter_digest=_compute_reporter_digest(contributor_ids))
+    )
 
 
 class LossReportStore:
@@ -70,7 +90,7 @@ class LossReportStore:
         min_count = max(min(3, self._job.min_updates), _MIN_REPORT_SHARE * summary.counted_count)
 
         def find_median(
-            losses: Mapping[str, float], default: MeasuredLoss, report_count: int = 0
+            losses: Mapping[str, float], default: MeasuredLoss, is_held_out: bool = False
         ) -> MeasuredLoss:
             usable_losses = [loss for loss in losses.values() if abs(loss) < 1e30]
             diverged_count = len(losses) - len(usable_losses)
@@ -78,11 +98,16 @@ class LossReportStore:
                 return MeasuredLoss(None, LossDetail(diverged_count=diverged_count, has_diverged=True))
             if len(usable_losses) < min_count:
                 return default
-            return MeasuredLoss(median_low(usable_losses), LossDetail(report_count=report_count))
+            detail = LossDetail()
+            if is_held_out:
+                detail = LossDetail(
+                    report_count=len(losses), reporter_digest=_compute_reporter_digest(losses)
+                )
+            return MeasuredLoss(median_low(usable_losses), detail)
 
         def find_held_out_loss(version: int, default: MeasuredLoss) -> MeasuredLoss:
             losses = self._held_out_losses.get(version, {})
-            return find_median(losses, released_losses.get(version, default), len(losses))
+            return find_median(losses, released_losses.get(version, default), is_held_out=True)
 
         train_loss = find_median(self._train_losses.get(summary.round, {}), MeasuredLoss(summary.train_loss))
         held_out_loss = find_held_out_loss(
