@@ -26,6 +26,8 @@ An [early rise of every member's loss](new-batched-reports-hide-rise.md) was mis
 | A random one omits each report | 7, 0 | 26, 12 | 186, 184 |
 | The cohort is drawn from twice its size every 6 rounds | 1, 1 | 3, 3 | 103, 119 |
 
+`benchmarks.privacy.self_pause` prints the same tables before and after: 20 seeds at 10 and 100 clients without noise, and 10 seeds at 100 with it.
+
 **Limits,** each an expected failure.
 
 - A masked sum has the same number of reports if one member starts within two measurements of another's stop. At one version it equals the sum of one member's rise. A client could refuse to start

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fedlap.codec.floats import convert_to_float32
+from fedlap.coordinator.feedback.loss_curve import list_held_out_losses
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_status
 from tests.support.trainer import TinyTrainer, submit_tiny_job
@@ -148,6 +149,6 @@ async def test_only_a_resumption_after_a_divergence_accepts_the_risen_loss(tmp_p
 async def test_held_out_losses_of_the_same_clients_have_one_reporter_digest(tmp_path, settings):
     trainers = [ScriptedTrainer(lambda count: 2.0) for _ in range(2)]
     status = await run_job(tmp_path, trainers, rounds=30, **settings)
-    details = [item.held_out_detail for item in status.history if item.held_out_loss is not None]
-    digests = {item.reporter_digest for item in (status.history[0].initial_held_out_detail, *details)}
-    assert details and len(digests) == 1 and "" not in digests
+    losses = list_held_out_losses(status.history)
+    digests = {detail.reporter_digest for _, loss, detail in losses if loss is not None}
+    assert len(digests) == 1 and "" not in digests
