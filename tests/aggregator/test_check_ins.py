@@ -289,6 +289,30 @@ async def test_ended_job_is_announced_until_it_expires_or_the_install_times_out(
     raise AssertionError("the aggregator still announces the expired job-1")
 
 
+async def test_downloads_of_an_ended_job_stop_after_its_expiry(leader, monkeypatch):
+    url = leader.urls[0] + BLOB_PATH.format(digest=leader.chain.descriptor_digest)
+
+    async def is_download_refused():
+        try:
+            async with leader.get_device("member").request("GET", url) as response:
+                await response.read()
+        except NotFoundError:
+            return True
+        return False
+
+    monkeypatch.setattr("fedlap.aggregator.state._ENDED_JOB_SECONDS", 0)
+    monkeypatch.setattr("fedlap.aggregator.download.service.VIEW_WAIT_SECONDS", 0.01)
+    leader.ended_job_ids, leader.retained_job_ids = ("job-1",), {"job-1"}
+    await leader.push_view()
+    await leader.start_job(job_id="job-2")
+    await exchange_reports(leader, job_id="job-2")
+    assert (await send_check_in(leader, "member", is_invited=True)).job.job_id == "job-1"
+    assert not await is_download_refused()
+    leader.retained_job_ids.clear()
+    monkeypatch.setattr(ended_jobs, "_LOOKUP_INTERVAL_SECONDS", 0)
+    assert await wait_until(is_download_refused)
+
+
 async def test_clients_that_name_many_ended_jobs_fill_a_bounded_cache(monkeypatch):
     monkeypatch.setattr(ended_jobs, "load_ended_catalog", mock.AsyncMock())
     cache = ended_jobs.EndedJobCache(mock.AsyncMock(), lambda: None)

@@ -94,6 +94,9 @@ class DownloadService:
 
         await self._state.changed.wait_until(find_match, VIEW_WAIT_SECONDS)
         if catalog := find_match():
+            if self._state.ended_jobs.catalogs.get(catalog.job.job_id) is catalog:
+                # The lookup removes the catalog if the job has expired.
+                self._state.ended_jobs.request_job(catalog.job.job_id)
             return catalog
         if self._state.view is None:
             raise UnavailableError("this aggregator has no view yet", 1.0)
