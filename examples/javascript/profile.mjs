@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 
 // Node has no TOML parser. Apart from multi-line strings and inf, the values of a profile are also JSON.
 const ENTRY_PATTERN = /^(\w+) *= *(?:"""\r?\n([^]*?)"""|(".*"|\[[^]*?\]|[\w.+-]+)\r?$)/gm;
+const HEADER_PATTERN = /^\[privacy\]\r?$/m;
 
 function parseTable(text) {
   const entries = [...text.matchAll(ENTRY_PATTERN)].map(([, key, multiLineText, value]) => [
@@ -13,7 +14,16 @@ function parseTable(text) {
   return Object.fromEntries(entries);
 }
 
-const readTables = (path) => readFileSync(path, "utf8").split(/^\[privacy\]\r?$/m).map(parseTable);
+/** Throw on any text besides entries and the table header: an ignored limit would weaken the policy. */
+function readTables(path) {
+  const text = readFileSync(path, "utf8");
+  const remainder = text.replace(ENTRY_PATTERN, (entry) => entry.replace(/[^\n]/g, "")).replace(HEADER_PATTERN, "");
+  const lineIndex = remainder.split("\n").findIndex((line) => !/^\s*(#|$)/.test(line));
+  if (lineIndex >= 0) {
+    throw new Error(`${path}, line ${lineIndex + 1}: expected \`key = value\`, without indentation or trailing text`);
+  }
+  return text.split(HEADER_PATTERN).map(parseTable);
+}
 
 /** The [privacy] table of `enrolmentPath`, a file from independent key holders, replaces the profile's. */
 export function readProfile(path, enrolmentPath = path) {

@@ -49,6 +49,7 @@ class LongJob:
 class ColdAggregator:
     def __init__(self, long_job, directory):
         self._long_job = long_job
+        self.source_store = long_job.job.store
         self.fetched_digests = []
         cache = FileCache(directory)
         cache.limit_bytes = 2**30
@@ -56,7 +57,7 @@ class ColdAggregator:
 
     async def download_blob(self, digest, store):
         self.fetched_digests.append(digest)
-        store.write_blob(self._long_job.job.store.read_blob(digest))
+        store.write_blob(self.source_store.read_blob(digest))
 
     async def read_patch(self, source_index, target_index, client_id="client"):
         revisions = self._long_job.revisions
@@ -132,3 +133,19 @@ async def test_builds_of_one_client_delay_no_other_client(long_job, tmp_path, mo
         is_released.set()
     assert await queued == patch
     await asyncio.gather(*requests)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job's grid selects the encoding")
+async def test_full_patch_of_a_revision_is_equal_in_a_continuation(long_job, tmp_path):
+    last_digest, job = long_job.revisions[-1].digest, long_job.job
+    checkpoint = job.export_version(job.chain.latest_version, tmp_path / "export")
+    continuation = ImportedJob(checkpoint, tmp_path, revision_precision="grid", learning_rate=1e-5)
+    catalog = JobCatalog(continuation.chain.descriptor_bytes)
+    catalog.append_manifest(continuation.chain.get_manifest_bytes(0))
+    aggregator = ColdAggregator(long_job, tmp_path / "second")
+    aggregator.source_store = continuation.store
+    async with aggregator.builder.open_patch(
+        catalog, None, catalog.revisions[last_digest], "client"
+    ) as entry:
+        later_patch = entry.path.read_bytes()
+    assert later_patch == await ColdAggregator(long_job, tmp_path / "first").read_patch(None, -1)

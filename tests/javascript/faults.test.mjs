@@ -11,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Budget } from "../../examples/javascript/budget.mjs";
 import { computeDigest } from "../../examples/javascript/chain.mjs";
 import { Client } from "../../examples/javascript/client.mjs";
+import { readProfile } from "../../examples/javascript/profile.mjs";
 import { Transport } from "../../examples/javascript/transport.mjs";
 import { Upload } from "../../examples/javascript/upload.mjs";
 
@@ -157,4 +158,16 @@ test("a ledger of format 1 opens, and a changed digit in its successor is detect
 
   writeFileSync(path, readFileSync(path, "utf8").replace('"cost":1.25', '"cost":0.25'));
   assert.throws(() => new Budget(path, chain, Infinity), /damaged/);
+});
+
+test("a policy line that the profile's parser cannot read is refused", OPTIONS, () => {
+  const path = `${mkdtempSync("client-")}/profile.toml`;
+  const header = 'coordinator_urls = [\n    "https://a",\n]\nca_certificate = ""\ntoken = "secret"\n\n';
+  writeFileSync(path, `${header}[privacy]\nmax_epsilon = 2\n`);
+  assert.equal(readProfile(path).privacy.max_epsilon, 2);
+
+  for (const table of ["[privacy]\nmax_epsilon = 2 # limit", "[privacy]\n max_epsilon = 2", "[ privacy ]\nmax_epsilon = 2"]) {
+    writeFileSync(path, `${header}${table}\n`);
+    assert.throws(() => readProfile(path), /profile\.toml, line [78]: /);
+  }
 });
