@@ -253,3 +253,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL has other bytes in a later job](new-full-download-changes-bytes.md) (open)
+- [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md)

@@ -52,6 +52,18 @@ class Origin(NamedTuple):
     def list_runs(self) -> Sequence[JobRun]:
         return self.runs or [JobRun(self.job, "cancelled", self.round_count)]
 
+    def has_unrecorded_costs(self, is_account_recorded: bool) -> bool:
+        """Return whether key holders that lack some of the account's costs could grant its budget again.
+
+        Once a job has run under such key holders, only its `covers_origin` still shows that.
+        """
+        return any(
+            (run.latest_version > 0 and not is_account_recorded)
+            or not (guarantee.covers_origin or run.is_cancelled_unassigned)
+            for run in self.list_runs()
+            if (guarantee := run.job.guarantee) and guarantee.account == self.account
+        )
+
     def has_operator_held_keys(self) -> bool:
         """Return whether the operator could read the updates of this job, or of one that it continues."""
         jobs = {run.job.job_id: run.job for run in self.runs}

@@ -273,3 +273,7 @@ def restore_backup(
 
     typer.echo(f"Restored:\n{backup.format_jobs(backup.restore_backup(backup_directory, node_directory))}")
     typer.echo("Start all nodes. Continue an interrupted job with `fedlap job submit --from JOB@VERSION`.")
+    typer.echo(
+        "If the key holders are new, first run `fedlap key-holder merge` on each former one's data "
+        "directory. Otherwise they lack the clients' costs, and a continuation states no epsilon."
+    )

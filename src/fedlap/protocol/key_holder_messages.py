@@ -71,6 +71,8 @@ class FleetCosts(Message, frozen=True):
     """Clients that were enrolled while the earlier jobs ran, and have not checked in."""
     present_count: Count = 0
     """Clients that have checked in."""
+    is_account_recorded: bool = True
+    """False if the key holders have no cost in the account. `account_costs` includes the clients' reports."""
 
 
 class PolicyReply(Message, frozen=True):

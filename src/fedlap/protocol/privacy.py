@@ -97,7 +97,7 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     account: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """The id of the first of the jobs that continue one another under a guarantee."""
     covers_origin: bool = True
-    """False if the model was trained before `account`, so that no epsilon holds for it as a whole."""
+    """False if the model has training that `account` does not record, so that no epsilon holds for it all."""
     noise_correlation: Annotated[float, msgspec.Meta(ge=0, le=0.99)] = 0.0
     """The share of a pass's noise that the block's next pass cancels. See aggregation/noise.py."""
     statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.5)] = 0.5

@@ -36,6 +36,7 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     job_costs = await _collect_reported_costs(leader)
     account_ids = {job.job_id for job, *_ in runs if job.guarantee and job.guarantee.account == account}
     costs = FleetCosts(include_reported_costs(recorded, (job_costs.get(key, ()) for key in account_ids)))
+    costs = replace(costs, is_account_recorded=bool(recorded.quantiles or recorded.revoked_count))
     if reply.policy.total_epsilon < math.inf:
         recorded = await key_holders.get_costs(None)
         paid = include_reported_costs(recorded, job_costs.values())

@@ -1,0 +1,14 @@
+# Under new key holders, a continuation still claimed a joint epsilon
+
+**Found by** a model tester of the operator's tools, which changed the number of coordinators as documented. The new cluster had new key holders. A reinstalled client paid 4.418 where epsilon 8 permits 2.346,
+and the export stated epsilon 8 "together with the jobs that it continues".
+
+**Cause.** The procedure omitted `key-holder merge`, and the plan did not notice that the key holders had no cost in an account with committed versions.
+
+**Fix.** Such a continuation gets `covers_origin = false`, so it states no epsilon for the model. So does every later job of the account, unless that continuation was cancelled before any assignment.
+The procedure and `cluster restore` name the merge. A refusal was rejected, because it would forbid the remedy for the loss of all key holders.
+
+**Test.** `test_continuation_covers_its_origin_only_with_the_recorded_costs` fails without the fix for lost data, and before a merge.
+
+**Cost.** One optional field in the policy's reply. A merge after such a continuation has started does not restore the account's statement. Key holders that lack only some costs, as after a rollback, are not detected,
+and nor is the reset of `--max-total-epsilon` for another account.
