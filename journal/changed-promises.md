@@ -31,6 +31,7 @@ In each row, two runs that the promise must tell apart look the same to the node
 | A stale update is refused | An aggregator that is cut off may answer `received` | [A limit without a fix](../docs/guarantees.md#limits-without-a-fix) |
 | Three coordinators commit with one down, and five with two | Unless another restarts. Key holders likewise | The restarted one [cannot know that its disk is current](../docs/guarantees.md#limits-without-a-fix). With five, it and the two dead ones can be a commit's whole majority |
 | One sum per update, with one key holder rolled back | Wiped and corrupt disks count towards that one. Epsilon has the same condition | [No disk shows its age](bugs/B1-repeated-noise.md) |
+| A continuation shares its origin's epsilon | Key holders that lack the origin's costs state no epsilon for the model | [They cannot tell what a wiped client has spent](bugs/new-joint-epsilon-without-costs.md) |
 | No epsilon for a model whose origin had none | Only while the export has its provenance file | [It then equals a pretrained model](bugs/B8-false-privacy-statements.md) |
 | A rise by `divergence_factor` pauses the job, or ends it as diverged | Noise can hide it. The bound covers the smallest cohorts and rises with few rounds before them, not every miss | [The bound on any test](bugs/D3-self-pause-misses.md) |
 
@@ -58,7 +59,7 @@ value, such as 512 windows, 1.5 steps or 64 s, is a choice, and so is which prom
 | Followers campaign after 1.5 to 5 s of silence, and a leader resigns after 3 s without a majority or with worse links | After slow leaders the timeouts grow up to 16 times, and a congested leader stays for up to 64 s | Until a message arrives, a slow link equals a dead one. With fixed timeouts, a cluster whose links are all slower [commits nothing](bugs/new-saturated-links-rotate-leaders.md) |
 | A draining aggregator gets no new upload | A client that reaches no other [falls back to it](bugs/new-gathering-skips-draining-aggregator.md) | A job needs only one aggregator |
 | A coordinator restarts from an old disk | It halts with `restore_conflict` if the disk has data that the majority's history lacks | Continuing would [overwrite announced versions](bugs/A1-younger-history-overwrites.md) |
-| A blob without a reference is deleted after 120 s | One that another process adds stays until the next start | It can belong to [a copy whose record has not arrived](bugs/new-slow-copy-loses-blobs.md), and so to an announced version |
+| A blob without a reference is deleted after 120 s | One that another process adds stays until the next start, and released ones until 120 s after such a copy | It can belong to [a copy whose record has not arrived](bugs/new-slow-copy-loses-blobs.md), and so to an announced version |
 | A revocation applies on every node at once | A node without a current list reports its own health, and admits nodes by its last list | It has the same state whether or not the token was revoked. Refusing all would [hide why there is no leader, and prevent its recovery](bugs/B5-revoked-tokens.md) |
 | Logs are JSON lines | A blocked log drops those beyond 10,000, and counts them | A writer without a reader must block, grow without limit or drop. The first two [stop the node](bugs/C6-slow-taken-for-dead.md) |
 | Without a leader only check-ins get 503, and a viewer gets metrics | Uploads and downloads get it too, and metrics shrink to the node's health | A node that is cut off has the same state whether or not a token was revoked meanwhile, and [a revocation applies on every node](bugs/B5-revoked-tokens.md) |
@@ -83,10 +84,11 @@ Each is the recorded cost of a fix, or has an argument that covers only today's 
 | Any request may be repeated | A pause, resume or drain needs a `command_id`, which the command and the library send | Without one, [a copy equals a new command](bugs/new-retried-commands.md). But refusing such a request would keep the promise, at the price of existing callers |
 | A rise by `divergence_factor` pauses the job, or ends it as diverged | Across a [change of a small cohort](bugs/new-cohort-change-pauses-job.md), or of [those that report a held-out loss](bugs/new-held-out-change-pauses-job.md), it must be larger | A healthy and a diverged job give the same reports, but only because no client measures both versions |
 | The same | In a large masked cohort it must exceed [what one forger can add](bugs/new-forged-losses-in-large-cohorts.md): at 2,000 clients a rise from 0.3 to 0.9 is missed | No decoder can do better, but a range proof could |
-| The same | A plain job's [reports can be lost](bugs/new-failover-loses-losses.md) in a pause or some failovers, as in 0.3.0 | No fix was tried |
+| The same | A plain job's [reports can be lost](bugs/new-pause-loses-losses.md) in some failovers, as in 0.3.0 | An open bug. Clients could repeat their reports |
 | It takes half of a cohort to pause a job | While half is away, [just over a quarter](bugs/new-absent-members-hide-divergence.md) | The present clients cannot be told from a diverged majority, but the job could wait instead |
 | Status shows each round's losses | Below about 150 clients, noise usually hides an evaluation round's [training loss](bugs/D3-self-pause-misses.md). A client whose held-out chat changes [reports no further one](bugs/new-held-out-change-pauses-job.md) to that job | Both losses share one norm, but its share of the budget is a choice |
 | A leader with worse links than a follower resigns | After several such leaders within minutes, [one may stay](bugs/new-successive-congested-leaders.md) | An open bug |
+| Downloads are immutable | A revision's `full` download can have [other bytes in a later job](bugs/new-full-download-changes-bytes.md) | An open bug. The path could name the job |
 | Commit costs do not grow with history | The [self-pause](bugs/D3-self-pause-misses.md) takes 2.6 ms per commit at 300 rounds, and 19 ms at 10,000. A submission or a job's start rewrites the list of all jobs, which by default [no longer expire](bugs/A9-expiry.md). The second reviewer's direct calls gave 30 MB and 0.12 s for 1,000 jobs of 160 rounds, and 1 ms more per version. The manual still states the promise | The list could be a chain of segments |
 | A restore loses the later drains | It clears all drains | A backup's drain may have been undone, or name another machine of a new cluster, and would then keep a working aggregator unused. The restore also forgets the aggregators' addresses, so a stopped one needs no drain. This is inferred from the code |
 | Decoder-only models train, and no reply is dropped without lost input | A checkpoint with `transformers_weights`, or whose tokenizer needs [an unlisted text setting](bugs/B9-checkpoint-files.md), is refused. A reply to an [empty message](bugs/D4-dropped-chat-text.md) is skipped with a warning | 0.3.0 handled such input wrongly or unsafely, but supporting it was not tried |
