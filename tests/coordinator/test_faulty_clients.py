@@ -5,8 +5,9 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedlap.coordinator.scheduling.round_machine import ProgressReported
+from fedlap.coordinator.scheduling.round_machine import ProgressReported, Reason
 from fedlap.coordinator.scheduling.scheduler import Scheduler
+from fedlap.coordinator.state.service_state import control_job
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, PaceReport
 from tests.coordinator.jobs import create_job
@@ -82,6 +83,36 @@ def test_the_pace_of_a_replacement_that_reports_none_excludes_the_wait_before_it
             fleet.record_change(scheduler.decide_action(fleet.now))
     scheduler.record_progress(oldest, ProgressReported({"unpaced"}), fleet.now + TRAIN_SECONDS)
     assert scheduler.invitations.clients["unpaced"].pace.train_seconds == pytest.approx(TRAIN_SECONDS)
+
+
+@pytest.mark.parametrize("interruption", ["failover", "pause", "absence"])
+def test_stored_updates_of_restarted_clients_do_not_change_the_period(interruption):
+    fleet = ScheduledFleet(11)
+    for _ in range(5):
+        fleet.commit_round()
+    scheduler, now = fleet.scheduler, fleet.now + 3600
+    if interruption == "pause":
+        fleet.job = control_job(control_job(fleet.job, "pause"), "resume")
+    if interruption == "absence":
+        scheduler.refresh_plans(now)
+    else:
+        scheduler = Scheduler(fleet.descriptor, fleet.job, now)
+    oldest = scheduler.open_rounds[0]
+    send_reports(scheduler, dict.fromkeys(oldest.client_ids, CheckIn("job", 5, 0)), now)
+    scheduler.record_progress(oldest, ProgressReported(set(oldest.client_ids[:4])), now + 0.1)
+    scheduler.refresh_plans(now + 0.1, is_forced=True)
+    assert scheduler.plan.train_seconds == pytest.approx(TRAIN_SECONDS)
+    assert scheduler.estimator.block_seconds[oldest.block] == pytest.approx(TRAIN_SECONDS)
+
+
+def test_the_pace_of_a_client_that_reports_none_excludes_an_outage():
+    fleet = ScheduledFleet(11)
+    scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]
+    for outage in (Reason("key_holders_unavailable", ""), None):
+        scheduler.record_outage(outage, fleet.now + 3600)
+    client = scheduler.invitations.clients[oldest.client_ids[0]]
+    scheduler.record_progress(oldest, ProgressReported({client.client_id}), fleet.now + 3601)
+    assert (client.has_delivered, client.pace) == (True, None)
 
 
 @pytest.mark.parametrize("seed", range(5))

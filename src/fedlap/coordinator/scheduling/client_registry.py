@@ -45,10 +45,10 @@ class InvitedClient:
         self.present_until = reported_at + report_timeout_seconds
         self.pace = report.pace or self.pace
 
-    def record_delivery(self, round_number: int, elapsed_seconds: float) -> None:
+    def record_delivery(self, round_number: int, elapsed_seconds: float | None) -> None:
         """Take the fastest delivery as the pace of a client that reports none."""
         self.has_delivered = True
-        if self.report.pace is None:
+        if self.report.pace is None and elapsed_seconds is not None:
             seconds = min(elapsed_seconds, self.pace.train_seconds if self.pace else math.inf)
             self.pace = PaceReport(round_number, max(seconds, 1e-3))
 

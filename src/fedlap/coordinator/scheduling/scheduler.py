@@ -43,6 +43,8 @@ class Scheduler:
         self._cohort_limit = descriptor.max_cohort_size
         """Lower if the privacy budgets would otherwise end before the job."""
         self._outage: Reason | None = None
+        self._interrupted_at = now if job.history else -math.inf
+        """The end of the latest failover, pause or outage."""
         self._previous_end = -math.inf
         self._started_at = self._next_refresh_at = now
         self._lacks_members = False
@@ -91,7 +93,11 @@ class Scheduler:
     ) -> None:
         for client_id in progress.delivered_ids - open_round.progress.delivered_ids:
             if client := self.invitations.clients.get(client_id):
-                client.record_delivery(open_round.number, now - open_round.get_assignment_time(client_id))
+                assigned_at = open_round.get_assignment_time(client_id)
+                # Otherwise the elapsed time spans an interruption of the job, or the client's absence.
+                absent_until = client.invited_at - self.invitations.stall_timeout_seconds
+                is_measured = assigned_at > max(self._interrupted_at, absent_until)
+                client.record_delivery(open_round.number, now - assigned_at if is_measured else None)
                 # The last deliveries close the round before refresh_plans can see them.
                 if open_round is self.open_rounds[0]:
                     client.progress_at, client.failure_count = now, 0
@@ -99,6 +105,8 @@ class Scheduler:
 
     def record_outage(self, outage: Reason | None, now: float) -> None:
         self._outage = outage
+        if outage is not None:
+            self._interrupted_at = now
         for open_round in self.open_rounds:
             open_round.handle_event(events.OutageReported(outage), now)
 
