@@ -236,6 +236,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md)
 - [Without its node directories, the key holders' directory recorded no revocation](new-moved-node-directory-loses-revocations.md)
 - [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (partly open)
+- [A start during read errors erased the cluster](new-read-error-at-start-erases-cluster.md)
 - [The quarantine could delete or ignore an intact blob](new-quarantine-deletes-unreadable-blob.md)
 - [A backup's record, copied into a running replica, undid the restore](new-earlier-record-undoes-restore.md)
 - [One copied blob kept all orphans until the next start](new-copied-blob-keeps-orphans.md)

@@ -46,6 +46,12 @@ class Disk(Protocol):
     async def read_committed_record(self) -> Record:
         """Return a record that an earlier process knew to be committed, or an empty one."""
 
+    def has_damaged_state(self) -> bool:
+        """Return whether those two reads met a file that exists, but is corrupt or unreadable."""
+
+    async def is_damaged_state_readable(self) -> bool:
+        """Return whether one such file can be read now."""
+
     async def write_promise(self, epoch: int) -> None: ...
 
     async def write_record(self, record: Record) -> None: ...

@@ -157,6 +157,8 @@ class ReplicaState(Message, frozen=True):
     has_disk_error: bool = False
     suspects_leader: bool = False
     """The leader of `leader_epoch` has recently exceeded the replica's timeout."""
+    has_damaged_state: bool = False
+    """The replica has no record, and found a state file that is corrupt or unreadable."""
 
 
 class EtcdGeneration(Message, frozen=True):

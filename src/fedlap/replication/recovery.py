@@ -50,7 +50,15 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     is_empty_start = isinstance(choice, Choice) and not (choice.member_ids or choice.record.payload)
     # An empty cluster would delete the blobs of disks that have lost only their record.
     used_ids = tuple(node_id for node_id, state in lost.items() if state.promised_epoch > _UNUSED_PROMISE)
-    return Conflict(used_ids, "lost_record") if is_empty_start and used_ids else choice
+    if is_empty_start and used_ids:
+        return Conflict(used_ids, "lost_record")
+    # No new lineage, empty or restored, is known to include the data of a disk that cannot be read.
+    damaged_ids = tuple(
+        key for key, state in lost.items() if state.has_damaged_state and not salvaged[key].payload
+    )
+    if isinstance(choice, Choice) and not choice.member_ids and damaged_ids:
+        return Conflict(damaged_ids, "lost_record")
+    return choice
 
 
 async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
@@ -71,6 +79,7 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
                 )
             replica.conflict = choice
             await asyncio.sleep(RETRY_SECONDS)
+            await replica.reload_damaged_state()
             continue
         replica.conflict, record = None, choice.record
         if not is_member(replica.record, record.lineage) and not contains_record(record, replica.record):

@@ -52,6 +52,8 @@ class Replica:
         """The latest `committed_record` that is durable as such."""
         self.commit_lock = asyncio.Lock()
         self.has_followed_leader = False
+        self.has_damaged_state = False
+        """`record` is empty, but a state file is corrupt or unreadable, so the disk may hold data."""
         self._inherited_commit = EMPTY_RECORD
         self.disk_stall_seconds = 0.0
         """For this long a probe has waited, and no exclusive disk operation has ended."""
@@ -100,10 +102,17 @@ class Replica:
 
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
-        self.promised_epoch = max(promised_epoch, self.record.epoch)
+        self.promised_epoch = max(self.promised_epoch, promised_epoch, self.record.epoch)
         self._inherited_commit = await self._disk.read_committed_record()
+        self.has_damaged_state = self.record == EMPTY_RECORD and self._disk.has_damaged_state()
         await self.recheck_blobs(())
         self._incarnation = secrets.token_hex(8)
+
+    async def reload_damaged_state(self) -> None:
+        """A read error can be transient. Call this only while recovery is halted."""
+        if self.has_damaged_state and await self._disk.is_damaged_state_readable():
+            logger.warning("a state file is readable again, so the state is reloaded")
+            await self.load_state()
 
     async def handle_request(self, request: Request) -> ReplicaState:
         """Raise UnavailableError if the request cannot take effect now; the sender retries."""
@@ -166,6 +175,7 @@ class Replica:
             self.has_followed_leader,
             bool(self.probe_error or self.write_error),
             self.lateness.is_leader_suspected(),
+            self.has_damaged_state,
         )
 
     def _require_lineage(self, lineage_id: str) -> None:
@@ -312,6 +322,7 @@ class Replica:
             # A leader starts a write only after its previous one is committed.
             self.observe_commit(record.lineage.id, (record.epoch, record.index - 1))
             self.record = record
+            self.has_damaged_state = False
             self.promised_epoch = max(self.promised_epoch, record.epoch)
             self._apply_change(change, missing_blobs)
 

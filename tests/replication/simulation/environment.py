@@ -51,6 +51,12 @@ class SimulatedDisk:
     async def read_committed_record(self):
         return self._machine.image.committed_record
 
+    def has_damaged_state(self):
+        return False
+
+    async def is_damaged_state_readable(self):
+        return False
+
     async def write_promise(self, epoch):
         await self._write(lambda image: setattr(image, "promised_epoch", epoch))
 

@@ -184,8 +184,8 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
         )
     if reason == "lost_record":
         return (
-            f"{wording.halt_message}: the record of {node_id} is corrupt or missing, and no other "
-            f"{wording.noun} has one.",
+            f"{wording.halt_message}: the record of {node_id} is corrupt, unreadable or missing, and no "
+            f"other {wording.noun} has one.",
             f"Bring an intact disk back if you can. Otherwise {wording.lost_record_fix}.",
         )
     return (

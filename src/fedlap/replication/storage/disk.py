@@ -49,6 +49,8 @@ class FileDisk:
         """Blobs that existed at the start or were live since. The garbage collector maintains it."""
         self.inherited_blobs: set[str] = set()
         """Blobs of an earlier process that this one has not hashed. It hashed the others while writing."""
+        self._failed_reads: list[Callable[[Path], object]] = []
+        """For each state file that was corrupt or unreadable when the state was loaded, its read function."""
         self._verification_lock = threading.Lock()
         self._directory = data_directory
         self._blobs = blobs
@@ -64,7 +66,9 @@ class FileDisk:
         await self._run_blocking(self.quarantine.load_files)
         self.inherited_blobs = await self._run_blocking(self._blobs.list_digests)
         self.own_blobs.update(self.inherited_blobs)
-        promised_epoch = await self._read_file(state_files.read_promise)
+        self._failed_reads = []
+        if (promised_epoch := await self._read_file(state_files.read_promise)) is None:
+            self._failed_reads.append(state_files.read_promise)
         record = await self._load_record(state_files.RECORD_FILE_NAME)
         if record is None and not self._has_peers:
             raise IntegrityError(
@@ -75,6 +79,16 @@ class FileDisk:
 
     async def read_committed_record(self) -> Record:
         return await self._load_record(state_files.COMMITTED_FILE_NAME) or EMPTY_RECORD
+
+    def has_damaged_state(self) -> bool:
+        return bool(self._failed_reads)
+
+    async def is_damaged_state_readable(self) -> bool:
+        for read in self._failed_reads:
+            with suppress(IntegrityError, OSError):
+                await self._run_blocking(functools.partial(read, self._directory))
+                return True
+        return False
 
     async def write_promise(self, epoch: int) -> None:
         await self._run_blocking(self._guard_write(state_files.write_promise, epoch))
@@ -189,7 +203,9 @@ class FileDisk:
         return check_and_write
 
     async def _load_record(self, file_name: str) -> Record | None:
-        return await self._read_file(lambda _: self.own_directory.load_record(file_name))
+        if (record := await self._read_file(lambda _: self.own_directory.load_record(file_name))) is None:
+            self._failed_reads.append(functools.partial(state_files.read_record, file_name=file_name))
+        return record
 
     async def _read_file(self, read: Callable[[Path], ResultT]) -> ResultT | None:
         """Return None if the file is corrupt."""

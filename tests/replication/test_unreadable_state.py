@@ -1,0 +1,104 @@
+"""A replica that cannot read its state files is not empty, and continues once it can read them."""
+
+import errno
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.replication import state_files
+from fedlap.replication.lineage import create_restored_lineage
+from tests.replication.test_service import find_leader, run_services
+from tests.support.cluster import wait_until
+
+
+@pytest.fixture
+async def directories(tmp_path, monkeypatch):
+    """The data directories of three stopped replicas that have committed the payload `state`."""
+    monkeypatch.setenv("PATH", "")
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        await leadership.write(b"state", [leader.blobs.write_blob(b"version")])
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+    return [service.blobs.directory.parent for service in services]
+
+
+@pytest.fixture
+def failing_directories(monkeypatch):
+    """Reads of the existing files in these directories fail with EIO."""
+
+    def read_or_fail(path):
+        if path.parent in directories and path.exists():
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read_bytes(path)
+
+    directories, read_bytes = set(), Path.read_bytes
+    monkeypatch.setattr(Path, "read_bytes", read_or_fail)
+    return directories
+
+
+async def wait_for_conflict_reasons(services):
+    """A replica that recovers has the reason None."""
+
+    def is_decided():
+        statuses = [service.get_status() for service in services]
+        return all(status.conflict_reason or status.role != "recovering" for status in statuses)
+
+    await wait_until(is_decided)
+    return {service.get_status().conflict_reason for service in services}
+
+
+@pytest.mark.parametrize(("failing_count", "expected_reason"), [(3, "lost_record"), (2, "minority")])
+async def test_recovery_halts_until_the_state_files_are_readable(
+    tmp_path, directories, failing_directories, failing_count, expected_reason
+):
+    failing_directories.update(directories[:failing_count])
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services) == {expected_reason}
+
+        failing_directories.clear()
+        leader, leadership = await find_leader(services)
+        assert leadership.payload == b"state"
+        assert [leader.blobs.read_blob(digest) for digest in leader._replica.live_blobs] == [b"version"]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_new_lineage_does_not_overwrite_the_only_disk_while_it_is_unreadable(
+    tmp_path, directories, failing_directories, is_restored
+):
+    record = state_files.read_record(directories[0])
+    for directory in directories[1:]:
+        shutil.rmtree(directory)
+    if is_restored:
+        backup = replace(record, index=record.index - 1, payload=b"backup", blobs=())
+        state_files.write_record(directories[1], replace(backup, lineage=create_restored_lineage(backup)))
+    failing_directories.add(directories[0])
+
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services) == {"lost_record"}
+
+    failing_directories.clear()
+    assert state_files.read_record(directories[0]) == record
+
+
+async def test_corrupt_state_files_halt_recovery_until_their_directories_are_moved(tmp_path, directories):
+    for directory in directories:
+        for path in directory.glob("*.json"):
+            path.write_bytes(b"corrupt")
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services) == {"lost_record"}
+
+    for directory in directories:
+        directory.rename(directory.with_name("corrupt"))
+    async with run_services(tmp_path, 3) as services:
+        assert (await find_leader(services))[1].payload is None
+
+
+async def test_majority_repairs_a_replica_whose_state_files_are_all_corrupt(tmp_path, directories):
+    for path in directories[0].glob("*.json"):
+        path.write_bytes(b"corrupt")
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services) == {None}
+        assert state_files.read_record(directories[0]).payload == b"state"
