@@ -6,6 +6,8 @@
 
 **Fix.** Their statement says that this was not recorded, and the dashboard shows it as a warning. Exports that 0.3.0 wrote of such jobs still verify.
 
-**Test.** `tests/upgrade/test_release_0_2_0.py`: `export_verifies`, which fails without the fix. The tester's script passes.
+That missed a cluster that had passed through 0.3.0, as another model tester found: the correction ran only before the cluster had an id. Each leader now corrects such statements.
+
+**Test.** `tests/upgrade/test_release_0_2_0.py`: `export_verifies` and `tests/upgrade/test_stored_statements.py`, which fail without the fixes. The testers' scripts pass.
 
 **Cost.** None.

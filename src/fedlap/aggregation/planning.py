@@ -176,3 +176,8 @@ def describe_privacy(job: JobDescriptor) -> str:
             f"expect about {tuning.estimate_gain_share(job):.0%} of the learning without noise."
         )
     return " ".join(sentences)
+
+
+def may_omit_key_custody(statement: str) -> bool:
+    """Return whether a masked job's stored `statement` can be the one that 0.3.0 gave a job of 0.2.0."""
+    return "of each block's values" not in statement and UNRECORDED_KEYS_WARNING not in statement
