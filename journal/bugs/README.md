@@ -256,3 +256,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [One download URL has other bytes in a later job](new-full-download-changes-bytes.md) (open)
 - [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md)
 - [The duration of an outage became the period](new-outage-becomes-pace.md)
+- [A template with the current date ended the held-out loss](new-dated-template.md)

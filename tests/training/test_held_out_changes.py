@@ -1,13 +1,18 @@
 """A client whose held-out chat is deleted."""
 
+from datetime import datetime
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
+from transformers.utils import chat_template_utils
 
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.templates import ChatTemplate
 from fedlap.training.trainer import TransformersTrainer
-from tests.support.checkpoints import create_checkpoint
+from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_messages, create_tokenizer
 from tests.support.imported_job import ImportedJob
-from tests.training.test_crafted_templates import write_questions
+from tests.training.test_crafted_templates import create_crafted_checkpoint, write_questions
 
 
 def load_trainer(job, directory):
@@ -61,3 +66,30 @@ def test_prepended_chat_is_held_out_if_all_others_are_trained(tmp_path, question
 
     assert trainer.dataset.held_out_example is not None
     assert trainer._history.trained_keys == trained_keys
+
+
+def test_restart_on_another_date_keeps_the_examples_of_a_template_with_the_date(tmp_path, monkeypatch):
+    checkpoint = create_crafted_checkpoint(tmp_path / "source", '{{ strftime_now("%d %b %Y") }}')
+    job = ImportedJob(checkpoint, tmp_path, max_length=128)
+    write_questions(tmp_path / "chats.jsonl", *(f"PIN {index}" for index in range(4)))
+    for day in (1, 2):
+        clock = SimpleNamespace(now=lambda day=day: datetime(2030, 1, day))
+        monkeypatch.setattr(chat_template_utils, "datetime", clock)
+        trainer = load_trainer(job, tmp_path)
+
+        assert trainer.evaluate_held_out() is not None
+        train_round(trainer)
+        assert len(trainer._history.first_relative_losses) == 3
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("date_format", ["%d %b %Y", "%B %-d, %Y", "%Y-%m-%d %H:%M", "%A, 100%%d"])
+def test_template_formats_a_constant_date_like_strftime(date_format, is_named):
+    text = f"\n{{% if strftime_now is defined %}}[{{{{ strftime_now({date_format!r}) }}}}]{{% endif %}}"
+    tokenizer = create_tokenizer(text + CHATML_TEMPLATE)
+    if is_named:
+        tokenizer.chat_template = {"default": CHATML_TEMPLATE, "tool_use": tokenizer.chat_template}
+
+    reply = ChatTemplate(tokenizer).render_reply(create_messages("a", "b"), {"tools": []} if is_named else {})
+
+    assert reply.prompt.startswith(f"\n[{datetime(2024, 7, 26).strftime(date_format)}]<|im_start|>")

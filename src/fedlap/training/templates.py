@@ -10,6 +10,7 @@ import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from functools import reduce
 from typing import Any
 
@@ -24,6 +25,21 @@ _INLINE_REASONING = re.compile(r"(?:\s*<think>)?(?P<reasoning>.*)</think>\s*", r
 _INCOMPLETE_TAG = re.compile(r"<[^<>]*\Z")
 _WORD, _ESCAPE = re.compile(r"\w+"), re.compile(r"\\[nrt]")
 _PROBE_CALL = {"type": "function", "function": {"name": _PROBE_TEXT, "arguments": {}}}
+# An example is identified by its tokens, so they must not depend on the clock.
+_TEMPLATE_DATE = datetime(2024, 7, 26)
+_DATE_FIELDS = {
+    directive: _TEMPLATE_DATE.strftime(directive)
+    for code in "aAbBcCdDeFgGhHIjklmMpPrRSTuUVwWxXyYzZ"
+    for directive in (f"%{code}", f"%-{code}")
+}
+# Transformers passes only JSON values to a template. It removes the line break after a block.
+_DATE_MACRO = (
+    "{% macro strftime_now(format) %}{% for part in format.split('%%') %}"
+    "{% set state = namespace(text=part) %}"
+    "{% for directive, value in " + json.dumps(list(_DATE_FIELDS.items())) + " %}"
+    "{% set state.text = state.text.replace(directive, value) %}"
+    "{% endfor %}{{ state.text }}{{ '' if loop.last else '%' }}{% endfor %}{% endmacro %}\n"
+)
 
 
 class UnsupportedReplyError(InvalidInputError):
@@ -267,6 +283,8 @@ class ChatTemplate:
     ) -> str:
         options = arguments | {"tokenize": False, "add_generation_prompt": is_prompt, "chat_template": None}
         try:
+            if "strftime_now" in (template := self.tokenizer.get_chat_template(None, options.get("tools"))):
+                options["chat_template"] = _DATE_MACRO + template
             return str(self.tokenizer.apply_chat_template(dialect.convert_messages(messages), **options))
         except Exception as error:  # A template is a program, and can fail in any way.
             # The template's own message can quote the chat.
