@@ -8,7 +8,11 @@ and the export stated epsilon 8 "together with the jobs that it continues".
 **Fix.** Such a continuation gets `covers_origin = false`, so it states no epsilon for the model. So does every later job of the account, unless that continuation was cancelled before any assignment.
 The procedure and `cluster restore` name the merge. A refusal was rejected, because it would forbid the remedy for the loss of all key holders.
 
-**Test.** `test_continuation_covers_its_origin_only_with_the_recorded_costs` fails without the fix for lost data, and before a merge.
+A tester of this fix found two more cases. If the only job with versions had expired, nothing showed that the account had costs; a job that continues an expired one now does.
 
-**Cost.** One optional field in the policy's reply. A merge after such a continuation has started does not restore the account's statement. Key holders that lack only some costs, as after a rollback, are not detected,
+**Still open.** After the key holders' loss, a restore can drop the one continuation with `covers_origin = false`, whose costs then make the account look recorded. The key holders would have to keep that flag, which was not tried.
+
+**Test.** `test_continuation_covers_its_origin_only_with_the_recorded_costs` fails without the fix for lost data, and before a merge, and so does `test_expired_job_of_the_account_needs_recorded_costs`. The case `lost_before_a_restore` is expected to fail.
+
+**Cost.** One optional field in the policy's reply. A merge after such a continuation has started does not restore the account's statement. A continuation of an expired job that never charged a client also states no epsilon. Key holders that lack only some costs, as after a rollback, are not detected,
 and nor is the reset of `--max-total-epsilon` for another account.

@@ -393,6 +393,23 @@ async def test_upgraded_job_includes_only_its_own_branch_of_0_3_0(tmp_path, line
             assert await get_client_costs(holders) == pytest.approx(expected_costs)
 
 
+async def test_directory_of_0_3_0_adds_only_another_branch_to_the_lineage_of_its_upgrade(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        branch_costs = await run_format_2_branches(holders, tmp_path)
+        for directory in (tmp_path / "first", tmp_path / "second"):
+            write_record(directory, replace(read_record(directory), lineage=Lineage()))
+        await end_job(holders)
+        own_costs = await get_client_costs(holders)
+        client = LeaderClient(holders, "current")
+        holders.record.lineage = Lineage("current", "upgrade")
+        await merge_history(client, tmp_path / "second")
+        assert await get_client_costs(holders) == pytest.approx(own_costs)
+        for name in 2 * ("first", "second"):
+            await merge_history(client, tmp_path / name)
+        expected_costs = {key: cost + branch_costs[key] for key, cost in own_costs.items()}
+        assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
 @pytest.mark.parametrize("order", [(0, 1), (1, 0), (0, 1, 0, 1)])
 async def test_different_costs_without_a_version_vector_count_as_branches(order):
     costs = ({"client-0": 1.0}, {"client-0": 3.0, "client-1": 2.0})

@@ -1,7 +1,9 @@
 """The key holders' directory records their revocations, however they were made."""
 
 import pytest
+from typer.testing import CliRunner
 
+from fedlap.cli.main import app
 from fedlap.operations.changes import replace_node
 from fedlap.operations.enrolment_registry import count_enrolments, list_revocations, record_revocation
 from fedlap.operations.key_holder_access import KeyHolderGrant
@@ -110,3 +112,10 @@ async def test_merge_accepts_a_revocation_of_a_whole_token_from_0_3_0(
     assert "costs of" in await deployment.run_command("merge", str(tmp_path / "former"))
     assert list_revocations(deployment.directory / "key-holders") == ["subject:other"]
     assert f"token:{read_unverified_claims(credential).jti}" in caplog.text and credential not in caplog.text
+
+
+@pytest.mark.parametrize("arguments", [["revoke", "subject:stolen"], ["merge", "data"], ["jobs"], ["renew"]])
+def test_key_holder_command_refuses_a_cluster_directory(tmp_path, arguments):
+    provision_cluster(tmp_path, 1, 1)
+    result = CliRunner().invoke(app, ["key-holder", *arguments, "--directory", str(tmp_path)])
+    assert "not that of its key holders" in str(result.exception)

@@ -3,6 +3,7 @@ from msgspec.structs import replace
 from prometheus_client import CollectorRegistry
 
 from fedlap.coordinator.dashboard.job_view import apply_cluster_problems, create_job_view
+from fedlap.coordinator.problems.replicas import find_clock_problems
 from fedlap.operations.diagnosis import diagnose_cluster, format_report
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
@@ -274,3 +275,14 @@ async def test_replica_with_an_untrusted_certificate_is_not_reported_as_stopped(
         problems = diagnose_cluster(await client.get_node_statuses()).problems
     assert [problem.code for problem in problems] == ["no_majority", "coordinator_unreachable"]
     assert all("certificate" in problem.fix and "replace" not in problem.fix for problem in problems)
+
+
+@pytest.mark.parametrize("offset_seconds", [-1200, 1200])
+def test_aggregators_decide_which_of_two_replicas_has_the_wrong_clock(offset_seconds):
+    replica = create_status(1, "leader").replica
+    reports = [
+        ReplicaReport(node_id, "", replace(replica, unix_seconds=START_UNIX_SECONDS + offset), None)
+        for node_id, offset in (("coordinator-1", 0), ("key-holder-1", offset_seconds))
+    ]
+    aggregators = [replace(create_health(1), unix_seconds=START_UNIX_SECONDS)]
+    assert [problem.node_id for problem in find_clock_problems(reports, aggregators)] == ["key-holder-1"]

@@ -57,8 +57,15 @@ class Origin(NamedTuple):
 
         Once a job has run under such key holders, only its `covers_origin` still shows that.
         """
+        job_ids = {run.job.job_id for run in self.list_runs()}
+
+        def may_have_costs(run: JobRun) -> bool:
+            origin_id = (run.job.origin or "").partition("@")[0]
+            follows_expired_job = run.job.job_id != self.account and origin_id not in job_ids
+            return run.latest_version > 0 or follows_expired_job
+
         return any(
-            (run.latest_version > 0 and not is_account_recorded)
+            (may_have_costs(run) and not is_account_recorded)
             or not (guarantee.covers_origin or run.is_cancelled_unassigned)
             for run in self.list_runs()
             if (guarantee := run.job.guarantee) and guarantee.account == self.account

@@ -24,8 +24,26 @@ app = typer.Typer(help="Run the key holders of secure aggregation, and enrol cli
 _DEFAULT_DIRECTORY = DEFAULT_CLUSTER_DIRECTORY / "key-holders"
 _DIRECTORY_HINT = "set --directory or FEDLAP_KEY_HOLDERS to the key holders' directory"
 _REDEPLOY_INSTRUCTION = "Copy each key holder's directory to its host and restart them one at a time."
+
+
+def _reject_cluster_directory(directory: Path) -> Path:
+    """Its operator profile is that of the coordinators, which accept some of the same requests."""
+    from fedlap.operations.key_holders import load_policy
+    from fedlap.operations.provisioning import has_topology
+
+    if has_topology(directory):
+        load_policy(directory)
+    return directory
+
+
 DirectoryOption = Annotated[
-    Path, typer.Option("--directory", envvar="FEDLAP_KEY_HOLDERS", help="The key holders' directory.")
+    Path,
+    typer.Option(
+        "--directory",
+        envvar="FEDLAP_KEY_HOLDERS",
+        help="The key holders' directory.",
+        callback=_reject_cluster_directory,
+    ),
 ]
 
 
@@ -254,9 +272,7 @@ def rotate_key(
 ) -> None:
     """Replace a signing key without downtime. Envelope keys need no rotation: each job has its own."""
     from fedlap.operations import changes
-    from fedlap.operations.key_holders import load_policy
 
-    load_policy(directory)
     typer.echo(f"{_REDEPLOY_INSTRUCTION}\n{changes.rotate_key(directory, kind, step)}")
 
 

@@ -144,7 +144,9 @@ class KeyHolderStore:
 
     async def merge_costs(self, request: api.ForeignCosts) -> None:
         """Archive the costs, unless an earlier request did or this history has charged them itself."""
-        is_own_lineage = request.lineage_id == self._leadership.lineage.id
+        lineage = self._leadership.lineage
+        # An upgrade only names the lineage of an earlier release, whose records have an empty id.
+        is_own_lineage = request.lineage_id in (lineage.id, "" if lineage.origin == "upgrade" else lineage.id)
         if is_own_lineage and await self._has_charged(request):
             return await self._leadership.confirm()
         state, digest = self.state, request.descriptor_digest or request.source_digest

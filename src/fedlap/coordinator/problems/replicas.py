@@ -136,15 +136,20 @@ def _find_progress_problems(
 def find_clock_problems(
     reports: Sequence[ReplicaReport], aggregators: Sequence[AggregatorHealth]
 ) -> Iterator[Problem]:
-    """Compare each node's clock with the median one of the replicas."""
+    """Compare each node's clock with the median one of the replicas. Aggregators decide between two."""
     clocks = sorted(
         (item.replica.unix_seconds, item.node_id)
         for item in reports
         if item.replica and item.replica.unix_seconds
     )
     aggregator_clocks = [(item.unix_seconds, item.node_id) for item in aggregators if item.unix_seconds]
-    for unix_seconds, node_id in (*clocks, *aggregator_clocks) if clocks else ():
-        median_seconds, median_id = clocks[(len(clocks) - 1) // 2]
+    if not clocks:
+        return
+    median_seconds, median_id = min(
+        (clocks[(len(clocks) - 1) // 2], clocks[len(clocks) // 2]),
+        key=lambda clock: sum(abs(seconds - clock[0]) for seconds, _ in aggregator_clocks),
+    )
+    for unix_seconds, node_id in (*clocks, *aggregator_clocks):
         if abs(offset := unix_seconds - median_seconds) > MAX_CLOCK_SKEW_SECONDS:
             yield Problem(
                 "clock_skewed",

@@ -1,0 +1,11 @@
+# A growing file whose chats share their first exchange gets no held-out chat
+
+**Found by** a model tester of clients. A file grew from 1 to 12 chats that all began with "Hi" and the same reply. All were trained, and no version had a held-out loss.
+
+**Cause.** A chat with [any trained reply](new-held-out-chat-is-trained.md) is not held out, because its loss would be too low. The first chat had trained the shared reply.
+
+**Fix.** None was tried. The held-out example would have to omit the trained replies, and keep that choice across restarts. The client reports no held-out loss, not a wrong one.
+
+**Test.** `test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` is expected to fail.
+
+**Cost.** None.
