@@ -259,3 +259,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A template with the current date ended the held-out loss](new-dated-template.md)
 - [`key-holder revoke` reported success for the cluster's directory](new-key-holder-command-on-cluster-directory.md)
 - [A growing file whose chats share their first exchange gets no held-out chat](new-shared-opening-prevents-held-out.md) (open)
+- [A replacement took a key holder's port](new-replacement-takes-key-holder-port.md)

@@ -45,6 +45,8 @@ def create_peer(
         while not used_ports.isdisjoint(range(port, port + port_count)):
             port += port_count
     ports = list(range(port, port + port_count))
+    if shared_ports := used_ports.intersection(ports):
+        raise InvalidInputError(f"two listeners share port {min(shared_ports)} on host {host}")
     if role == "coordinator":
         coordinator_ports = [peer.port for peer in peers if peer.host == host and peer.etcd_peer_port]
         candidates = itertools.count(min([port, *coordinator_ports]) + _REPLICATION_PORT_OFFSET)

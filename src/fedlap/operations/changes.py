@@ -23,6 +23,7 @@ from fedlap.operations.provisioning import (
     get_node_directory,
     has_topology,
     is_inside_cluster,
+    list_enclosing_clusters,
     load_authority,
     load_topology,
     serialise_changes,
@@ -31,7 +32,7 @@ from fedlap.operations.provisioning import (
 )
 from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
-from fedlap.runtime.config import NODE_FILE_NAME, load_node_config, update_node_settings
+from fedlap.runtime.config import NODE_FILE_NAME, PeerConfig, load_node_config, update_node_settings
 from fedlap.security.authority import Authority, KeyKind, RotationStep
 from fedlap.security.certificates import LEGACY_ID_SUFFIX
 from fedlap.security.roles import USER_ROLES
@@ -91,12 +92,18 @@ def create_cluster(
     add_key_holders(directory, key_holder_topology)
 
 
+def _list_all_peers(directory: Path) -> list[PeerConfig]:
+    """Return the nodes of a cluster and of the key holders inside it, given either directory."""
+    directories = {directory, directory / KEY_HOLDER_DIRECTORY_NAME, *list_enclosing_clusters(directory)}
+    return [peer for path in filter(has_topology, directories) for peer in load_topology(path).peers]
+
+
 @serialise_changes
 def add_aggregator(directory: Path, address: str) -> Path:
     """Add an aggregator and return its node directory."""
     topology = load_topology(directory)
     node_id = f"aggregator-{len(topology.aggregators) + 1}"
-    peer = create_peer("aggregator", node_id, address, topology.peers, topology.get_base_port())
+    peer = create_peer("aggregator", node_id, address, _list_all_peers(directory), topology.get_base_port())
     write_cluster(
         directory, replace(topology, aggregators=(*topology.aggregators, peer)), load_authority(directory)
     )
@@ -111,7 +118,7 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
     old_peer = new_peer = topology.get_peer(node_id)
     role = topology.get_role(old_peer)
     if address is not None:
-        other_peers = [peer for peer in topology.peers if peer != old_peer]
+        other_peers = [peer for peer in _list_all_peers(directory) if peer != old_peer]
         new_peer = create_peer(role, node_id, address, other_peers, topology.base_port or DEFAULT_BASE_PORT)
         topology = topology.replace_peer(new_peer)
     validate_directory(directory, topology)
