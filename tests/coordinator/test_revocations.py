@@ -32,6 +32,7 @@ from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import load_access_profile
 from tests.support.aggregators import create_node_client
 from tests.support.cluster import create_http_client, run_cluster, wait_until
+from tests.support.disk_faults import make_unreadable
 
 DOWNLOAD_PATH = f"/v1/revisions/{'0' * 64}/raw"
 HEALTH_QUERY = "?fallback=health"
@@ -215,6 +216,42 @@ async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
         )
         await wait_for_admission(cluster)
         assert await request_download(cluster, "user-79") == 401
+
+
+@pytest.mark.parametrize("is_aggregator_restarted", [False, True])
+async def test_revocations_return_once_the_aggregator_s_file_is_readable(tmp_path, is_aggregator_restarted):
+    async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
+        await wait_for_admission(cluster)
+        directory = cluster.get_node_directory("coordinator-1")
+        await asyncio.to_thread(create_backup, directory, tmp_path / "backup")
+        await cluster.operator.add_revocation("subject:former")
+        list_path = cluster.get_node_directory("aggregator-1") / "data/revocations.json"
+        await wait_until(lambda: list_path.exists() and "subject:former" in list_path.read_text())
+        await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1", "aggregator-1"])
+        # Reads through list_path fail with EIO until intact_path replaces target_path.
+        intact_path, target_path = list_path.rename(tmp_path / "intact"), tmp_path / "target"
+        target_path.touch()
+        make_unreadable(target_path)
+        list_path.symlink_to(target_path)
+        shutil.rmtree(directory / "data")
+        await asyncio.to_thread(restore_backup, tmp_path / "backup", directory)
+        for node_id in ("coordinator-1", "aggregator-1"):
+            cluster.start_node(node_id)
+        await wait_for_admission(cluster)
+        await wait_until(lambda: not list_path.is_symlink() and list_path.exists())
+        if is_aggregator_restarted:
+            await asyncio.to_thread(cluster.stop_nodes, ["aggregator-1"])
+        intact_path.replace(target_path)
+        if is_aggregator_restarted:
+            cluster.start_node("aggregator-1")
+
+        async def is_refused():
+            path = "/operator/v1/jobs"
+            return await request_status(cluster, "coordinator-1", path, "operator", "former") == 401
+
+        await wait_until(is_refused, 60)
+        await wait_until(lambda: not list(list_path.parent.glob("revocations.json.unreadable-*")))
+        assert "subject:former" in list_path.read_text()
 
 
 async def test_a_restore_keeps_later_revocations_if_no_ca_pem_has_the_cluster_s_authority(tmp_path):

@@ -95,6 +95,6 @@ class ExchangeService:
                     reports,
                     idle_count,
                     time.monotonic(),
-                    () if message.view is None else revocations.lost_lists,
+                    revocations.report_lost_lists(has_view=message.view is not None),
                 )
             )

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import secrets
 import time
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -19,11 +21,15 @@ from fedlap.security.tokens import Identity
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
 FILE_NAME = "revocations.json"
+_UNREADABLE_PREFIX = f"{FILE_NAME}.unreadable-"
 
 # Holding a request slows a client's search through the servers, and a new leader ends it at once.
 _HOLD_SECONDS = 2.0
 _RETRY_AFTER_SECONDS = 0.25
 _SAVE_RETRY_SECONDS = 10.0
+_READ_RETRY_SECONDS = 2.0
+# A leader that misses this many consecutive replies starts a new session, which sends a view.
+_LATE_REPORT_COUNT = 10
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +48,12 @@ class AggregatorRevocations:
         self._log: Log[str] = Log()
         self._signature: str | None = None
         self._entries = LogSet()
-        self.lost_lists = self._load_lists()
+        self._unread_paths = [self._path, *self._path.parent.glob(f"{_UNREADABLE_PREFIX}*")]
+        """Files that may hold entries which no other node has. They are never overwritten."""
+        self._merged_paths: list[Path] = []
+        """Renamed files that have been read. They are deleted after the next save."""
+        self._pending_report_count = 0
+        self.lost_lists = self._load_unread_files(logging.ERROR)
         """Earlier lists with entries that the leader's lacks."""
         self._lost_entries = {entry for item in self.lost_lists for entry in item.entries}
         self._has_list = bool(self.lost_lists)
@@ -62,11 +73,14 @@ class AggregatorRevocations:
         lists = self.lost_lists if log.count_shared_entries(self._log) == len(self._log) else self._list_all()
         self._log, self._signature, self._is_saved = log, signature, False
         self._entries.follow_log(log)
-        self.lost_lists = tuple(
-            item for item in lists if not all(entry in self._entries for entry in item.entries)
-        )
-        self._lost_entries = {entry for item in self.lost_lists for entry in item.entries}
+        self._update_lost_lists(lists)
         self._changed.notify()
+
+    def report_lost_lists(self, has_view: bool) -> tuple[SignedRevocations, ...]:
+        """Return the lists for one reply: to a request with a view, or after a retried read succeeded."""
+        is_due = has_view or self._pending_report_count > 0
+        self._pending_report_count = max(self._pending_report_count - 1, 0)
+        return self.lost_lists if is_due else ()
 
     def renew_lease(self, lease: Lease | None) -> None:
         """A lease counts from a time that this process reported, so a delayed request extends nothing."""
@@ -76,10 +90,16 @@ class AggregatorRevocations:
 
     async def save_continuously(self) -> None:
         while True:
-            await self._changed.wait_until(lambda: not self._is_saved)
+            timeout_seconds = _READ_RETRY_SECONDS if self._unread_paths else None
+            await self._changed.wait_until(lambda: not self._is_saved, timeout_seconds)
+            if self._unread_paths and (lists := await asyncio.to_thread(self._load_unread_files)):
+                self._update_lost_lists((*self.lost_lists, *lists))
+                self._has_list, self._is_saved, self._pending_report_count = True, False, _LATE_REPORT_COUNT
+            if self._is_saved:
+                continue
             self._is_saved, data = True, encode_message(_StoredLists(lists=self._list_all()))
             try:
-                await asyncio.to_thread(write_file_durably, self._path, data, mode=SECRET_FILE_MODE)
+                await asyncio.to_thread(self._write_file, data)
             except OSError as error:
                 logger.warning("saving %s failed and is retried: %s", self._path, error)
                 self._is_saved = False
@@ -100,14 +120,42 @@ class AggregatorRevocations:
             return self.lost_lists
         return (*self.lost_lists, SignedRevocations(tuple(self._log), self._signature))
 
-    def _load_lists(self) -> tuple[SignedRevocations, ...]:
-        """The file is a copy, so a damaged one is ignored, like the lists of another cluster."""
+    def _update_lost_lists(self, lists: tuple[SignedRevocations, ...]) -> None:
+        self.lost_lists = tuple(
+            item for item in lists if not all(entry in self._entries for entry in item.entries)
+        )
+        self._lost_entries = {entry for item in self.lost_lists for entry in item.entries}
+
+    def _write_file(self, data: bytes) -> None:
+        if self._path in self._unread_paths:
+            kept_path = self._path.rename(self._path.with_name(_UNREADABLE_PREFIX + secrets.token_hex(4)))
+            self._unread_paths[self._unread_paths.index(self._path)] = kept_path
+        write_file_durably(self._path, data, mode=SECRET_FILE_MODE)
+        while self._merged_paths:
+            self._merged_paths.pop().unlink(missing_ok=True)
+
+    def _load_unread_files(self, log_level: int = logging.DEBUG) -> tuple[SignedRevocations, ...]:
+        """Return the lists of the `_unread_paths` that are readable now, and remove those paths. Blocks."""
+        lists: list[SignedRevocations] = []
+        for path in self._unread_paths.copy():
+            try:
+                lists += self._load_lists(path)
+            except OSError as error:
+                logger.log(log_level, "%s is kept, and applies once it is readable: %s", path, error)
+                continue
+            self._unread_paths.remove(path)
+            if path != self._path:
+                self._merged_paths.append(path)
+        return tuple(lists)
+
+    def _load_lists(self, path: Path) -> tuple[SignedRevocations, ...]:
+        """The file is a copy, so a corrupt one is ignored, like the lists of another cluster."""
         try:
-            lists = decode_message(self._path.read_bytes(), _StoredLists).lists
+            lists = decode_message(path.read_bytes(), _StoredLists).lists
         except FileNotFoundError:
             return ()
-        except (OSError, InvalidInputError) as error:
-            logger.warning("%s is ignored: %s", self._path, error)
+        except InvalidInputError as error:
+            logger.warning("%s is ignored: %s", path, error)
             return ()
         authorities = self._node.read_signing_authorities() + self._node.credentials.retired_certificates
         own_lists = tuple(
@@ -117,7 +165,7 @@ class AggregatorRevocations:
             logger.warning(
                 "%d revocations in %s are ignored, because this cluster did not sign them. The last: %s",
                 len(foreign_entries),
-                self._path,
+                path,
                 foreign_entries[-10:],
             )
         return own_lists
