@@ -2,6 +2,7 @@
 
     job.json   the installed version; replacing this file is the install
     record.json the order of replies, an unfinished resync and the privacy ledger
+    record.json.unreadable-ledger  a record.json whose read failed, until its ledger is recovered
     blobs/     revisions, assets and the descriptor, by digest
     manifests/ the verified manifests, by digest
     download/  the unfinished download
@@ -53,6 +54,8 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _READ_BYTES = 256 * 1024
+_KEPT_RECORD_NAME = "record.json.unreadable-ledger"
+"""It exists only while no charge has been saved since it was record.json, so its ledger is current."""
 
 
 class _JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,6 +71,13 @@ class _RecordFile(msgspec.Struct, frozen=True):
     record: ClientRecord
     format_version: Literal[1, 2, 3]
     """2 adds PrivacyLedger.jobs, which a client of format 1 would drop. 3 requires the checksum."""
+
+
+def _read_record_file(path: Path) -> ClientRecord:
+    file, has_checksum = read_checked_file(path, _RecordFile)
+    if has_checksum != (file.format_version == 3):
+        raise IntegrityError(f"format_version is {file.format_version}, but {has_checksum=}")
+    return file.record
 
 
 class DiskStore:
@@ -108,22 +118,11 @@ class DiskStore:
         await self.run_in_order(self._write_job, job, list(job.chain.digests))
 
     async def load_record(self) -> ClientRecord:
-        path = self._directory / "record.json"
-        try:
-            file: _RecordFile
-            file, has_checksum = await self.run_in_order(read_checked_file, path, _RecordFile)
-            if has_checksum != (file.format_version == 3):
-                raise IntegrityError(f"format_version is {file.format_version}, but {has_checksum=}")
-            return file.record
-        except NotFoundError:
-            return ClientRecord()
-        except IntegrityError as error:
-            logger.error("%s is unreadable, so every privacy budget counts as spent: %s", path, error)
-            return ClientRecord(ledger=PrivacyLedger(spent_cost=UNKNOWN_COST))
+        return await self.run_in_order(self._read_record)
 
     async def save_record(self, record: ClientRecord) -> None:
         data = encode_with_checksum(_RecordFile(record, 3))
-        await self.run_in_order(write_file_durably, self._directory / "record.json", data)
+        await self.run_in_order(self._write_record, data, record.ledger.spent_cost < UNKNOWN_COST)
 
     async def create_chain(self, descriptor_digest: str) -> ManifestChain:
         return ManifestChain(await self.run_in_order(self.blobs.read_blob, descriptor_digest))
@@ -210,6 +209,35 @@ class DiskStore:
             (directory / "download.json").write_bytes(encode_with_checksum(download))
             self._sink = FileSink(self, download, directory / "body")
         return self._sink
+
+    def _read_record(self) -> ClientRecord:
+        path, kept_path = self._directory / "record.json", self._directory / _KEPT_RECORD_NAME
+        try:
+            record = _read_record_file(path)
+        except NotFoundError:
+            return ClientRecord()
+        except IntegrityError as error:
+            logger.error("%s is unreadable, so every privacy budget counts as spent: %s", path, error)
+            record = ClientRecord(ledger=PrivacyLedger(spent_cost=UNKNOWN_COST))
+            if isinstance(error.__cause__, OSError):
+                # A read error can be transient. An existing link has the ledger of an earlier failure.
+                with contextlib.suppress(OSError):
+                    kept_path.hardlink_to(path)
+        if record.ledger.spent_cost < UNKNOWN_COST:
+            with contextlib.suppress(OSError):  # A crash may have interrupted _write_record.
+                kept_path.unlink()
+        else:
+            with contextlib.suppress(NotFoundError, IntegrityError, OSError):
+                record = msgspec.structs.replace(record, ledger=_read_record_file(kept_path).ledger)
+                logger.warning("the privacy ledger is recovered from %s", kept_path)
+        return record
+
+    def _write_record(self, data: bytes, is_ledger_known: bool) -> None:
+        write_file_durably(self._directory / "record.json", data)
+        if is_ledger_known:
+            with contextlib.suppress(FileNotFoundError):
+                (self._directory / _KEPT_RECORD_NAME).unlink()
+                sync_directory(self._directory)
 
     def _read_job(self) -> StoredJob | None:
         self._digests = frozenset(self.blobs.list_digests())
