@@ -1,5 +1,7 @@
 import asyncio
+import errno
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -123,6 +125,22 @@ def test_later_record_that_never_had_the_saved_job_does_not_replace_the_backup(t
     commit_job(nodes[1], 2, lineage, has_expired_jobs=False)
     with pytest.raises(ConflictError, match="left unchanged"):
         create_backup(nodes[1], tmp_path / "backup")
+
+
+def test_read_error_does_not_let_another_history_replace_the_backup(tmp_path, nodes, monkeypatch):
+    def read_bytes(path):
+        if path.parent == tmp_path / "backup" / "blobs":
+            raise OSError(errno.EIO, "Input/output error")
+        return original_read_bytes(path)
+
+    original_read_bytes = Path.read_bytes
+    commit_job(nodes[0], 1)
+    create_backup(nodes[0], tmp_path / "backup")
+    commit_job(nodes[1], 2, has_expired_jobs=False)
+    with monkeypatch.context() as patch, pytest.raises(IntegrityError, match="left unchanged"):
+        patch.setattr(Path, "read_bytes", read_bytes)
+        create_backup(nodes[1], tmp_path / "backup")
+    assert restore_backup(tmp_path / "backup", nodes[2]).jobs[0].job_id == "job-1"
 
 
 def test_update_repairs_a_corrupt_backup(tmp_path, nodes):

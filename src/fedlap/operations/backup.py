@@ -146,9 +146,15 @@ def _check_succession(record: Record, source_directory: Path, backup_directory: 
     if is_included:
         # A lineage shows neither a disk that was rolled back, nor which cluster of an earlier release it is.
         state = read_state(record, _open_blobs(source_directory))
-        # The update repairs a backup whose own state is unreadable.
-        with contextlib.suppress(IntegrityError, NotFoundError):
+        try:
             is_included = _includes_jobs(state, read_state(backup, _open_blobs(backup_directory)))
+        except (IntegrityError, NotFoundError) as error:
+            # The update repairs a backup whose own state is corrupt. After a read error it may be intact.
+            if isinstance(error.__cause__, OSError):
+                raise IntegrityError(
+                    f"{backup_directory} may hold a history that {source_directory} lacks, and is left "
+                    f"unchanged: {error}. Try again, or back up into a new directory"
+                ) from error
     if not is_included:
         raise ConflictError(
             f"{backup_directory} holds a history that {source_directory} lacks, and is left unchanged. "
