@@ -260,3 +260,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`key-holder revoke` reported success for the cluster's directory](new-key-holder-command-on-cluster-directory.md)
 - [A growing file whose chats share their first exchange gets no held-out chat](new-shared-opening-prevents-held-out.md) (open)
 - [A replacement took a key holder's port](new-replacement-takes-key-holder-port.md)
+- [An aggregator overwrote a revocation file that it could not read](new-unreadable-revocations-overwritten.md)
+- [A transient read error spent a client's budgets permanently](new-read-error-spends-budgets.md)
+- [An idle leader whose disk failed every read kept leading](new-idle-leader-with-read-errors.md)
+- [A read error let another history replace a backup](new-read-error-replaces-backup.md)

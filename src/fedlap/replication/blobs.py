@@ -27,7 +27,12 @@ class ReplicaBlobs:
                 return await asyncio.to_thread(self.store.read_blob, digest)
             except (IntegrityError, NotFoundError):
                 await self._replication.repair_blob(digest)
+            try:
                 return await asyncio.to_thread(self.store.read_blob, digest)
+            except IntegrityError as error:
+                if isinstance(error.__cause__, OSError):  # The disk cannot return a copy that it just stored.
+                    raise error.__cause__ from None
+                raise
 
     async def ensure_blob(self, digest: str) -> None:
         """Replace a damaged or missing local copy from a peer, in constant memory."""

@@ -100,7 +100,7 @@ def _find_progress_problems(
         message = f"A write to the disk of {node_id} has hung for {replica.disk_stall_seconds:.0f} s."
         yield Problem("disk_stalled", node_id, message, _RESIGNATION_FIXES["disk_stalled"])
     elif replica.disk_error:
-        message = f"{node_id} stores nothing, because it cannot write to its disk: {replica.disk_error}."
+        message = f"{node_id} cannot write to its disk, or read from it: {replica.disk_error}."
         yield Problem("disk_failed", node_id, message, _RESIGNATION_FIXES["disk_failed"])
     elif (cause := replica.resignation) is not None:
         message = f"{node_id} gave up the leadership {cause.age_seconds:.0f} s ago, because {cause.message}."

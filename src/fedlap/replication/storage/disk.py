@@ -105,10 +105,12 @@ class FileDisk:
         def write_and_sync() -> None:
             self.own_directory.require_ownership()
             # In place, so that the probe needs no free space.
-            descriptor = os.open(self._directory / _PROBE_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+            descriptor = os.open(self._directory / _PROBE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
             try:
                 os.write(descriptor, b"\n")
                 os.fsync(descriptor)
+                # If even new data is unreadable, no copy from a peer repairs a blob.
+                os.pread(descriptor, 1, 0)
             finally:
                 os.close(descriptor)
             # An idle replica writes no record that would reveal a full disk.
