@@ -251,6 +251,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A held-out chat that returned had been trained](new-returning-held-out-chat.md)
 - [The self-pause did not know whose held-out losses it compared](new-unidentified-reporters.md)
 - [The dashboard showed a change of the reporting members as a trend](new-dashboard-ignores-reporters.md)
+- [A client that returned without its directory paused a healthy job](new-wiped-client-pauses-job.md)
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL has other bytes in a later job](new-full-download-changes-bytes.md) (open)

@@ -7,7 +7,7 @@ so the rise itself became that step, for good.
 
 **Fix.** The steps end before the values that exceed the plain margin, up to the four versions for which reports are awaited.
 
-The same rise at version 4, which no five changes precede, has [its own fix](new-unidentified-reporters.md).
+A rise that no five changes precede has [its own fix](new-unidentified-reporters.md), with [a limit](new-wiped-client-pauses-job.md).
 
 **Test.** `its_values_arrive_together` fails without the fix. Two real runs of two now pause at version 34.
 

@@ -10,6 +10,7 @@ An [early rise of every member's loss](new-batched-reports-hide-rise.md) was mis
 - Another digest with the same number is a change of the reporters. Without a digest, so is a number that was lower for three values.
 - After such a change the margin follows the mean number of reporters.
 - A rise over version 0 has the plain margin if it also holds among the values of one digest.
+  [A later fix](new-wiped-client-pauses-job.md) restricts this, and has the current figures for absent members.
 
 **Measured** by direct calls, in 200 jobs of 40 rounds per cell: 50 each with 4 and 10 clients, plain and masked. The clients' synthetic losses were log-normal with a sigma of 0.3, and varied by 3% between versions.
 
@@ -34,7 +35,7 @@ An [early rise of every member's loss](new-batched-reports-hide-rise.md) was mis
   reporting during a job, but then a fleet that gets its fourth chats during a job would have no held-out loss.
 - If no set of clients reports both before and after an early rise, it still needs the wider margin. A masked sum has no single client's loss to compare.
 
-**Tests.** `tests/coordinator/test_held_out_reporters.py`: seven cases fail without the fix. `although_one_is_often_absent` replaces an expected failure whose summaries had no reports.
+**Tests.** `tests/coordinator/test_held_out_reporters.py`: seven cases fail without the fix. `although_one_is_often_absent` replaced an expected failure whose summaries had no reports, and is one again since that later fix.
 `one_reporter_digest` in `test_reported_losses.py` checks the digest with real servers.
 
 **Cost.** A rise that coincides with an exchange of reporters must be larger: see the fourth and fifth rows. An optional field of 33 bytes per held-out loss; earlier summaries have none. Jobs with noise are unchanged.

@@ -91,9 +91,39 @@ def list_losses_with_an_often_absent_member(first_losses, later_losses):
     return [first_losses] * 4 + ([[*later_losses[:-1], None]] * 3 + [later_losses] * 3) * 8
 
 
+@pytest.mark.xfail(strict=True, reason="each loss before the rise includes a member that was then absent")
 def test_early_rise_of_every_member_pauses_the_job_although_one_is_often_absent(is_masked):
     losses = list_losses_with_an_often_absent_member([2.0] * 4, [3.6] * 4)
     assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) == 9
+
+
+@pytest.mark.parametrize(("rise_version", "expected_round"), [(5, 10), (7, 12), (10, 12)])
+def test_rise_of_the_members_that_are_never_absent_pauses_the_job(is_masked, rise_version, expected_round):
+    losses = list_losses_with_an_often_absent_member([2.0] * 4, [2.0] * 4)
+    losses[rise_version:] = [[loss and 3.2 for loss in item] for item in losses[rise_version:]]
+    assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) == expected_round
+
+
+@pytest.mark.parametrize(
+    "absent_count",
+    [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="one missed round is no absence")), 2, 6],
+)
+@pytest.mark.parametrize("other_losses", [[2.0, 3.6], [2.0, 3.6, 3.6]], ids=["3 clients", "4 clients"])
+def test_member_that_returns_with_another_example_does_not_pause_the_job(
+    is_masked, other_losses, absent_count
+):
+    phases = [[*other_losses, loss] for loss in (1.5, None, 4.8)]
+    losses = [phases[0]] * 8 + [phases[1]] * absent_count + [phases[2]] * 12
+    assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) is None
+
+
+def test_absence_without_held_out_losses_before_another_example_does_not_pause_the_job(is_masked):
+    losses = [[2.0, 3.6, 1.5]] * 8 + [[2.0, 3.6, None]] * 6 + [[2.0, 3.6, 4.8]] * 12
+    history = [
+        item if item.counted_count == 3 else replace(item, held_out_loss=None)
+        for item in create_history(losses, is_masked, has_absent_members=True)
+    ]
+    assert find_first_pause(history) is None
 
 
 def test_often_absent_member_with_a_low_loss_does_not_pause_the_job(is_masked):

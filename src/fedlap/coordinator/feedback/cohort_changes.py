@@ -48,6 +48,23 @@ def find_reporter_change(history: Sequence[RoundSummary]) -> int | None:
     return change_version
 
 
+def find_last_absence(history: Sequence[RoundSummary], reporter_digest: str) -> int:
+    """Return the last version that lacks a client of `reporter_digest` and precedes a loss with it, or -1.
+
+    A digest does not list its clients, so a larger set of reporters is assumed to include them.
+    """
+    details = {version: detail for version, loss, detail in list_held_out_losses(history) if loss is not None}
+    last_version = max(number for number, item in details.items() if item.reporter_digest == reporter_digest)
+    reporter_count = count_reports(details[last_version])
+    for version in reversed(range(last_version)):
+        if (detail := details.get(version)) is None:
+            if version and history[version - 1].counted_count < reporter_count:
+                return version
+        elif detail.reporter_digest != reporter_digest and count_reports(detail) <= reporter_count:
+            return version
+    return -1
+
+
 class CohortTracker:
     """A member is absent once it has missed two rounds in a row.
 

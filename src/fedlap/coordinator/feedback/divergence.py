@@ -7,7 +7,11 @@ from statistics import fmean
 import numpy as np
 from msgspec.structs import replace
 
-from fedlap.coordinator.feedback.cohort_changes import find_reporter_change, list_change_rounds
+from fedlap.coordinator.feedback.cohort_changes import (
+    find_last_absence,
+    find_reporter_change,
+    list_change_rounds,
+)
 from fedlap.coordinator.feedback.loss_curve import (
     LATEST_COUNT,
     LossCurve,
@@ -135,7 +139,11 @@ def _find_latest_cohort_rise(
 
 
 def _find_recurring_reporters_rise(job: JobRecord, history: Sequence[RoundSummary]) -> str | None:
-    """A rise needs no margin for other clients if the same clients reported a loss before and after it."""
+    """A rise needs no margin for other clients if the same clients reported a loss before and after it.
+
+    None of them may have been absent in between: a client that loses its history may return with another
+    held-out example.
+    """
     accepted_version = job.get_accepted_version()
     if (reason := _find_held_out_rise(job, history, accepted_version, 0.0)) is None:
         return None
@@ -145,12 +153,12 @@ def _find_recurring_reporters_rise(job: JobRecord, history: Sequence[RoundSummar
         if loss is not None
     }
     for digest in set(list(digests.values())[-LATEST_COUNT:]) - {""}:
-        first_version = next(version for version, item in digests.items() if item == digest)
+        absence_version = find_last_absence(history, digest)
+        versions = {number for number, item in digests.items() if item == digest and number > absence_version}
         selected_history = [
-            item if digests.get(item.round) == digest else replace(item, held_out_loss=None)
-            for item in history
+            item if item.round in versions else replace(item, held_out_loss=None) for item in history
         ]
-        if _find_held_out_rise(job, selected_history, first_version, 0.0):
+        if versions and _find_held_out_rise(job, selected_history, min(versions), 0.0):
             return reason
     return None
 
