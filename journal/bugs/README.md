@@ -265,3 +265,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A transient read error spent a client's budgets permanently](new-read-error-spends-budgets.md)
 - [An idle leader whose disk failed every read kept leading](new-idle-leader-with-read-errors.md)
 - [A read error let another history replace a backup](new-read-error-replaces-backup.md)
+- [Another lineage overwrote a disk whose records were unreadable](new-other-lineage-overwrites-unreadable-disk.md)

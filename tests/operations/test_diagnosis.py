@@ -165,6 +165,7 @@ def test_key_holders_appear_as_the_leader_reaches_them(roles, expected_codes):
         ("other_lineage", "move the data directory of coordinator-3 away"),
         ("other_branch", "back up coordinator-3 into a new directory"),
         ("lost_record", "restore the latest backup"),
+        ("unreadable_record", "move its data directory away"),
     ],
 )
 def test_conflict_is_reported_once_with_the_fix_of_its_reason(reason, fix):

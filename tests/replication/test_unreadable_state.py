@@ -102,3 +102,48 @@ async def test_majority_repairs_a_replica_whose_state_files_are_all_corrupt(tmp_
     async with run_services(tmp_path, 3) as services:
         assert await wait_for_conflict_reasons(services) == {None}
         assert state_files.read_record(directories[0]).payload == b"state"
+
+
+@pytest.mark.parametrize("is_record_deleted", [False, True])
+async def test_other_lineage_does_not_overwrite_a_disk_while_it_is_unreadable(
+    tmp_path, directories, failing_directories, is_record_deleted
+):
+    commit = state_files.read_record(directories[0])
+    state_files.write_record(directories[0], commit, state_files.COMMITTED_FILE_NAME)
+    volume = directories[0].rename(tmp_path / "volume")
+    for directory in directories[1:]:
+        shutil.rmtree(directory)
+    async with run_services(tmp_path, 3) as services:
+        await (await find_leader(services))[1].write(b"other", [])
+        await wait_until(lambda: all(service.get_payload() == b"other" for service in services))
+    shutil.rmtree(directories[0])
+    volume.rename(directories[0])
+    if is_record_deleted:
+        (directories[0] / state_files.RECORD_FILE_NAME).unlink()
+    failing_directories.add(directories[0])
+
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services[:1]) == {"unreadable_record"}
+        await (await find_leader(services[1:]))[1].write(b"later", [])
+        failing_directories.clear()
+        await wait_until(lambda: services[0].get_status().conflict_reason == "other_lineage")
+
+    assert state_files.read_record(directories[0], state_files.COMMITTED_FILE_NAME) == commit
+
+
+@pytest.mark.parametrize("is_directory_moved", [False, True])
+async def test_unreadable_replica_rejoins_once_it_is_readable_or_empty(
+    tmp_path, directories, failing_directories, is_directory_moved
+):
+    failing_directories.add(directories[0])
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services[:1]) == {"unreadable_record"}
+        if not is_directory_moved:
+            failing_directories.clear()
+            await wait_until(lambda: services[0].get_status().role != "recovering")
+    if is_directory_moved:
+        directories[0].rename(tmp_path / "unreadable")
+        failing_directories.clear()
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services) == {None}
+        assert state_files.read_record(directories[0]).payload == b"state"

@@ -236,9 +236,9 @@ class Resignation(msgspec.Struct, frozen=True):
     age_seconds: float = 0.0
 
 
-ConflictReason = Literal["minority", "other_lineage", "other_branch", "lost_record"]
-"""Too few disks hold the data; other replicas hold another lineage, or a branch of this one; or no disk
-has an intact record."""
+ConflictReason = Literal["minority", "other_lineage", "other_branch", "lost_record", "unreadable_record"]
+"""Too few disks hold the data; other replicas hold another lineage, or a branch of this one; no disk
+has an intact record; or read errors hide this replica's lineage."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -49,6 +49,9 @@ class Disk(Protocol):
     def has_damaged_state(self) -> bool:
         """Return whether those two reads met a file that exists, but is corrupt or unreadable."""
 
+    def has_unreadable_record(self) -> bool:
+        """Return whether a record file failed to load with an I/O error, so that it may be intact."""
+
     async def is_damaged_state_readable(self) -> bool:
         """Return whether one such file can be read now."""
 

@@ -58,6 +58,8 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     )
     if isinstance(choice, Choice) and not choice.member_ids and damaged_ids:
         return Conflict(damaged_ids, "lost_record")
+    if isinstance(choice, Choice) and replica.has_unknown_lineage:
+        return Conflict((membership.own_id,), "unreadable_record")
     return choice
 
 

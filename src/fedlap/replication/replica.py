@@ -100,6 +100,12 @@ class Replica:
         """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
         return self.known_commit if self.record == EMPTY_RECORD else EMPTY_RECORD
 
+    @property
+    def has_unknown_lineage(self) -> bool:
+        """No record file was loaded, but one that had a read error may be intact, and of any lineage."""
+        is_empty = self.has_damaged_state and self.known_commit == EMPTY_RECORD
+        return is_empty and self._disk.has_unreadable_record()
+
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
         self.promised_epoch = max(self.promised_epoch, promised_epoch, self.record.epoch)

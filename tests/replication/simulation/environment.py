@@ -54,6 +54,9 @@ class SimulatedDisk:
     def has_damaged_state(self):
         return False
 
+    def has_unreadable_record(self):
+        return False
+
     async def is_damaged_state_readable(self):
         return False
 

@@ -187,6 +187,12 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
             f"that of the others, move the data directory of {node_id} away and restart it."
             f"{wording.merge_advice}",
         )
+    if reason == "unreadable_record":
+        return (
+            f"{node_id} is halted and keeps its data, because read errors hide which history it holds.",
+            f"Check the kernel log of {node_id}. It continues once its files are readable. If they are lost, "
+            "move its data directory away and restart it.",
+        )
     if reason == "lost_record":
         return (
             f"{wording.halt_message}: the record of {node_id} is corrupt, unreadable or missing, and no "

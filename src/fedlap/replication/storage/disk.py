@@ -57,6 +57,7 @@ class FileDisk:
         self._has_peers = has_peers
         self._role = role
         # A commit must not queue behind block-sized work in the default executor.
+        self._has_unreadable_record = False
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
 
     async def read_state(self) -> tuple[int, Record]:
@@ -66,7 +67,7 @@ class FileDisk:
         await self._run_blocking(self.quarantine.load_files)
         self.inherited_blobs = await self._run_blocking(self._blobs.list_digests)
         self.own_blobs.update(self.inherited_blobs)
-        self._failed_reads = []
+        self._failed_reads, self._has_unreadable_record = [], False
         if (promised_epoch := await self._read_file(state_files.read_promise)) is None:
             self._failed_reads.append(state_files.read_promise)
         record = await self._load_record(state_files.RECORD_FILE_NAME)
@@ -82,6 +83,9 @@ class FileDisk:
 
     def has_damaged_state(self) -> bool:
         return bool(self._failed_reads)
+
+    def has_unreadable_record(self) -> bool:
+        return self._has_unreadable_record
 
     async def is_damaged_state_readable(self) -> bool:
         for read in self._failed_reads:
@@ -205,9 +209,13 @@ class FileDisk:
         return check_and_write
 
     async def _load_record(self, file_name: str) -> Record | None:
-        if (record := await self._read_file(lambda _: self.own_directory.load_record(file_name))) is None:
+        try:
+            return await self._run_blocking(lambda: self.own_directory.load_record(file_name))
+        except IntegrityError as error:
+            self.report_corruption(error)
             self._failed_reads.append(functools.partial(state_files.read_record, file_name=file_name))
-        return record
+            self._has_unreadable_record |= isinstance(error.__cause__, OSError)
+            return None
 
     async def _read_file(self, read: Callable[[Path], ResultT]) -> ResultT | None:
         """Return None if the file is corrupt."""

@@ -1,0 +1,11 @@
+# Another lineage overwrote a disk whose records were unreadable
+
+**Found by** a model tester of replication. Three coordinators started without their volumes. The real disks returned one at a time, each with 8 s of `EIO`, and the empty lineage replaced all three.
+
+**Cause.** [The earlier fix](new-read-error-at-start-erases-cluster.md) guarded only a new lineage. Beside a majority, an unreadable disk still counted as empty.
+
+**Fix.** A replica that loaded neither record file, and had a read error on one, halts with `unreadable_record` and retries. If either file is intact, it identifies the lineage, so one bad sector is still repaired.
+
+**Test.** The last two tests of `tests/replication/test_unreadable_state.py`. All four cases fail without the fix.
+
+**Cost.** If both files stay unreadable, or one does and the other is absent, the operator must move the data directory away. `conflict_reason` has one more value.
