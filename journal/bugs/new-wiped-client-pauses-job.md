@@ -24,6 +24,7 @@ and with another held-out chat. No chat's loss changed, but the job paused on a 
 - A client that loses its history and misses at most one round is no change of the cohort, so its new example can still pause the job, as on 90f134a. It cannot tell that loss from a late start.
   A fix needs an identifier of its history in the check-in, and was not attempted.
 - An early rise that coincides with a member's first absence needs the wider margin again.
+- The dashboard shows the new example's loss as a trend, as on 90f134a.
 
 **Tests.** The eight cases of `returns_with_another_example` with an absence fail without the fix, in `tests/coordinator/test_held_out_reporters.py`. The tester's job with real clients now continues.
 

@@ -167,3 +167,9 @@ def test_dashboard_shows_a_trend_beside_a_change_of_the_reporting_members(
     phases = [before] * 15 + [after] * 25
     losses = [[loss and loss * factor**version for loss in item] for version, item in enumerate(phases)]
     assert assess_losses(losses, is_masked).headline == expected_headline
+
+
+@pytest.mark.xfail(strict=True, reason="the dashboard takes an equal reporter_digest for equal examples")
+def test_dashboard_shows_no_trend_for_a_member_that_returns_with_another_example(is_masked):
+    phases = [[2.0, 3.6, 3.6, loss] for loss in (1.5, None, 4.8)]
+    assert assess_losses([item for item in phases for _ in range(8)], is_masked).headline == "Not clear"
