@@ -266,3 +266,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An idle leader whose disk failed every read kept leading](new-idle-leader-with-read-errors.md)
 - [A read error let another history replace a backup](new-read-error-replaces-backup.md)
 - [Another lineage overwrote a disk whose records were unreadable](new-other-lineage-overwrites-unreadable-disk.md)
+- [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md)

@@ -105,6 +105,74 @@ def test_stored_updates_of_restarted_clients_do_not_change_the_period(interrupti
     assert scheduler.estimator.block_seconds[oldest.block] == pytest.approx(TRAIN_SECONDS)
 
 
+def create_paused_fleet():
+    """Return a fleet whose oldest round has a period of over 600 s, and a function that reports paces."""
+    fleet = ScheduledFleet(11)
+    for _ in range(5):
+        fleet.commit_round()
+
+    def report_pace(client_ids, round_number, seconds):
+        pace = PaceReport(round_number, seconds)
+        fleet.send_reports({key: replace(fleet.create_check_in(key), pace=pace) for key in client_ids})
+
+    report_pace(fleet.contributions, 6, 600.0)
+    fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    assert fleet.scheduler.open_rounds[0].plan.period_seconds > 600
+    return fleet, report_pace
+
+
+def test_an_inflated_period_is_corrected_within_seconds():
+    fleet, report_pace = create_paused_fleet()
+    report_pace(fleet.contributions, 7, 600.0)
+    for _ in range(2):
+        fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    fleet.now += 6
+    report_pace(fleet.contributions, 7, TRAIN_SECONDS)
+    fleet.scheduler.refresh_plans(fleet.now)
+    assert fleet.scheduler.plan.train_seconds == pytest.approx(TRAIN_SECONDS)
+
+
+def test_an_extended_round_follows_the_correction_of_its_inflated_period():
+    fleet, report_pace = create_paused_fleet()
+    oldest = fleet.scheduler.open_rounds[0]
+    fleet.now = oldest.deadline
+    assert (fleet.scheduler.decide_action(fleet.now), oldest.phase) == ("announce", "extended")
+    report_pace(fleet.contributions, 6, TRAIN_SECONDS)
+    fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    assert fleet.now + TRAIN_SECONDS < oldest.deadline < fleet.now + 3 * TRAIN_SECONDS
+
+
+def test_the_margin_of_an_inflated_period_does_not_delay_the_next_deadline():
+    fleet, _ = create_paused_fleet()
+    fleet.commit_round(is_immediate=True)
+    assert fleet.scheduler.open_rounds[0].deadline < fleet.now + 4 * TRAIN_SECONDS
+
+
+def test_an_inflated_period_does_not_delay_the_replacement_of_absent_members():
+    fleet, report_pace = create_paused_fleet()
+    oldest = fleet.scheduler.open_rounds[0]
+    fleet.now = oldest.deadline
+    report_pace(oldest.client_ids[:4], 6, 600.0)
+    fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    assert oldest.list_replaceable_ids(fleet.now) == []
+    fleet.scheduler.decide_action(fleet.now)
+    assert oldest.list_replaceable_ids(fleet.now) == list(oldest.client_ids[4:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no refill precedes the deadline")
+def test_a_round_replaces_absent_members_before_an_inflated_deadline():
+    fleet, report_pace = create_paused_fleet()
+    oldest = fleet.scheduler.open_rounds[0]
+    present_ids, new_ids = oldest.client_ids[:4], [f"new-{index}" for index in range(10)]
+    for _ in range(50):
+        fleet.now += TRAIN_SECONDS
+        report_pace(present_ids, 6, 600.0)
+        fleet.send_reports(dict.fromkeys(new_ids, CheckIn("job", 5, 0)))
+        fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+        fleet.record_change(fleet.scheduler.decide_action(fleet.now))
+    assert set(new_ids) & set(oldest.client_ids)
+
+
 def test_the_pace_of_a_client_that_reports_none_excludes_an_outage():
     fleet = ScheduledFleet(11)
     scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]

@@ -31,6 +31,8 @@ _MAX_GRACE_PERIODS = 0.3
 _COMPLETE_SHARE = 0.99
 # A new training time revises a deadline only beyond this relative change, because that wakes every client.
 _REVISION_TOLERANCE = 0.05
+# A period of more than this multiple of the current estimate is revised in any phase.
+_MAX_PERIOD_RATIO = 3.0
 # Later extensions grow with the wait. Otherwise a round would wait for ever for a client that none fits.
 _CONSTANT_EXTENSIONS = 3
 # The first failed seal is repeated at once. Each attempt may write its sums to every coordinator.
@@ -80,6 +82,8 @@ class ClientsClassified:
     """The members that have said that they are unavailable."""
     stalled_ids: Set[str] = frozenset()
     """The invited clients that check in, but make no progress."""
+    newest_period_seconds: float = math.inf
+    """That of the newest open round."""
 
 
 @dataclass(frozen=True)
@@ -171,16 +175,30 @@ class RoundMachine:
         return self._timeouts.get_join_time(client_id, self.opened_at)
 
     def is_plan_outdated(self, plan: PeriodPlan) -> bool:
-        if self.plan is None or self._extended_at is not None:
-            return self.plan is None
+        if self.plan is None or self.plan.period_seconds > _MAX_PERIOD_RATIO * plan.period_seconds:
+            return True
+        if self._extended_at is not None:
+            return False
         has_first_rates = plan.rates is not None and self.plan.rates is None
         return has_first_rates or abs(plan.train_seconds / self.plan.train_seconds - 1) > _REVISION_TOLERANCE
+
+    def is_deadline_outdated(self, plan: PeriodPlan, previous_end: float, now: float) -> bool:
+        """Return whether the deadline follows from a previous round that has ended much sooner."""
+        if self.deadline is None or self._extended_at is not None:
+            return False
+        end_time = max(plan.predict_end(previous_end, self.opened_at), now + plan.transfer_seconds)
+        return self.deadline > end_time + _MAX_PERIOD_RATIO * plan.period_seconds
 
     def list_replaceable_ids(self, now: float) -> list[str]:
         """Return the members that have had their time and hold up the round, the inactive ones first."""
         if self._count_updates() >= self._count_required_updates():
             return []
-        delivered_ids = self.progress.delivered_ids
+        delivered_ids, clients = self.progress.delivered_ids, self._clients
+        # If a pause has inflated this round's paces, its members may never report another one for it.
+        is_inflated = self._period_seconds > _MAX_PERIOD_RATIO * clients.newest_period_seconds
+        absence_period_seconds = self._period_seconds
+        if is_inflated and self.phase == "extended":
+            absence_period_seconds = clients.newest_period_seconds
 
         def is_replaceable(client_id: str) -> bool:
             # The cohort of an exposing round may be full. The update of a replaced member still counts.
@@ -188,7 +206,9 @@ class RoundMachine:
                 return client_id in self._uncounted_ids
             if client_id in self._clients.withdrawn_ids and (self.phase == "extended" or self.plan is None):
                 return True
-            return now > self._timeouts.get_expiry_time(client_id, self._oldest_since, self._period_seconds)
+            is_absent = client_id not in clients.active_ids and client_id not in clients.stalled_ids
+            seconds = absence_period_seconds if is_absent else self._period_seconds
+            return now > self._timeouts.get_expiry_time(client_id, self._oldest_since, seconds)
 
         return sorted(
             filter(is_replaceable, self.client_ids),
@@ -211,8 +231,11 @@ class RoundMachine:
                 if self.deadline is not None:
                     # Clients that planned with the previous deadline need the time for their uploads.
                     upload_end = now + plan.transfer_seconds + plan.margin_seconds
+                    if self._extended_at is not None:
+                        upload_end = now + self._compute_extension_seconds(plan)
                     deadline = max(deadline, min(self.deadline, upload_end))
                 self.plan, self.deadline, self._period_seconds = plan, deadline, plan.period_seconds
+                self._next_refill_at = min(self._next_refill_at, now + plan.period_seconds)
             case PreviousRoundClosed():
                 self._oldest_since = self._viable_at = now
             case ProgressReported(delivered_ids):

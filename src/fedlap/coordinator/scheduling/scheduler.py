@@ -23,6 +23,10 @@ BUDGET_REMEDY = (
 )
 _HISTORY_ROUNDS = 8
 _REFRESHES_PER_ROUND = 8
+# Only a refresh corrects an overestimated period.
+_MAX_REFRESH_SECONDS = 5.0
+# The margin of a closed round delays the next deadline by at most this many of the next round's periods.
+_MAX_MARGIN_PERIODS = 2
 # Bounds the leader's time in refreshes to about a tenth.
 _REFRESH_SECONDS_PER_CLIENT = 5e-5
 
@@ -117,7 +121,8 @@ class Scheduler:
         invitations = self.invitations
         interval_seconds = self.plan.period_seconds / _REFRESHES_PER_ROUND if self.plan else 0.0
         self._next_refresh_at = now + max(
-            interval_seconds, _REFRESH_SECONDS_PER_CLIENT * len(invitations.clients)
+            min(interval_seconds, _MAX_REFRESH_SECONDS),
+            _REFRESH_SECONDS_PER_CLIENT * len(invitations.clients),
         )
         has_changed = self._update_deadlines(now)
         # A client that holds up one round makes no progress by delivering the next.
@@ -130,7 +135,9 @@ class Scheduler:
         readiness = invitations.readiness
         active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
         idle_ids = {client.client_id for client in readiness.stalled}
-        classified = events.ClientsClassified(active_ids, set(invitations.withdrawn_ids), idle_ids)
+        classified = events.ClientsClassified(
+            active_ids, set(invitations.withdrawn_ids), idle_ids, invitations.round_seconds
+        )
         for open_round in self.open_rounds:
             open_round.handle_event(classified, now)
         # A new scheduler has no reports at first.
@@ -268,7 +275,10 @@ class Scheduler:
         for open_round in self.open_rounds:
             if fleet := self.estimator.estimate_fleet(clients, open_round.block):
                 plan = plan_round(self.descriptor, fleet)
-                if has_changed or open_round.is_plan_outdated(plan):
+                if open_round is self.open_rounds[0]:
+                    previous_end = min(previous_end, now + _MAX_MARGIN_PERIODS * plan.period_seconds)
+                is_late = open_round.is_deadline_outdated(plan, previous_end, now)
+                if has_changed or is_late or open_round.is_plan_outdated(plan):
                     open_round.handle_event(events.PlanChanged(plan, previous_end), now)
                     invitations.period_seconds = plan.period_seconds
                     invitations.cohort_size = min(plan.cohort_size, self._cohort_limit)

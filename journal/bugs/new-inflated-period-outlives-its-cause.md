@@ -1,0 +1,14 @@
+# An inflated period blocked a round after the estimate had recovered
+
+**Found by** a model tester of the core. All clients were suspended for 30 s during a step, and some then left. `job status` showed a period of 1 s again, but the round replaced its absent members only after ten inflated periods.
+
+**Cause.** The suspension entered the clients' paces. An extended round kept its plan, and took its member timeouts from it. The next round kept the deadline that followed the inflated one, and the next refresh was an eighth of the inflated period ahead.
+
+**Fix.** A round's plan is revised in any phase if its period exceeds three times the estimate, and so is a deadline that lies three periods too late. If an extended round's period exceeds three times the newest round's, the latter
+times its absent members. The estimate is refreshed at least every 5 s, unless the number of clients requires longer.
+
+**Still open.** If no member reports another pace for the inflated round, that round admits no replacement before its deadline, which is about one suspension away. `replaces_absent_members_before_an_inflated_deadline` is expected to fail.
+
+**Tests.** The four other tests with `inflated` in `tests/coordinator/test_faulty_clients.py` fail without the fix.
+
+**Cost.** Periods above 40 s have more than eight refreshes. With very unequal blocks, an overdue round replaces its absent members sooner.
