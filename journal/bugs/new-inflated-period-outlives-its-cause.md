@@ -5,10 +5,10 @@
 **Cause.** The suspension entered the clients' paces. An extended round kept its plan, and took its member timeouts from it. The next round kept the deadline that followed the inflated one, and the next refresh was an eighth of the inflated period ahead.
 
 **Fix.** A round's plan is revised in any phase if its period exceeds three times the estimate, and so is a deadline that lies three periods too late. If an extended round's period exceeds three times the newest round's, the latter
-times its absent members. The estimate is refreshed at least every 5 s, unless the number of clients requires longer.
+times its absent members. Such a round is also extended early, after lacking members for ten of the newest periods. The estimate is refreshed at least every 5 s, unless the number of clients requires longer.
 
-**Still open.** If no member reports another pace for the inflated round, that round admits no replacement before its deadline, which is about one suspension away. `replaces_absent_members_before_an_inflated_deadline` is expected to fail.
+**Measured.** With the tester's two suspension cases, five versions took 32, 36 and 68 s, against 20 s in the control and none in 72 s before. The script's limit is 45 s.
 
-**Tests.** The four other tests with `inflated` in `tests/coordinator/test_faulty_clients.py` fail without the fix.
+**Tests.** The five other tests with `inflated` in `tests/coordinator/test_faulty_clients.py` fail without the fix.
 
-**Cost.** Periods above 40 s have more than eight refreshes. With very unequal blocks, an overdue round replaces its absent members sooner.
+**Cost.** A round with enough updates, or with no round of a normal period open beside it, can still wait for an inflated deadline, and `does_not_wait_for_an_inflated_deadline` is expected to fail. Periods above 40 s have more than eight refreshes. With very unequal blocks, an overdue round replaces its absent members sooner.

@@ -159,7 +159,6 @@ def test_an_inflated_period_does_not_delay_the_replacement_of_absent_members():
     assert oldest.list_replaceable_ids(fleet.now) == list(oldest.client_ids[4:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no refill precedes the deadline")
 def test_a_round_replaces_absent_members_before_an_inflated_deadline():
     fleet, report_pace = create_paused_fleet()
     oldest = fleet.scheduler.open_rounds[0]
@@ -265,3 +264,15 @@ def test_a_client_that_keeps_withdrawing_does_not_spend_the_catch_up_budget_of_o
             fleet.send_reports({"rejoining": CheckIn()})
             fleet.send_reports({"rejoining": CheckIn("job", is_available=False)})
     assert all(fleet.contributions.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspension enters the reported paces")
+def test_a_round_with_min_updates_does_not_wait_for_an_inflated_deadline():
+    fleet, report_pace = create_paused_fleet()
+    oldest = fleet.scheduler.open_rounds[0]
+    present_ids = oldest.client_ids[: fleet.descriptor.min_updates]
+    fleet.scheduler.record_progress(oldest, ProgressReported(set(present_ids)), fleet.now)
+    fleet.now += 50 * TRAIN_SECONDS
+    report_pace(present_ids, 6, 600.0)
+    fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    assert fleet.scheduler.decide_action(fleet.now) == "seal"

@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from fedlap.coordinator.scheduling.member_timeouts import MemberTimeouts
-from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_stall_timeout
+from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS, PeriodPlan, compute_stall_timeout
 from fedlap.protocol.job import JobDescriptor
 
 # The grace, in periods, is this multiple of the share of clients_per_round that may still arrive.
@@ -33,6 +33,8 @@ _COMPLETE_SHARE = 0.99
 _REVISION_TOLERANCE = 0.05
 # A period of more than this multiple of the current estimate is revised in any phase.
 _MAX_PERIOD_RATIO = 3.0
+# A round with such a period is extended after lacking members for this many of the newest round's periods.
+_ABANDONMENT_PERIODS = 10
 # Later extensions grow with the wait. Otherwise a round would wait for ever for a client that none fits.
 _CONSTANT_EXTENSIONS = 3
 # The first failed seal is repeated at once. Each attempt may write its sums to every coordinator.
@@ -143,6 +145,8 @@ class RoundMachine:
         self._oldest_since = self._viable_at = self._next_refill_at = opened_at
         self._last_delivery_at = self._min_reached_at = opened_at
         self._last_loss_at = -math.inf
+        self._short_since = math.inf
+        """Since this time, fewer than min_updates members have been present or have delivered."""
 
     @property
     def reason(self) -> Reason:
@@ -194,10 +198,8 @@ class RoundMachine:
         if self._count_updates() >= self._count_required_updates():
             return []
         delivered_ids, clients = self.progress.delivered_ids, self._clients
-        # If a pause has inflated this round's paces, its members may never report another one for it.
-        is_inflated = self._period_seconds > _MAX_PERIOD_RATIO * clients.newest_period_seconds
         absence_period_seconds = self._period_seconds
-        if is_inflated and self.phase == "extended":
+        if self._is_period_inflated and self.phase == "extended":
             absence_period_seconds = clients.newest_period_seconds
 
         def is_replaceable(client_id: str) -> bool:
@@ -249,6 +251,11 @@ class RoundMachine:
                 self.progress = event
             case ClientsClassified():
                 self._clients = event
+                present_ids = {*event.active_ids, *event.stalled_ids, *self.progress.delivered_ids}
+                if len(present_ids.intersection(self.client_ids)) >= self._job.min_updates:
+                    self._short_since = math.inf
+                else:
+                    self._short_since = min(self._short_since, now)
             case OutageReported(outage):
                 self._outage = outage
             case SealFailed():
@@ -308,7 +315,8 @@ class RoundMachine:
         if self._outage is not None:
             self._oldest_since = self._viable_at = now
             self._extended_at = None if self._extended_at is None else now
-        is_due = self.deadline is not None and now >= self.deadline
+        is_abandoned = self._is_abandoned(now)
+        is_due = is_abandoned or (self.deadline is not None and now >= self.deadline)
         if self._count_updates() >= min_updates:
             self._reason = self._describe_seal()
         elif self.phase == "extended" or is_due:
@@ -316,7 +324,7 @@ class RoundMachine:
         else:
             self._wait_for_deadline(now)
         if is_due:
-            self._extend_deadline(now, needs_training=self._extended_at is not None)
+            self._extend_deadline(now, needs_training=is_abandoned or self._extended_at is not None)
             return "announce"
         if self.phase == "collecting" and self.deadline is not None:
             self._viable_at = now
@@ -364,6 +372,19 @@ class RoundMachine:
         return min(
             start_time + _GRACE_FACTOR * expected_share * period_seconds, max(*limits, self.deadline or 0.0)
         )
+
+    @property
+    def _is_period_inflated(self) -> bool:
+        """If a pause has entered this round's paces, its members may never report another one for it."""
+        return self._period_seconds > _MAX_PERIOD_RATIO * self._clients.newest_period_seconds
+
+    def _is_abandoned(self, now: float) -> bool:
+        """Return whether too few members have long been present, before a deadline that may be inflated."""
+        clients = self._clients
+        if self.phase != "collecting" or self.deadline is None or not self._is_period_inflated:
+            return False
+        since = max(self._short_since, self._oldest_since)
+        return now > since + max(_ABANDONMENT_PERIODS * clients.newest_period_seconds, UNMEASURED_SECONDS)
 
     @property
     def _is_exposing(self) -> bool:
