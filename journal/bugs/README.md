@@ -267,3 +267,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A read error let another history replace a backup](new-read-error-replaces-backup.md)
 - [Another lineage overwrote a disk whose records were unreadable](new-other-lineage-overwrites-unreadable-disk.md)
 - [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md)
+- [Status advised cancelling a job that could be resumed](new-key-lost-remedy-omits-resume.md)

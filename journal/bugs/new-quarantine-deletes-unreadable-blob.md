@@ -15,7 +15,10 @@ A wrong owner or mode alone lost nothing: that file was renamed, and returned on
 
 **The scrubber** also abandoned a whole pass if it could not delete a quarantined file, repair a state file or `stat` a blob. It now continues, unless the directory was replaced.
 
-**Test.** `tests/replication/test_quarantine.py`: 10 of 12 cases fail without the fix.
+**A tester of this fix** found that a key holder then kept an ended job's seeds until its next start. A downloaded blob that returned from the quarantine, and that no record referenced, looked like
+another process's copy, which keeps all orphans. It now returns as this process's own write.
+
+**Test.** `tests/replication/test_quarantine.py`: 10 of 12 cases fail without the first fix, and `restored_blob_that_no_record_references_is_deleted` without the second.
 
 **Cost.** A repaired blob is hashed once more. A file with a bad sector is read again in each pass, with pauses of nine times the read's duration.
-On a full disk, peers repair an unreadable blob only once the rename succeeds.
+On a full disk, peers repair an unreadable blob only once the rename succeeds. A repair needs free space beside the corrupt file, as status says.

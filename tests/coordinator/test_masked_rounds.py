@@ -188,7 +188,7 @@ async def test_the_status_names_unreachable_key_holders_and_a_lost_key_pauses_th
         shutil.rmtree(load_node_config(directory).data_directory)
         async with run_tasks([run_key_holder(directory)]):
             status = await wait_for_phase(operator, "tiny", "paused")
-    assert status.reason_code == "key_lost" and "--from" in status.reason
+    assert status.reason_code == "key_lost" and "--from" in status.reason and "resume" in status.reason
 
 
 async def test_key_holder_that_has_lost_its_latest_release_pauses_the_job(tmp_path, monkeypatch):

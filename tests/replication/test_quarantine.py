@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from fedlap.replication.storage import scrub
+from fedlap.replication.storage import garbage, scrub
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
 
@@ -137,3 +137,16 @@ async def test_scrub_continues_after_an_error_of_another_file(service, blob_path
 
     await service._scrubber.scrub_files()
     assert set(os.listdir(blob_path.parent)) == {other_digest, f".corrupt-{blob_path.name}"}
+
+
+async def test_restored_blob_that_no_record_references_is_deleted(service, read_errors, monkeypatch):
+    blob_path = service.blobs.get_path(service.blobs.write_blob(CONTENT))
+    read_errors[blob_path.stat().st_ino] = errno.EIO
+    service._disk.quarantine.add_blob(blob_path.name)
+    read_errors.clear()
+    service._disk.quarantine.recheck_files(())
+    assert blob_path.exists()
+
+    monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+    await service._garbage.collect_garbage()
+    assert not blob_path.exists()

@@ -172,7 +172,8 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     if job.is_key_lost:
         return (
             "key_lost",
-            "the key holders lack the job's key or are at another round; cancel it, and submit --from it",
+            "the key holders lacked the job's key or were at another round; resume it if their data has "
+            "returned, else cancel it and submit --from it",
         )
     if job.phase == "finished":
         return describe_finished_job(job)

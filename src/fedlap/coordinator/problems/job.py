@@ -27,7 +27,8 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
     if job.phase == "paused" and (queued_count or job.reason_code != "paused"):
         queue = f", and blocks {queued_count} queued job{'s' * (queued_count > 1)}" if queued_count else ""
         cause = "" if job.reason_code == "paused" else f" ({job.reason_code.replace('_', ' ')})"
-        resumption = "" if job.reason_code == "key_lost" else f" or `fedlap job resume {job.job_id}`"
+        condition = ", if the key holders' data has returned," if job.reason_code == "key_lost" else ""
+        resumption = f" or{condition} `fedlap job resume {job.job_id}`"
         fix = f"See `fedlap job status {job.job_id}`. Run `fedlap job cancel {job.job_id}`{resumption}."
         return Problem("job_paused", None, f"{name} is paused{cause}{queue}.", fix)
     is_masked = job.privacy != PLAIN_PRIVACY

@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _QuarantinedFile:
     digest: str
+    is_own_write: bool = False
+    """This process wrote the blob, and no record has referenced it yet."""
     mismatch_fingerprint: tuple[int, int] | None = None
     """The size and status change time before a complete read gave another digest."""
     retry_time: float = 0.0
@@ -58,8 +60,8 @@ class Quarantine:
                     raise
                 self._blobs.delete_blob(digest)
             else:
-                self._blobs.write_times.pop(digest, None)
-                self._files[path] = _QuarantinedFile(digest)
+                write_time = self._blobs.write_times.pop(digest, None)
+                self._files[path] = _QuarantinedFile(digest, is_own_write=write_time is not None)
 
     def recheck_files(self, unneeded_digests: Collection[str]) -> None:
         """Delete the files of `unneeded_digests` and of repaired blobs, and restore the intact ones."""
@@ -89,6 +91,8 @@ class Quarantine:
         if (fingerprint := (status.st_size, status.st_ctime_ns)) == file.mismatch_fingerprint:
             return
         if compute_file_digest(path) == file.digest:
+            if file.is_own_write:  # The garbage collector would take it for another process's copy.
+                self._blobs.write_times[file.digest] = time.monotonic()
             path.rename(self._blobs.get_path(file.digest))
             del self._files[path]
             sync_directory(self._blobs.directory)
