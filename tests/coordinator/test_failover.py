@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 
 import pytest
 
@@ -8,6 +9,7 @@ from fedlap.client import events
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.operations.provisioning import create_access_profile
+from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
 from tests.coordinator.test_reported_losses import ScriptedTrainer, run_job
@@ -118,6 +120,43 @@ async def test_a_pause_keeps_the_losses_that_show_a_divergence(tmp_path, monkeyp
     async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
         await submit_tiny_job(operator, tmp_path / "model", spec)
         await wait_until(stopped.is_set, 120)
+        await operator.control_job("tiny", "resume")
+        status = await wait_for_phase(operator, "tiny", "finished")
+    assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
+
+
+async def test_a_change_of_leader_during_a_pause_keeps_the_losses_that_show_a_divergence(
+    tmp_path, monkeypatch, last_loss_reported
+):
+    paused_epochs, exchange_reports = set(), CheckInService.exchange_reports
+    run_rounds = JobRunner.run
+
+    def track_announcements(service, request, *arguments):
+        result = exchange_reports(service, request, *arguments)
+        if (item := request.announcement) and (item.job_id, item.job_state) == ("tiny", "idle"):
+            paused_epochs.add(request.epoch)
+        return result
+
+    async def pause_after_reports(step, round_number):
+        if (step, round_number) == ("seal.started", 8) and not paused_epochs:
+            await last_loss_reported.wait()
+            await operator.control_job("tiny", "pause")
+
+    async def fail_during_pause(runner):
+        with contextlib.suppress(ConflictError):
+            await run_rounds(runner)
+        if runner.job.phase == "paused":
+            await wait_until(lambda: paused_epochs, 120)
+            raise OSError("injected failure, which ends the leader's epoch")
+
+    monkeypatch.setattr(CheckInService, "exchange_reports", track_announcements)
+    monkeypatch.setattr(JobRunner, "run", fail_during_pause)
+    failpoints.install_handler(pause_after_reports)
+    trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0) for _ in range(2)]
+    spec = JobSpec(rounds=8, clients_per_round=2, local_steps=4, update_rms=0.01, secure_aggregation=False)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        await wait_until(lambda: len(paused_epochs) == 2, 120)
         await operator.control_job("tiny", "resume")
         status = await wait_for_phase(operator, "tiny", "finished")
     assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)

@@ -52,7 +52,7 @@ class CheckInService:
         self._invited_ids: set[str] = set()
         self._new_reports: dict[str, tuple[ClientReport, float]] = {}
         self._latest_reports: dict[str, tuple[ClientReport, float]] = {}
-        """Of the invited clients, for the next leader."""
+        """For the next leader: those of the invited clients, or during a pause those with losses."""
         self._candidate_count = 0
         # Clients without a contribution are preferred, so they must not queue behind the others.
         self._schedules = {False: RetrySchedule(), True: RetrySchedule()}
@@ -260,8 +260,12 @@ class CheckInService:
         if self._replies is not None and self._replies.announcement.job_id != replies.announcement.job_id:
             self._new_reports, self._latest_reports = {}, {}
         self._replies, self._invited_ids = replies, replies.list_invited_ids()
+        # A pause ends all invitations, and no commit records the reported losses until the job resumes.
+        is_paused = replies.announcement.job_state == "idle"
         self._latest_reports = {
-            key: entry for key, entry in self._latest_reports.items() if key in self._invited_ids
+            key: entry
+            for key, entry in self._latest_reports.items()
+            if key in self._invited_ids or (is_paused and entry[0].check_in.losses)
         }
         self._announced.notify()
 
