@@ -173,3 +173,13 @@ def test_dashboard_shows_a_trend_beside_a_change_of_the_reporting_members(
 def test_dashboard_shows_no_trend_for_a_member_that_returns_with_another_example(is_masked):
     phases = [[2.0, 3.6, 3.6, loss] for loss in (1.5, None, 4.8)]
     assert assess_losses([item for item in phases for _ in range(8)], is_masked).headline == "Not clear"
+
+
+@CHANGES
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_dashboard_shows_no_trend_for_a_gradual_change_of_the_reporting_members(
+    is_masked, before, after, is_reversed
+):
+    before, after = (after, before) if is_reversed else (before, after)
+    verdict = assess_losses([before] * 8 + [after, before, before] + [after] * 22, is_masked)
+    assert verdict.headline == "Not clear"

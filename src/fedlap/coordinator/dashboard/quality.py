@@ -113,7 +113,7 @@ def _sum_reporter_steps(curve: LossCurve) -> NDArray[np.float64]:
         end = start + len(list(group))
         if count and (start == 0 or end - start >= LATEST_COUNT):
             index = previous_end - 1
-            if index >= 0 and start - previous_end < LATEST_COUNT and reporters[index] != (count, digest):
+            if index >= 0 and reporters[index] != (count, digest):
                 loss = curve.losses[index]
                 max_step = abs(loss) * compute_max_cohort_share(min(count, reporters[index][0]))
                 steps = np.clip(curve.losses[previous_end : start + 1] - loss, -max_step, max_step)
