@@ -5,6 +5,10 @@ import { readFileSync } from "node:fs";
 // Node has no TOML parser. Apart from multi-line strings and inf, the values of a profile are also JSON.
 const ENTRY_PATTERN = /^(\w+) *= *(?:"""\r?\n([^]*?)"""|(".*"|\[[^]*?\]|[\w.+-]+)\r?$)/gm;
 const HEADER_PATTERN = /^\[privacy\]\r?$/m;
+const TABLE_KEYS = [
+  ["coordinator_urls", "ca_certificate", "token", "format_version"],
+  ["min_sum_size", "min_noise", "allow_plain_updates", "max_epsilon", "max_total_epsilon", "identity_keys", "credential"],
+];
 
 function parseTable(text) {
   const entries = [...text.matchAll(ENTRY_PATTERN)].map(([, key, multiLineText, value]) => [
@@ -14,7 +18,7 @@ function parseTable(text) {
   return Object.fromEntries(entries);
 }
 
-/** Throw on any text besides entries and the table header: an ignored limit would weaken the policy. */
+/** Throw on any text besides known entries and the table header: an ignored limit would weaken the policy. */
 function readTables(path) {
   const text = readFileSync(path, "utf8");
   const remainder = text.replace(ENTRY_PATTERN, (entry) => entry.replace(/[^\n]/g, "")).replace(HEADER_PATTERN, "");
@@ -22,7 +26,12 @@ function readTables(path) {
   if (lineIndex >= 0) {
     throw new Error(`${path}, line ${lineIndex + 1}: expected \`key = value\`, without indentation or trailing text`);
   }
-  return text.split(HEADER_PATTERN).map(parseTable);
+  const tables = text.split(HEADER_PATTERN).map(parseTable);
+  for (const [index, table] of tables.entries()) {
+    const unknownKey = Object.keys(table).find((key) => !TABLE_KEYS[index].includes(key));
+    if (unknownKey) throw new Error(`${path}: unknown key ${unknownKey} ${index ? "in" : "outside"} [privacy]`);
+  }
+  return tables;
 }
 
 /** The [privacy] table of `enrolmentPath`, a file from independent key holders, replaces the profile's. */

@@ -9,4 +9,4 @@ on another branch, because that may be the only copy. It also exits for a record
 
 **Test.** `record_from_before_a_restore_is_overwritten_only_if_the_backup_includes_it` in `tests/replication/test_replaced_directory.py`: three of five cases fail without the fix.
 
-**Cost.** Copying the former `data` into a running replica no longer undoes a restore if the backup includes all of it. The documented procedure stops the coordinators first.
+**Cost.** Copying the former `data` into a running replica does not reliably undo a restore: its record can be overwritten, although a tester's copy with `tar` still undid one. The documented procedure stops the coordinators first.

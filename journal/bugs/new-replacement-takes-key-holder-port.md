@@ -4,8 +4,8 @@
 
 **Cause.** The used ports came from one directory's topology, and the key holders have their own.
 
-**Fix.** They come from both, and a stated port that is in use is refused.
+**Fix.** They come from both, and a stated port that is in use is refused. The first attempt read the `cluster.toml` of every ancestor directory, so another program's file made the command fail. Only the cluster that owns the key holders counts.
 
-**Test.** Both tests of `tests/operations/test_shared_host_ports.py` fail without the fix.
+**Test.** Each test of `tests/operations/test_shared_host_ports.py` fails without its fix.
 
 **Cost.** None.

@@ -171,3 +171,12 @@ test("a policy line that the profile's parser cannot read is refused", OPTIONS, 
     assert.throws(() => readProfile(path), /profile\.toml, line [78]: /);
   }
 });
+
+test("an unknown or misplaced key of a profile is refused", OPTIONS, () => {
+  const path = `${mkdtempSync("client-")}/profile.toml`;
+  const header = 'coordinator_urls = ["https://a"]\nca_certificate = ""\ntoken = "secret"\n';
+  for (const table of ["[privacy]\nmax_epsilion = 2", "max_epsilon = 2\n[privacy]"]) {
+    writeFileSync(path, `${header}${table}\n`);
+    assert.throws(() => readProfile(path), /profile\.toml: unknown key max_epsil/);
+  }
+});

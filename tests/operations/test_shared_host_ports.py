@@ -20,3 +20,12 @@ def test_stated_port_of_the_other_role_is_refused(tmp_path):
         add_aggregator(tmp_path, "127.0.0.1:7420")
     with pytest.raises(InvalidInputError, match="share port 7430"):
         replace_node(tmp_path / "key-holders", "key-holder-1", "127.0.0.1:7430")
+
+
+def test_unrelated_topology_file_in_an_ancestor_directory_is_ignored(tmp_path):
+    directory = tmp_path / "cluster"
+    create_cluster(directory, "3", base_port=7400)
+    (tmp_path / "cluster.toml").write_text('name = "another program"\n')
+    assert (add_aggregator(directory, "127.0.0.1:7470") / "node.toml").exists()
+    with pytest.raises(InvalidInputError, match="share port 7470"):
+        replace_node(directory / "key-holders", "key-holder-1", "127.0.0.1:7470")

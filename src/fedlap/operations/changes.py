@@ -94,7 +94,10 @@ def create_cluster(
 
 def _list_all_peers(directory: Path) -> list[PeerConfig]:
     """Return the nodes of a cluster and of the key holders inside it, given either directory."""
-    directories = {directory, directory / KEY_HOLDER_DIRECTORY_NAME, *list_enclosing_clusters(directory)}
+    directories = {directory, directory / KEY_HOLDER_DIRECTORY_NAME}
+    for path in list_enclosing_clusters(directory):
+        if (path / KEY_HOLDER_DIRECTORY_NAME).resolve() == directory.resolve():
+            directories.add(path)
     return [peer for path in filter(has_topology, directories) for peer in load_topology(path).peers]
 
 
