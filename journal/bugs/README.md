@@ -261,7 +261,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [The duration of an outage became the period](new-outage-becomes-pace.md)
 - [A template with the current date ended the held-out loss](new-dated-template.md)
 - [`key-holder revoke` reported success for the cluster's directory](new-key-holder-command-on-cluster-directory.md)
-- [A growing file whose chats share their first exchange gets no held-out chat](new-shared-opening-prevents-held-out.md) (open)
+- [A growing file whose chats share their first exchange gets no held-out chat](new-shared-opening-prevents-held-out.md)
 - [A replacement took a key holder's port](new-replacement-takes-key-holder-port.md)
 - [An aggregator overwrote a revocation file that it could not read](new-unreadable-revocations-overwritten.md)
 - [A transient read error spent a client's budgets permanently](new-read-error-spends-budgets.md)

@@ -4,8 +4,8 @@
 
 **Cause.** A chat with [any trained reply](new-held-out-chat-is-trained.md) is not held out, because its loss would be too low. The first chat had trained the shared reply.
 
-**Fix.** None was tried. The held-out example would have to omit the trained replies, and keep that choice across restarts. The client reports no held-out loss, not a wrong one.
+**Fix.** If two new chats continue the same trained reply, the later replies of the second are held out. One such chat does not suffice, because it may be an edit of a trained chat with the same later replies.
 
-**Test.** `test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` is expected to fail.
+**Test.** `test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` fails without the fix.
 
 **Cost.** None.

@@ -153,7 +153,6 @@ def test_an_edited_record_of_a_drawn_chat_is_not_held_out(tmp_path, greeting, ed
     assert decode_reply(dataset.held_out_example).endswith("new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one trained reply excludes the whole chat")
 def test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat(tmp_path):
     records = [{"messages": create_messages("Hi", "Hello", "?", reply)} for reply in "abcdef"]
     (path := tmp_path / "chats").write_text(json.dumps(records[0]) + "\n")
@@ -161,8 +160,12 @@ def test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_c
     draw_replies(dataset, 3)
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
 
-    dataset.refresh_chats()
+    drawn = "".join(draw_replies(dataset, 20)).replace("Hello" + END_OF_TURN, "")
     assert dataset.held_out_example is not None
+    assert sorted([*drawn, decode_reply(dataset.held_out_example)]) == list("abcdef")
+    restarted = ClientDataset(ChatFile(path), dataset._encoder, dataset._history)
+    restarted.refresh_chats()
+    assert restarted.held_out_example.key == dataset.held_out_example.key
 
 
 def test_the_held_out_reply_is_not_drawn_from_a_record_that_continues_its_chat(tmp_path):

@@ -169,8 +169,8 @@ class ClientDataset:
         history, chat_row = self._history, self._index[self._segments["chat"][row]]
         if int(chat_row["key"]) not in self._recorded_keys and (chat := self._chat_file.read_chat(chat_row)):
             held_out_chat = self._held_out_chat if self.held_out_example else None
-            held_out_keys = compute_reply_keys(held_out_chat) if held_out_chat else set()
-            history.trained_reply_keys |= compute_reply_keys(chat) - held_out_keys
+            held_out_keys = compute_reply_keys(held_out_chat) if held_out_chat else {}
+            history.trained_reply_keys |= compute_reply_keys(chat).keys() - held_out_keys
             self._recorded_keys.add(int(chat_row["key"]))
         history.trained_keys.add(int(chat_row["key"]))
 
@@ -225,12 +225,21 @@ class ClientDataset:
         candidates = [index[index["key"] == history.held_out_key], index[_HELD_OUT_INDEX:]]
         if history.trained_keys and np.count_nonzero(index["reply_count"]) > _HELD_OUT_INDEX:
             candidates.append(index[:_HELD_OUT_INDEX][::-1])  # A newest-first file's untrained chats.
+        opening_keys: set[int] = set()
         for row in itertools.chain(*candidates):
             is_eligible = row["reply_count"] and int(row["key"]) not in history.trained_keys
             chat = self._chat_file.read_chat(row) if is_eligible else None
-            if chat and not history.trained_reply_keys.isdisjoint(compute_reply_keys(chat)):
+            if chat is None:
                 continue
-            if chat and (examples := self._encoder.encode_segment(chat, 0)):
+            reply_keys = compute_reply_keys(chat)
+            if trained_keys := [key for key in reply_keys if key in history.trained_reply_keys]:
+                # One such chat may be an edit of a trained one. A second shows that the opening is shared.
+                if trained_keys[-1] not in opening_keys and row["key"] != history.held_out_key:
+                    opening_keys.add(trained_keys[-1])
+                    continue
+                trained_count = chat.reply_indexes.index(reply_keys[trained_keys[-1]]) + 1
+                chat = replace(chat, reply_indexes=chat.reply_indexes[trained_count:])
+            if chat.reply_indexes and (examples := self._encoder.encode_segment(chat, 0)):
                 example = max(examples, key=lambda item: len(item.target_positions))
                 if example.key not in history.first_relative_losses:
                     self._held_out_chat = chat

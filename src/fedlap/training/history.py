@@ -70,14 +70,14 @@ class TrainingHistory(msgspec.Struct):
         del self.job_ids[index + 1 :]
 
 
-def compute_reply_keys(chat: Chat) -> set[int]:
-    """Hash each reply with the messages before it. A greeting, which all chats may share, has no key."""
-    keys, digest, reply_indexes, has_question = set(), hashlib.sha256(), set(chat.reply_indexes), False
+def compute_reply_keys(chat: Chat) -> dict[int, int]:
+    """Map the hash of each reply and the messages before it to its index. A greeting has no key."""
+    keys, digest, reply_indexes, has_question = {}, hashlib.sha256(), set(chat.reply_indexes), False
     for index, message in enumerate(chat.messages):
         digest.update(msgspec.json.encode((message["role"], message["content"])))
         has_question |= message["role"] == "user"
         if has_question and index in reply_indexes:
-            keys.add(int.from_bytes(digest.digest()[:8], signed=True))
+            keys[int.from_bytes(digest.digest()[:8], signed=True)] = index
     return keys
 
 
