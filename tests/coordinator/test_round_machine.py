@@ -170,3 +170,17 @@ def test_the_timeouts_of_successive_replacements_grow_until_a_slow_client_fits()
         while f"slow-{index}" not in machine.list_replaceable_ids(now):
             now += 10
     assert now - joined_at > 100 * machine.plan.period_seconds
+
+
+def test_a_long_round_keeps_its_deadline_if_its_members_return():
+    machine = create_machine(10)
+    machine.handle_event(events.PlanChanged(machine.plan, 100.0), 0.0)
+    deadline = machine.deadline
+    machine.handle_event(events.ClientsClassified(set(), newest_period_seconds=0.5), 1.0)
+    assert machine.decide_action(50.0) == "announce"
+
+    machine.handle_event(events.ClientsClassified(set(machine.client_ids), newest_period_seconds=0.5), 51.0)
+    machine.decide_action(51.0)
+    report_progress(machine, 5, now=52.0)
+
+    assert [machine.decide_action(now) for now in (52.0, deadline - 1, deadline)] == ["wait", "wait", "seal"]

@@ -147,6 +147,8 @@ class RoundMachine:
         self._last_loss_at = -math.inf
         self._short_since = math.inf
         """Since this time, fewer than min_updates members have been present or have delivered."""
+        self._early_extension: tuple[float, tuple[str, ...]] = (-math.inf, ())
+        """The deadline and the members of the round when it was taken for abandoned."""
 
     @property
     def reason(self) -> Reason:
@@ -251,8 +253,7 @@ class RoundMachine:
                 self.progress = event
             case ClientsClassified():
                 self._clients = event
-                present_ids = {*event.active_ids, *event.stalled_ids, *self.progress.delivered_ids}
-                if len(present_ids.intersection(self.client_ids)) >= self._job.min_updates:
+                if self._has_min_present(self.client_ids):
                     self._short_since = math.inf
                 else:
                     self._short_since = min(self._short_since, now)
@@ -280,6 +281,12 @@ class RoundMachine:
             return "wait"
         if self.phase == "sealed":
             return self._start_seal(now)
+        first_deadline, member_ids = self._early_extension
+        if now < first_deadline and self._has_min_present(member_ids):
+            # The period may be that of a larger block, so the returned members keep their time.
+            self.phase, self._extended_at, self._early_extension = "collecting", None, (-math.inf, ())
+            self.deadline = max(self.deadline or now, first_deadline)
+            return "announce"
         update_count = self._count_updates()
         if update_count < self._job.min_updates:
             return self._decide_shortage(now)
@@ -323,6 +330,8 @@ class RoundMachine:
             self._wait("below_min_updates", f"it needs min_updates = {min_updates}, and admits other clients")
         else:
             self._wait_for_deadline(now)
+        if is_abandoned:
+            self._early_extension = (self.deadline or now, self.client_ids)
         if is_due:
             self._extend_deadline(now, needs_training=is_abandoned or self._extended_at is not None)
             return "announce"
@@ -377,6 +386,10 @@ class RoundMachine:
     def _is_period_inflated(self) -> bool:
         """If a pause has entered this round's paces, its members may never report another one for it."""
         return self._period_seconds > _MAX_PERIOD_RATIO * self._clients.newest_period_seconds
+
+    def _has_min_present(self, member_ids: tuple[str, ...]) -> bool:
+        present_ids = {*self._clients.active_ids, *self._clients.stalled_ids, *self.progress.delivered_ids}
+        return len(present_ids.intersection(member_ids)) >= self._job.min_updates
 
     def _is_abandoned(self, now: float) -> bool:
         """Return whether too few members have long been present, before a deadline that may be inflated."""
