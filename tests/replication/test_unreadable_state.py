@@ -147,3 +147,39 @@ async def test_unreadable_replica_rejoins_once_it_is_readable_or_empty(
     async with run_services(tmp_path, 3) as services:
         assert await wait_for_conflict_reasons(services) == {None}
         assert state_files.read_record(directories[0]).payload == b"state"
+
+
+async def commit_payload(directory, payload):
+    async with run_services(directory, 3) as services:
+        await (await find_leader(services))[1].write(payload, [])
+        await wait_until(lambda: all(service.get_payload() == payload for service in services))
+        for service in services:
+            await service._replica.save_commit()
+
+
+@pytest.mark.parametrize("is_other_branch", [False, True])
+async def test_damaged_commit_file_halts_a_replica_only_beside_another_branch(
+    tmp_path, directories, is_other_branch
+):
+    for index, directory in enumerate(directories):
+        shutil.copytree(directory, tmp_path / f"copy-{index}")
+    await commit_payload(tmp_path, b"announced")
+    shutil.copytree(directories[0], tmp_path / "current")
+    for index, directory in enumerate(directories if is_other_branch else ()):
+        shutil.rmtree(directory)
+        (tmp_path / f"copy-{index}").rename(directory)
+    for _ in range(2):  # After two terms, the epoch exceeds that of the returning disk.
+        await commit_payload(tmp_path, b"later")
+    shutil.rmtree(directories[0])
+    commit_path = (tmp_path / "current").rename(directories[0]) / state_files.COMMITTED_FILE_NAME
+    content = commit_path.read_bytes()
+    commit_path.write_bytes(b"corrupt")
+
+    async with run_services(tmp_path, 3) as services:
+        reasons = await wait_for_conflict_reasons(services[:1])
+        assert reasons == {"unreadable_record" if is_other_branch else None}
+        if is_other_branch:
+            commit_path.write_bytes(content)
+            await wait_until(lambda: services[0].get_status().conflict_reason == "other_branch")
+
+    assert state_files.read_record(directories[0]).payload == (b"announced" if is_other_branch else b"later")

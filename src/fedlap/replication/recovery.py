@@ -58,7 +58,7 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     )
     if isinstance(choice, Choice) and not choice.member_ids and damaged_ids:
         return Conflict(damaged_ids, "lost_record")
-    if isinstance(choice, Choice) and replica.has_unknown_lineage:
+    if isinstance(choice, Choice) and replica.may_hold_other_history(choice.record):
         return Conflict((membership.own_id,), "unreadable_record")
     return choice
 

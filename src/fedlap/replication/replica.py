@@ -100,11 +100,13 @@ class Replica:
         """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
         return self.known_commit if self.record == EMPTY_RECORD else EMPTY_RECORD
 
-    @property
-    def has_unknown_lineage(self) -> bool:
-        """No record file was loaded, but one that had a read error may be intact, and of any lineage."""
-        is_empty = self.has_damaged_state and self.known_commit == EMPTY_RECORD
-        return is_empty and self._disk.has_unreadable_record()
+    def may_hold_other_history(self, record: Record) -> bool:
+        """Return whether a file that failed to load may hold a commit that `record` lacks."""
+        if self.known_commit != EMPTY_RECORD:
+            return False
+        if self.has_damaged_state:
+            return self._disk.has_unreadable_record()
+        return self._disk.has_damaged_state() and lacks_commit(record, self.record)
 
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
@@ -116,7 +118,8 @@ class Replica:
 
     async def reload_damaged_state(self) -> None:
         """A read error can be transient. Call this only while recovery is halted."""
-        if self.has_damaged_state and await self._disk.is_damaged_state_readable():
+        is_incomplete = self.has_damaged_state or self.known_commit == EMPTY_RECORD
+        if is_incomplete and await self._disk.is_damaged_state_readable():
             logger.warning("a state file is readable again, so the state is reloaded")
             await self.load_state()
 
@@ -298,7 +301,7 @@ class Replica:
 
         if not is_newer():
             return
-        if lacks_commit(record, self.known_commit):
+        if lacks_commit(record, self.known_commit) or self.may_hold_other_history(record):
             await self.restart_recovery(f"record {record.position} lacks a commit of this replica")
             raise UnavailableError(f"{self.membership.own_id} holds another history")
         incarnation = self._incarnation

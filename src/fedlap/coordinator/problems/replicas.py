@@ -189,7 +189,7 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
         )
     if reason == "unreadable_record":
         return (
-            f"{node_id} is halted and keeps its data, because read errors hide which history it holds.",
+            f"{node_id} is halted and keeps its data, because unreadable files hide which history it holds.",
             f"Check the kernel log of {node_id}. It continues once its files are readable. If they are lost, "
             "move its data directory away and restart it.",
         )

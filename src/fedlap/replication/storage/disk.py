@@ -56,8 +56,8 @@ class FileDisk:
         self._blobs = blobs
         self._has_peers = has_peers
         self._role = role
-        # A commit must not queue behind block-sized work in the default executor.
         self._has_unreadable_record = False
+        # A commit must not queue behind block-sized work in the default executor.
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
 
     async def read_state(self) -> tuple[int, Record]:
