@@ -135,17 +135,22 @@ async def test_builds_of_one_client_delay_no_other_client(long_job, tmp_path, mo
     await asyncio.gather(*requests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job's grid selects the encoding")
-async def test_full_patch_of_a_revision_is_equal_in_a_continuation(long_job, tmp_path):
-    last_digest, job = long_job.revisions[-1].digest, long_job.job
-    checkpoint = job.export_version(job.chain.latest_version, tmp_path / "export")
-    continuation = ImportedJob(checkpoint, tmp_path, revision_precision="grid", learning_rate=1e-5)
+@pytest.mark.parametrize("precision", ["grid", "full"])
+@pytest.mark.parametrize("has_source", [False, True])
+@pytest.mark.parametrize("index", [0, SNAPSHOT_INTERVAL, -1])
+async def test_full_patch_of_a_revision_is_equal_in_a_continuation(
+    long_job, tmp_path, index, has_source, precision
+):
+    """With `has_source`, the patch is the jump from the revision to itself, which both jobs serve too."""
+    revision, job = long_job.revisions[index], long_job.job
+    checkpoint = job.export_version(revision.version, tmp_path / "export")
+    continuation = ImportedJob(checkpoint, tmp_path, revision_precision=precision, learning_rate=1e-5)
     catalog = JobCatalog(continuation.chain.descriptor_bytes)
     catalog.append_manifest(continuation.chain.get_manifest_bytes(0))
     aggregator = ColdAggregator(long_job, tmp_path / "second")
     aggregator.source_store = continuation.store
-    async with aggregator.builder.open_patch(
-        catalog, None, catalog.revisions[last_digest], "client"
-    ) as entry:
+    target = catalog.revisions[revision.digest]
+    source, source_index = (target, index) if has_source else (None, None)
+    async with aggregator.builder.open_patch(catalog, source, target, "client") as entry:
         later_patch = entry.path.read_bytes()
-    assert later_patch == await ColdAggregator(long_job, tmp_path / "first").read_patch(None, -1)
+    assert later_patch == await ColdAggregator(long_job, tmp_path / "first").read_patch(source_index, index)

@@ -8,7 +8,7 @@ from hypothesis import given, strategies
 from hypothesis.extra.numpy import arrays
 
 from fedlap.codec.floats import convert_to_float32, round_to_bits
-from fedlap.codec.grid import Segment, add_grid, get_block_grid, round_to_revision, slice_grid
+from fedlap.codec.grid import Segment, add_grid, get_block_grid, infer_grid, round_to_revision, slice_grid
 from fedlap.codec.patch import (
     PATCH_CHUNK_PARAMETERS,
     PatchEncoder,
@@ -178,3 +178,22 @@ def test_fuzzed_patch_is_accepted_or_refused_as_the_format_documents(data, dtype
             apply_patch(old, patch, new.size, dtype)
     else:
         assert apply_patch(old, patch, new.size, dtype).tolist() == expected
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("quantum", [0.0, *(2.0**-exponent for exponent in range(10, 24, 2))])
+def test_inferred_grid_compresses_as_well_as_the_grid_of_the_job(dtype, quantum):
+    block = BlockLayout("block", 2**16, (TensorLayout("matrix", (256, 256)),))
+    grid = (Segment(0, block.parameter_count, quantum),)
+    bits = create_revisions(block.parameter_count, grid, dtype)[-1]
+    patch = encode_patch(None, bits, dtype, infer_grid(block, 0, bits, dtype))
+    assert len(patch) <= 1.01 * len(encode_patch(None, bits, dtype, grid))
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@PROPERTY_SETTINGS
+@given(bits=arrays(np.uint16, 600), start=strategies.integers(0, 200))
+def test_any_bit_patterns_round_trip_with_their_inferred_grid(dtype, bits, start):
+    shapes = [(10, 10), (0, 4), (20, 20), (100,), (10, 20)]
+    block = BlockLayout("block", 800, tuple(TensorLayout(str(shape), shape) for shape in shapes))
+    assert_round_trip(None, bits, dtype, infer_grid(block, start, bits, dtype))

@@ -55,12 +55,12 @@ class JobCatalog:
     def find_stored_patch(self, source: Revision | None, target: Revision) -> str | None:
         """Return the digest of the patch or snapshot from `source` to `target`, if one is stored."""
         change = self.chain.manifests[target.version].change
-        if change is None:
+        # A snapshot has this job's encoding, but a revision's full patch is equal in all jobs.
+        if change is None or source is None:
             return None
-        source_digest = source.digest if source else None
-        if source_digest == self.chain.manifests[target.version - 1].blocks[target.block]:
+        if source.digest == self.chain.manifests[target.version - 1].blocks[target.block]:
             return change.patch
-        return change.snapshot if source_digest == get_snapshot_source(self.chain, target.block) else None
+        return change.snapshot if source.digest == get_snapshot_source(self.chain, target.block) else None
 
     def has_outcome(self, round_number: int) -> bool:
         return self.is_complete or round_number <= self.chain.latest_version

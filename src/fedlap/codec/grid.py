@@ -21,6 +21,8 @@ _MAX_QUANTUM_PER_DISTANCE = 2.0
 _MIN_PASS_COUNT = 2
 _SAMPLE_COUNT = 2**18
 _QUANTUM_RANGES = {"bfloat16": (2.0**-100, 2.0**100), "float16": (2.0**-24, 2.0**5)}
+# Above this mean magnitude in quanta, the full-precision coder's output is smaller than the grid coder's.
+_MAX_MEAN_GRID_INDICES = {"bfloat16": 2**11, "float16": 2**14}
 
 
 class Segment(NamedTuple):
@@ -101,6 +103,38 @@ def list_segments(block: BlockLayout, quanta: Sequence[float]) -> Grid:
 
 def get_block_grid(job: JobDescriptor, block: int) -> Grid:
     return list_segments(job.layout.blocks[block], job.quanta[block]) if job.quanta else ()
+
+
+def _infer_quantum(bits: Bits, dtype: BlockDtype) -> float:
+    """Return the largest power of two that divides all values, or 0 if its grid would save no bytes."""
+    counts = np.bincount(bits & 0x7FFF)
+    magnitudes = np.flatnonzero(counts[1:]) + 1
+    values = convert_to_float32(magnitudes.astype(np.uint16), dtype)
+    if not (values.size and np.isfinite(values).all()):
+        return 0.0
+    fractions, exponents = np.frexp(values.astype(np.float64))
+    significands = np.ldexp(fractions, 16).astype(np.int64)
+    min_quantum, max_quantum = _QUANTUM_RANGES[dtype]
+    quantum = min(float(np.ldexp(significands & -significands, exponents - 16).min()), max_quantum)
+    # The products are exact and fsum rounds once, so every platform gets the same result.
+    total = math.fsum(counts[magnitudes] * values.astype(np.float64))
+    is_coarse = total <= _MAX_MEAN_GRID_INDICES[dtype] * quantum * bits.size
+    return quantum if is_coarse and quantum >= min_quantum else 0.0
+
+
+def infer_grid(block: BlockLayout, start: int, bits: Bits, dtype: BlockDtype) -> Grid:
+    """Return the grid of `bits`, the block's values from `start`, relative to `start`. No job affects it."""
+    segments: list[Segment] = []
+    previous_key = None
+    for tensor, (first, last) in zip(block.tensors, list_tensor_ranges(block), strict=True):
+        first, last = max(first - start, 0), min(last - start, bits.size)
+        if first < last:
+            is_matrix = len(tensor.shape) > 1
+            quantum = _infer_quantum(bits[first:last], dtype) if is_matrix else 0.0
+            key = is_matrix, quantum
+            segments.append(Segment(segments.pop().start if key == previous_key else first, last, quantum))
+            previous_key = key
+    return tuple(segments) or (Segment(0, bits.size, 0.0),)
 
 
 def select_trained(grid: Grid, trained: TrainedValues) -> Grid:

@@ -9,22 +9,26 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.codec.grid import Grid
+from fedlap.codec.grid import Grid, Segment, infer_grid
 from fedlap.codec.kernels import Bits
 from fedlap.codec.patch import PATCH_CHUNK_PARAMETERS, PatchDecoder, PatchEncoder
 from fedlap.model.history import DeltaChain
 from fedlap.protocol.errors import IntegrityError
-from fedlap.protocol.layout import BYTES_PER_PARAMETER, BlockDtype
+from fedlap.protocol.layout import BYTES_PER_PARAMETER, BlockDtype, BlockLayout
 
 
 @dataclass(frozen=True)
 class RevisionStreams:
     """Its iterators raise IntegrityError or InvalidInputError, at the latest at their end, for a bad file."""
 
-    parameter_count: int
+    block: BlockLayout
     dtype: BlockDtype
     paths: Mapping[str, Path]
     """The files of the delta chains, by digest."""
+
+    @property
+    def parameter_count(self) -> int:
+        return self.block.parameter_count
 
     def iterate_revision(
         self, digest: str, delta_chain: DeltaChain, base: Iterable[Bits] | None = None
@@ -46,12 +50,21 @@ class RevisionStreams:
             raise IntegrityError(f"the rebuilt revision has digest {checksum.hexdigest()}, expected {digest}")
 
     def encode_patch(
-        self, source: Iterable[Bits] | None, target: Iterable[Bits], grid: Grid, stripe_count: int
+        self, source: Iterable[Bits] | None, target: Iterable[Bits], grid: Grid | None, stripe_count: int
     ) -> Iterator[bytes]:
+        """With `grid` None, the patch has all stripes, and each chunk's grid follows from its values."""
+        chunks = zip(self._list_starts(), source or self._read_base(None), target, strict=True)
+        if grid is None:
+            encoder = PatchEncoder(self.parameter_count, self.dtype, (Segment(0, self.parameter_count, 0.0),))
+            yield encoder.encode_header(source is not None)
+            for start, old, new in chunks:
+                encoder = PatchEncoder(new.size, self.dtype, infer_grid(self.block, start, new, self.dtype))
+                yield encoder.encode_range(0, new.size, old, new)
+            return
         encoder = PatchEncoder(self.parameter_count, self.dtype, grid, stripe_count)
         gather = encoder.trained.gather
         yield encoder.encode_header(source is not None)
-        for start, old, new in zip(self._list_starts(), source or self._read_base(None), target, strict=True):
+        for start, old, new in chunks:
             old_values = None if old is None else gather(old, start)
             yield encoder.encode_range(start, start + new.size, old_values, gather(new, start))
 

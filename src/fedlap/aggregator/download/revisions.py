@@ -83,13 +83,16 @@ class RevisionBuilder:
         return await self._write_file(catalog, revision, delta_chain.list_digests(), iterate_chunks)
 
     async def _build_patch(self, catalog: JobCatalog, source: Revision | None, target: Revision) -> str:
-        chain, grid = catalog.chain, get_block_grid(catalog.job, target.block)
+        chain = catalog.chain
         source_chain = (
             find_delta_chain(chain, source.block, source.version) if source else DeltaChain(None, ())
         )
         target_chain = find_delta_chain(chain, target.block, target.version)
-        # Revisions of one block differ only in its trained values.
-        stripe_count = catalog.job.stripe_count if source and source.block == target.block else STRIPE_COUNT
+        # A path names no job, so a patch that another job can serve too must not depend on this one.
+        grid, stripe_count = None, STRIPE_COUNT
+        if source and source.block == target.block and source != target:
+            # Revisions of one block differ only in its trained values.
+            grid, stripe_count = get_block_grid(catalog.job, target.block), catalog.job.stripe_count
         continues_source = False
         if source and source.block == target.block and source.version < target.version:
             changes = chain.list_changes(target.block, source.version, target.version)
@@ -121,7 +124,7 @@ class RevisionBuilder:
             paths = {
                 digest: (await stack.enter_async_context(self.open_blob(digest))).path for digest in digests
             }
-            streams = RevisionStreams(layout.blocks[target.block].parameter_count, layout.dtype, paths)
+            streams = RevisionStreams(layout.blocks[target.block], layout.dtype, paths)
             try:
                 return await asyncio.to_thread(self._cache.store.write_chunks, iterate_chunks(streams))
             except (IntegrityError, InvalidInputError) as error:
