@@ -257,7 +257,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL has other bytes in a later job](new-full-download-changes-bytes.md)
-- [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md) (partly open)
+- [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md)
 - [The duration of an outage became the period](new-outage-becomes-pace.md)
 - [A template with the current date ended the held-out loss](new-dated-template.md)
 - [`key-holder revoke` reported success for the cluster's directory](new-key-holder-command-on-cluster-directory.md)

@@ -10,9 +10,12 @@ The procedure and `cluster restore` name the merge. A refusal was rejected, beca
 
 A tester of this fix found two more cases. If the only job with versions had expired, nothing showed that the account had costs; a job that continues an expired one now does.
 
-**Still open.** After the key holders' loss, a restore can drop the one continuation with `covers_origin = false`, whose costs then make the account look recorded. The key holders would have to keep that flag, which was not tried.
+In the other, a restore dropped the one continuation with `covers_origin = false`, whose costs then made the account look recorded. The key holders now keep that flag for the account,
+once such a continuation has charged a client. They report it with the costs, and `key-holder merge` carries it. On real processes, the continuation after the restore claimed a joint epsilon
+before this fix and none after it, and it still claims one if the key holders have kept their data.
 
-**Test.** `test_continuation_covers_its_origin_only_with_the_recorded_costs` fails without the fix for lost data, and before a merge, and so does `test_expired_job_of_the_account_needs_recorded_costs`. The case `lost_before_a_restore` is expected to fail.
+**Test.** `test_continuation_covers_its_origin_only_with_the_recorded_costs` fails without the fix for lost data, and before a merge, and so does `test_expired_job_of_the_account_needs_recorded_costs`. The case `lost_before_a_restore` fails without the key holders' flag.
+`test_costs_of_an_uncovered_continuation_mark_their_account` follows the flag through a job's end, a suspension, a restart and a merge.
 
-**Cost.** One optional field in the policy's reply. A merge after such a continuation has started does not restore the account's statement. A continuation of an expired job that never charged a client also states no epsilon. Key holders that lack only some costs, as after a rollback, are not detected,
+**Cost.** Optional fields in the policy's reply and the key holders' messages, and one id in their record for each account with such a continuation. A merge after such a continuation has started does not restore the account's statement. A continuation of an expired job that never charged a client also states no epsilon. Key holders that lack only some costs, as after a rollback, are not detected,
 and nor is the reset of `--max-total-epsilon` for another account.

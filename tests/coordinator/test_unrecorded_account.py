@@ -27,13 +27,10 @@ JOINT_STATEMENT = "together with the jobs that it continues"
 SHORT_SPEC = replace(SPEC, rounds=2, fleet_size=2)
 
 
-_RESTORE_CASE = pytest.param(
-    "lost_before_a_restore",
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dropped job shows the loss"),
+@pytest.mark.parametrize(
+    "key_holder_data",
+    ["kept", "kept_and_revoked", "kept_before_a_restore", "lost", "merged", "lost_before_a_restore"],
 )
-
-
-@pytest.mark.parametrize("key_holder_data", ["kept", "kept_and_revoked", "lost", "merged", _RESTORE_CASE])
 async def test_continuation_covers_its_origin_only_with_the_recorded_costs(tmp_path, key_holder_data):
     provision_cluster(tmp_path, 1, 1)
     directory = get_node_directory(tmp_path, "key-holder-1")
@@ -58,7 +55,7 @@ async def test_continuation_covers_its_origin_only_with_the_recorded_costs(tmp_p
             await submit_tiny_job(operator, tmp_path / "model", SHORT_SPEC, "first")
             await wait_for_phase(operator, "first", "finished")
         coordinator_directory = get_node_directory(tmp_path, "coordinator-1")
-        if key_holder_data == "lost_before_a_restore":
+        if key_holder_data.endswith("before_a_restore"):
             await asyncio.to_thread(create_backup, coordinator_directory, tmp_path / "backup")
         if not key_holder_data.startswith("kept"):
             shutil.move(directory / "data", tmp_path / "former")
@@ -73,7 +70,7 @@ async def test_continuation_covers_its_origin_only_with_the_recorded_costs(tmp_p
             statements = [await submit_continuation("second", 16.0)]
             async with run_client_pair(tmp_path, first_index=2):
                 await wait_for_phase(operator, "second", "finished")
-        if key_holder_data == "lost_before_a_restore":
+        if key_holder_data.endswith("before_a_restore"):
             shutil.rmtree(coordinator_directory / "data")
             await asyncio.to_thread(restore_backup, tmp_path / "backup", coordinator_directory)
         async with run_nodes():

@@ -22,6 +22,7 @@ from fedlap.storage.blobs import BlobStore
 from tests.key_holder.service import run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS, check_clients, spend_budgets
 from tests.key_holder.test_suspension import suspend_job
+from tests.support.masking import MaskedJob
 
 
 class LeaderClient:
@@ -462,3 +463,23 @@ async def test_resumed_job_counts_beside_its_later_state_only_as_a_branch(
         await end_job(holders)
         expected_costs = {key: (1 + is_continued) * cost for key, cost in saved_costs.items()}
         assert await get_client_costs(holders) == pytest.approx(expected_costs)
+
+
+@pytest.mark.parametrize("has_costs", [False, True])
+@pytest.mark.parametrize("stop_job", [None, end_job, suspend_job])
+async def test_costs_of_an_uncovered_continuation_mark_their_account(tmp_path, stop_job, has_costs):
+    origin, request = Origin(MaskedJob().descriptor, 0), api.CostRequest("second")
+    async with run_key_holders(POLICY, job_id="second", origin=origin, **SETTINGS) as former:
+        if has_costs:
+            await spend_budgets(former)
+        if stop_job:
+            await stop_job(former)
+        await former.restart()
+        assert (await former.leader.get_costs(request)).covers_origin == (not has_costs)
+        save_history(former, tmp_path)
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await spend_budgets(holders)
+        await merge_history(LeaderClient(holders, "current"), tmp_path)
+        await holders.restart()
+        assert (await holders.leader.get_costs(request)).covers_origin == (not has_costs)
+        assert (await holders.leader.get_costs(api.CostRequest("job"))).covers_origin

@@ -78,7 +78,8 @@ def add_masking(
     if guarantee and origin and origin.has_operator_held_keys() and not operator_holds_keys:
         # The statement would otherwise lose the warning that limits the earlier rounds' guarantee.
         guarantee = replace(guarantee, covers_origin=False)
-    if guarantee and origin and origin.has_unrecorded_costs(costs.is_account_recorded):
+    is_uncovered = not costs.account_costs.covers_origin
+    if guarantee and origin and (is_uncovered or origin.has_unrecorded_costs(costs.is_account_recorded)):
         guarantee = replace(guarantee, covers_origin=False)
     if guarantee and noise < policy.min_noise:
         round_cost = guarantee.mean_round_cost * (noise / policy.min_noise) ** 2

@@ -214,6 +214,11 @@ async def load_archived_costs(blobs: ReplicaBlobs, head: str | None, account: st
     return JobCosts(*totals)
 
 
+def is_uncovered_continuation(job: JobDescriptor) -> bool:
+    """Return whether the account of `job` may lack the costs of the jobs that it continues."""
+    return bool(job.origin and job.guarantee and not job.guarantee.covers_origin)
+
+
 def summarise_client_costs(jobs: Iterable[JobCosts], revocations: LogSet) -> RecordedCosts:
     totals = Counter[str]()
     for costs in itertools.chain.from_iterable(jobs):

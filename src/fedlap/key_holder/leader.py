@@ -143,7 +143,9 @@ class KeyHolderLeader:
         async with self._lock:
             await self._leadership.confirm()
             parts = await self.store.list_client_costs(request.account)
+            covers_origin = request.account is None or await self.store.is_origin_covered(request.account)
         costs = await asyncio.to_thread(summarise_client_costs, parts, self._revocations.entries)
+        costs = replace(costs, covers_origin=covers_origin)
         if (earlier_count := self.store.state.released_enrolled_count) is None:
             return costs
         return replace(costs, new_count=max(self._get_enrolments().count - earlier_count, 0))

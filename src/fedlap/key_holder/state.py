@@ -130,6 +130,8 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     """By descriptor digest, oldest first."""
     archived_costs: str | None = None
     """The chain of what each client spent in the jobs that have ended."""
+    uncovered_accounts: tuple[str, ...] = ()
+    """Those with archived costs of an uncovered continuation, which the coordinators can forget."""
     revocation_log: LogReference[str] = LogReference()
     enrolled_count: int = 0
     credentials_summary: CredentialSummary = CredentialSummary()
@@ -161,6 +163,9 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
         if len(jobs) >= MAX_JOBS:
             del jobs[min(jobs, key=lambda digest: jobs[digest].has_rounds)]
         return replace(self, suspended_jobs=jobs | {descriptor_digest: job})
+
+    def add_uncovered_account(self, account: str) -> "KeyHolderState":
+        return replace(self, uncovered_accounts=tuple(sorted({*self.uncovered_accounts, account})))
 
     def list_tag_keys(self) -> set[bytes]:
         """A tag key identifies its round in caches."""

@@ -18,6 +18,7 @@ from fedlap.key_holder.budgets import (
     JobCosts,
     JobProgress,
     archive_costs,
+    is_uncovered_continuation,
     load_archived_costs,
     read_archive,
     read_link,
@@ -113,6 +114,8 @@ class KeyHolderStore:
             if job.rounds and (guarantee := (await self._cache.load_descriptor(job)).guarantee):
                 costs = await self._copy_costs(job)
                 account, digest = guarantee.account, job.descriptor_digest or ""
+                if await self._has_uncovered_costs(job):
+                    state = state.add_uncovered_account(account)
                 # This state, or a later one, may have been merged while the job was suspended.
                 branches = await self._list_branches(account, digest, self._leadership.lineage.id)
                 progress = JobProgress(costs.charged_costs, job.batch_counts)
@@ -144,6 +147,8 @@ class KeyHolderStore:
 
     async def merge_costs(self, request: api.ForeignCosts) -> None:
         """Archive the costs, unless an earlier request did or this history has charged them itself."""
+        if not request.covers_origin:
+            await self.write_state(self.state.add_uncovered_account(request.account))
         lineage = self._leadership.lineage
         # An upgrade only names the lineage of an earlier release, whose records have an empty id.
         is_own_lineage = request.lineage_id in (lineage.id, "" if lineage.origin == "upgrade" else lineage.id)
@@ -201,6 +206,13 @@ class KeyHolderStore:
         """Return the costs in the jobs of `account`, or with None in all. No later call changes them."""
         live_costs = [await self._copy_costs(job) for job in await self._list_charged_jobs(account)]
         return [await self._load_archived_costs(account), *live_costs]
+
+    async def is_origin_covered(self, account: str) -> bool:
+        """See RecordedCosts.covers_origin."""
+        for job in await self._list_charged_jobs(account):
+            if await self._has_uncovered_costs(job):
+                return False
+        return account not in self.state.uncovered_accounts
 
     async def open_round(self, job: JobKeyRecord, round_number: int) -> JobKeyRecord:
         """Return `job` with a durable record of the round."""
@@ -289,6 +301,10 @@ class KeyHolderStore:
                     budgets.charge_round(subject, number, math.inf)
             self._budgets[job.envelope_key] = budgets
         return self._budgets[job.envelope_key]
+
+    async def _has_uncovered_costs(self, job: JobKeyRecord) -> bool:
+        descriptor = await self._cache.load_descriptor(job)
+        return is_uncovered_continuation(descriptor) and bool((await self._load_budgets(job)).costs)
 
     async def _copy_costs(self, job: JobKeyRecord) -> JobCosts:
         budgets, ledgers = (

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedlap.key_holder.budgets import JobBudgets, read_archive, read_link
+from fedlap.key_holder.budgets import JobBudgets, is_uncovered_continuation, read_archive, read_link
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
 from fedlap.operations.enrolment_registry import record_revocation
@@ -67,7 +67,8 @@ async def merge_history(
     state = _omit_unconfirmed_batch(state, record, data_directory)
     job_costs = [item async for item in _read_costs(record.lineage.id, state, blobs)]
     for costs in job_costs:
-        await client.merge_costs(costs)
+        covers_origin = costs.covers_origin and costs.account not in state.uncovered_accounts
+        await client.merge_costs(replace(costs, covers_origin=covers_origin))
     return len(job_costs), len(revocations)
 
 
@@ -130,13 +131,15 @@ async def _read_costs(
         if job.rounds and job.descriptor_digest:
             descriptor = decode_message(await blobs.read_blob(job.descriptor_digest), JobDescriptor)
             if guarantee := descriptor.guarantee:
-                job_costs = await _read_unended_costs(job, descriptor, blobs)
+                charged_costs, open_costs = await _read_unended_costs(job, descriptor, blobs)
                 yield ForeignCosts(
                     lineage_id,
                     job.descriptor_digest,
                     guarantee.account,
-                    *job_costs,
+                    charged_costs,
+                    open_costs,
                     batch_counts=job.batch_counts,
+                    covers_origin=not (charged_costs and is_uncovered_continuation(descriptor)),
                 )
 
 

@@ -60,6 +60,8 @@ class RecordedCosts(Message, frozen=True):
     """Subjects with a cost that `quantiles` omits, because they are revoked."""
     new_count: Count | None = None
     """Clients that were enrolled after the latest release of any job. None if no release is recorded."""
+    covers_origin: bool = True
+    """False if a continuation whose guarantee does not cover its origin has costs in the account."""
 
 
 class FleetCosts(Message, frozen=True):
@@ -129,6 +131,8 @@ class ForeignCosts(Message, frozen=True):
     """Of a job that has ended. A directory that lags has the same job under this `source_digest`."""
     batch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     """As in JobKeyRecord."""
+    covers_origin: bool = True
+    """As in RecordedCosts."""
 
 
 class RevocationListRequest(Message, frozen=True):
