@@ -270,3 +270,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Another lineage overwrote a disk whose records were unreadable](new-other-lineage-overwrites-unreadable-disk.md)
 - [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md)
 - [Status advised cancelling a job that could be resumed](new-key-lost-remedy-omits-resume.md)
+- [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md)
+- [A read error during a node's download started no repair](new-download-read-error-starts-no-repair.md)

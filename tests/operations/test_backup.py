@@ -143,6 +143,17 @@ def test_read_error_does_not_let_another_history_replace_the_backup(tmp_path, no
     assert restore_backup(tmp_path / "backup", nodes[2]).jobs[0].job_id == "job-1"
 
 
+def test_read_error_of_a_backup_names_the_file(tmp_path, nodes, monkeypatch):
+    def read_chunks(path):
+        yield b""
+        raise OSError(errno.EIO, "Input/output error")
+
+    commit_job(nodes[0], 1)
+    monkeypatch.setattr("fedlap.operations.backup.read_file_chunks", read_chunks)
+    with pytest.raises(IntegrityError, match=f"{nodes[0]}/data/blobs/.* unreadable"):
+        create_backup(nodes[0], tmp_path / "backup")
+
+
 def test_update_repairs_a_corrupt_backup(tmp_path, nodes):
     commit_job(nodes[0], 1)
     create_backup(nodes[0], tmp_path / "backup")

@@ -1,5 +1,6 @@
-"""A leader whose disk accepts writes but fails every read resigns."""
+"""Read errors of a running replica's disk."""
 
+import asyncio
 import errno
 import os
 from pathlib import Path
@@ -8,6 +9,7 @@ import pytest
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.blobs import ReplicaBlobs
+from fedlap.replication.storage.scrub import Scrubber
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
 
@@ -44,3 +46,49 @@ async def test_leader_resigns_if_a_repaired_blob_is_unreadable(tmp_path, monkeyp
         with pytest.raises(UnavailableError, match="cannot read from its disk"):
             await ReplicaBlobs(leader).read_blob(digest)
         assert leadership.resignation.code == "disk_failed"
+
+
+@pytest.mark.parametrize("method_name", ["stat", "unlink"])
+async def test_one_damaged_inode_does_not_stop_the_deletion_of_other_blobs(
+    tmp_path, monkeypatch, method_name
+):
+    def call_or_fail(path, **options):
+        if path.name in digests:
+            failing_digests[:] = failing_digests or [path.name]
+            if path.name in failing_digests:
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return original_method(path, **options)
+
+    original_method, failing_digests = getattr(Path, method_name), []
+    async with run_services(tmp_path, 1) as services:
+        leader, leadership = await find_leader(services)
+        digests = [leader.blobs.write_blob(bytes([index])) for index in range(20)]
+        await leadership.write(b"first", digests)
+        await leadership.write(b"second", [])
+        monkeypatch.setattr(Path, method_name, call_or_fail)
+
+        await leader._garbage.collect_garbage()
+
+        assert leader.blobs.list_digests() == set(failing_digests)
+
+
+async def test_read_error_during_a_download_starts_a_repair(tmp_path, monkeypatch):
+    def read_vector(descriptor, buffers, offset):
+        if Path(f"/proc/self/fd/{descriptor}").readlink() == path:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return original_preadv(descriptor, buffers, offset)
+
+    original_preadv = os.preadv
+    monkeypatch.setattr(Scrubber, "run", lambda _: asyncio.Event().wait())
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        path = leader.blobs.get_path(digest := leader.blobs.write_blob(b"version"))
+        await leadership.write(b"state", [digest])
+        path.write_bytes(b"damaged")
+        monkeypatch.setattr(os, "preadv", read_vector)
+        follower = next(service for service in services if service is not leader)
+
+        with pytest.raises(UnavailableError):
+            await follower._network.download_blob(leader._replica.membership.own_id, digest)
+
+        await wait_until(lambda: leader.blobs.verify_blob(digest))

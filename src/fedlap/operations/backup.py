@@ -29,7 +29,7 @@ from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.node import lock_data_directory
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import BlobStore, convert_read_errors
 from fedlap.storage.durable import create_directory_durably
 
 _LOCK_FILE_NAME = ".lock"
@@ -226,8 +226,13 @@ def _copy_blob(digest: str, source: BlobStore, target: BlobStore) -> None:
         return
     path = source.get_path(digest)
     try:
-        target.write_chunks(read_file_chunks(path), digest)
-    except FileNotFoundError:
+        target.write_chunks(_read_blob_chunks(path), digest)
+    except NotFoundError:
         raise NotFoundError(f"blob {path} does not exist") from None
     except IntegrityError:
-        raise IntegrityError(f"blob {path} is corrupt") from None
+        raise IntegrityError(f"blob {path} is corrupt or unreadable") from None
+
+
+def _read_blob_chunks(path: Path) -> Iterator[bytes]:
+    with convert_read_errors(path.name):
+        yield from read_file_chunks(path)

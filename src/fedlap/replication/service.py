@@ -30,7 +30,7 @@ from fedlap.replication.storage.garbage import GarbageCollector
 from fedlap.replication.storage.scrub import Scrubber
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.tasks import run_until_first_exit
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import CORRUPTION_ERRNOS, BlobStore
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
 
@@ -185,7 +185,13 @@ class ReplicationService:
             and not await self._is_published(digest)
         ):
             raise NotFoundError(f"blob {digest} is not published")
-        return await send_file(request, self.blobs.get_path(digest), digest)
+        try:
+            return await send_file(request, self.blobs.get_path(digest), digest)
+        except OSError as error:
+            # A transfer reports its read error as the cause of a ConnectionResetError.
+            if getattr(error.__cause__ or error, "errno", None) in CORRUPTION_ERRNOS:
+                await asyncio.shield(self._replica.verify_blob(digest))
+            raise
 
 
 def _create_election(node: NodeContext) -> tuple[EtcdElection | None, EtcdMember | None]:

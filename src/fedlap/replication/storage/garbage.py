@@ -4,12 +4,13 @@ import asyncio
 import logging
 import math
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import GraphChange
 from fedlap.replication.storage.disk import FileDisk
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import CORRUPTION_ERRNOS, BlobStore
 
 INTERVAL_SECONDS = 2.0
 GRACE_SECONDS = 120.0
@@ -18,6 +19,16 @@ SCAN_BATCH_SIZE = 1000
 """Blobs examined per interval in search of those that no record references. A listing lasts a whole pass."""
 
 logger = logging.getLogger(__name__)
+
+
+@contextmanager
+def _skip_damaged_file() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in CORRUPTION_ERRNOS:
+            raise
+        logger.warning("garbage collection skips a damaged file: %s", error)
 
 
 class GarbageCollector:
@@ -62,14 +73,23 @@ class GarbageCollector:
             for digest in {*await asyncio.to_thread(self._continue_scan), *self._released_times}
             if digest not in self._replica.live_blobs and digest not in self._pin_expiry_times
         ]
-        expired_blobs = await asyncio.to_thread(lambda: set(filter(self._is_expired, candidates)))
+        expired_blobs = await asyncio.to_thread(self._select_expired_blobs, candidates)
         # The record of a copy in progress may reference a blob that the own history has released.
         is_copy_active = bool(self._copied_sizes) and time.monotonic() < self._copy_time + GRACE_SECONDS
         for digest in candidates:
             if digest not in expired_blobs:
                 self._released_times.pop(digest, None)
             elif not (is_copy_active and digest in self._released_times):
-                await self._delete_blob(digest)
+                with _skip_damaged_file():
+                    await self._delete_blob(digest)
+
+    def _select_expired_blobs(self, digests: list[str]) -> set[str]:
+        expired_blobs = set()
+        for digest in digests:
+            with _skip_damaged_file():
+                if self._is_expired(digest):
+                    expired_blobs.add(digest)
+        return expired_blobs
 
     def _continue_scan(self) -> list[str]:
         if not self._unscanned_blobs:
