@@ -5,17 +5,33 @@ import { readFileSync } from "node:fs";
 // Node has no TOML parser. Apart from multi-line strings and inf, the values of a profile are also JSON.
 const ENTRY_PATTERN = /^(\w+) *= *(?:"""\r?\n([^]*?)"""|(".*"|\[[^]*?\]|[\w.+-]+)\r?$)/gm;
 const HEADER_PATTERN = /^\[privacy\]\r?$/m;
-const TABLE_KEYS = [
-  ["coordinator_urls", "ca_certificate", "token", "format_version"],
-  ["min_sum_size", "min_noise", "allow_plain_updates", "max_epsilon", "max_total_epsilon", "identity_keys", "credential"],
+// The JavaScript type of each key's value, outside and inside [privacy].
+const TABLE_TYPES = [
+  { coordinator_urls: "object", ca_certificate: "string", token: "string", format_version: "number" },
+  {
+    min_sum_size: "number",
+    min_noise: "number",
+    allow_plain_updates: "boolean",
+    max_epsilon: "number",
+    max_total_epsilon: "number",
+    identity_keys: "object",
+    credential: "string",
+  },
 ];
 
-function parseTable(text) {
-  const entries = [...text.matchAll(ENTRY_PATTERN)].map(([, key, multiLineText, value]) => [
-    key,
-    multiLineText ?? JSON.parse(value.replace(/,\s*\]$/, "]").replace(/^inf$/, '"inf"')),
-  ]);
-  return Object.fromEntries(entries);
+function parseTable(path, text, tableIndex) {
+  const [table, types] = [{}, TABLE_TYPES[tableIndex]];
+  for (const [, key, multiLineText, json] of text.matchAll(ENTRY_PATTERN)) {
+    if (!Object.hasOwn(types, key)) {
+      throw new Error(`${path}: unknown key ${key} ${tableIndex ? "in" : "outside"} [privacy]`);
+    }
+    if (key in table) throw new Error(`${path}: ${key} is stated twice`);
+    table[key] = multiLineText ?? JSON.parse(json.replace(/,\s*\]$/, "]").replace(/^inf$/, '"inf"'));
+    if (typeof table[key] !== types[key] && !(table[key] === "inf" && key.endsWith("epsilon"))) {
+      throw new Error(`${path}: ${key} must have the type ${types[key]}`);
+    }
+  }
+  return table;
 }
 
 /** Throw on any text besides known entries and the table header: an ignored limit would weaken the policy. */
@@ -26,12 +42,7 @@ function readTables(path) {
   if (lineIndex >= 0) {
     throw new Error(`${path}, line ${lineIndex + 1}: expected \`key = value\`, without indentation or trailing text`);
   }
-  const tables = text.split(HEADER_PATTERN).map(parseTable);
-  for (const [index, table] of tables.entries()) {
-    const unknownKey = Object.keys(table).find((key) => !TABLE_KEYS[index].includes(key));
-    if (unknownKey) throw new Error(`${path}: unknown key ${unknownKey} ${index ? "in" : "outside"} [privacy]`);
-  }
-  return tables;
+  return text.split(HEADER_PATTERN).map((tableText, tableIndex) => parseTable(path, tableText, tableIndex));
 }
 
 /** The [privacy] table of `enrolmentPath`, a file from independent key holders, replaces the profile's. */

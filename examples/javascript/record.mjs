@@ -1,6 +1,6 @@
 // A small durable JSON file whose damage is detected.
 
-import { closeSync, existsSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { closeSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { dirname } from "node:path";
 
 import { computeDigest } from "./chain.mjs";
@@ -13,8 +13,14 @@ function syncPath(path) {
 
 /** Return the fields of the file, or none if it does not exist. Throw if it is damaged. */
 export function readRecord(path) {
-  if (!existsSync(path)) return {};
-  const { format_version: formatVersion, checksum, ...fields } = JSON.parse(readFileSync(path));
+  let content;
+  try {
+    content = readFileSync(path);
+  } catch (error) {
+    if (error.code === "ENOENT") return {};
+    throw error;
+  }
+  const { format_version: formatVersion, checksum, ...fields } = JSON.parse(content);
   const hasNoChecksum = formatVersion === 1 && checksum === undefined;
   if (!hasNoChecksum && (formatVersion !== 2 || checksum !== computeDigest(JSON.stringify(fields)))) {
     throw new Error(`${path} is damaged, or has an unknown format_version`);

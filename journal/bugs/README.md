@@ -272,3 +272,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Status advised cancelling a job that could be resumed](new-key-lost-remedy-omits-resume.md)
 - [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md)
 - [A read error during a node's download started no repair](new-download-read-error-starts-no-repair.md)
+- [A transient read error reset a client's state](new-read-error-resets-client-state.md)

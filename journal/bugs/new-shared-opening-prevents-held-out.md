@@ -4,7 +4,8 @@
 
 **Cause.** A chat with [any trained reply](new-held-out-chat-is-trained.md) is not held out, because its loss would be too low. The first chat had trained the shared reply.
 
-**Fix.** If two new chats continue the same trained reply, the later replies of the second are held out. One such chat does not suffice, because it may be an edit of a trained chat with the same later replies.
+**Fix.** If another chat of the file continues the same trained reply, a new chat's later replies are held out. Otherwise it may be an edit of a trained chat with the same later replies.
+The first attempt required two new chats at once, and a tester showed that it missed a file that grows by one chat at a time.
 
 **Test.** `test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` fails without the fix.
 

@@ -9,6 +9,7 @@ import pytest
 from fedlap.client.interfaces import UNKNOWN_COST, ClientRecord, PrivacyLedger
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.protocol.device_messages import RecordPosition
+from fedlap.protocol.errors import IntegrityError
 
 POSITION = RecordPosition(3, 4, "id")
 
@@ -66,3 +67,16 @@ async def test_kept_ledger_is_not_used_after_a_later_charge(
     assert await run_client(tmp_path, 2.0) == (0.0 if is_record_deleted else 0.5)
     record_path.write_text("{")
     assert await run_client(tmp_path) == UNKNOWN_COST
+
+
+async def test_record_that_cannot_be_kept_is_not_replaced(tmp_path, unreadable_inodes, monkeypatch):
+    def fail_link(path, target):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    await run_client(tmp_path, 0.5)
+    unreadable_inodes.add((tmp_path / "record.json").stat().st_ino)
+    monkeypatch.setattr(Path, "hardlink_to", fail_link)
+    with pytest.raises(IntegrityError, match="once it is readable"):
+        await run_client(tmp_path)
+    unreadable_inodes.clear()
+    assert await run_client(tmp_path) == 0.5

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import https from "node:https";
 import net from "node:net";
 import test from "node:test";
@@ -12,6 +12,7 @@ import { Budget } from "../../examples/javascript/budget.mjs";
 import { computeDigest } from "../../examples/javascript/chain.mjs";
 import { Client } from "../../examples/javascript/client.mjs";
 import { readProfile } from "../../examples/javascript/profile.mjs";
+import { readRecord } from "../../examples/javascript/record.mjs";
 import { Transport } from "../../examples/javascript/transport.mjs";
 import { Upload } from "../../examples/javascript/upload.mjs";
 
@@ -179,4 +180,20 @@ test("an unknown or misplaced key of a profile is refused", OPTIONS, () => {
     writeFileSync(path, `${header}${table}\n`);
     assert.throws(() => readProfile(path), /profile\.toml: unknown key max_epsil/);
   }
+});
+
+test("a repeated key and a value of the wrong type are refused", OPTIONS, () => {
+  const path = `${mkdtempSync("client-")}/profile.toml`;
+  const header = 'coordinator_urls = ["https://a"]\nca_certificate = ""\ntoken = "secret"\n[privacy]\n';
+  for (const lines of ['allow_plain_updates = "false"', "min_sum_size = null", "min_sum_size = 100\nmin_sum_size = 2"]) {
+    writeFileSync(path, `${header}${lines}\n`);
+    assert.throws(() => readProfile(path), new RegExp(`profile\\.toml: ${lines.split(" ")[0]} `));
+  }
+});
+
+test("only an absent record is empty", OPTIONS, () => {
+  const path = `${mkdtempSync("client-")}/ledger.json`;
+  assert.deepEqual(readRecord(path), {});
+  symlinkSync("ledger.json", path);
+  assert.throws(() => readRecord(path), /ELOOP/);
 });

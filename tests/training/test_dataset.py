@@ -153,11 +153,14 @@ def test_an_edited_record_of_a_drawn_chat_is_not_held_out(tmp_path, greeting, ed
     assert decode_reply(dataset.held_out_example).endswith("new")
 
 
-def test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat(tmp_path):
+@pytest.mark.parametrize("chat_counts", [[1], [1, 2, 3, 4, 5]])
+def test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat(tmp_path, chat_counts):
     records = [{"messages": create_messages("Hi", "Hello", "?", reply)} for reply in "abcdef"]
     (path := tmp_path / "chats").write_text(json.dumps(records[0]) + "\n")
     dataset = create_dataset(path)
-    draw_replies(dataset, 3)
+    for chat_count in chat_counts:
+        path.write_text("".join(json.dumps(record) + "\n" for record in records[:chat_count]))
+        draw_replies(dataset, 9)
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
 
     drawn = "".join(draw_replies(dataset, 20)).replace("Hello" + END_OF_TURN, "")

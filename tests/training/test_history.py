@@ -1,6 +1,7 @@
 """The memorisation guard's losses across jobs."""
 
 import copy
+import errno
 import math
 from types import SimpleNamespace
 
@@ -8,10 +9,11 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training import update_rules
 from fedlap.training.examples import Example
+from fedlap.training.history import load_history
 from fedlap.training.stored_model import StoredModel
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import create_checkpoint
@@ -284,3 +286,12 @@ def test_change_of_the_held_out_chat_keeps_the_guard(tmp_path, monkeypatch, file
     assert step_factors == pytest.approx([1, (2.6 / 2.7) ** 12, (1.5 / 2.7) ** 12])
     trainer.dataset.start_round(0)
     assert len(trainer.dataset.draw_batch(4)) == 3
+
+
+def test_read_error_does_not_reset_the_history(tmp_path, monkeypatch):
+    def fail_read(path):
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr("pathlib.Path.read_bytes", fail_read)
+    with pytest.raises(IntegrityError, match="once it is readable"):
+        load_history(tmp_path / "training.json")

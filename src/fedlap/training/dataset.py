@@ -1,5 +1,6 @@
 """A client's examples, tokenised when they are drawn, and the choice of those to train on."""
 
+import functools
 import itertools
 import math
 from collections.abc import Iterator
@@ -225,7 +226,7 @@ class ClientDataset:
         candidates = [index[index["key"] == history.held_out_key], index[_HELD_OUT_INDEX:]]
         if history.trained_keys and np.count_nonzero(index["reply_count"]) > _HELD_OUT_INDEX:
             candidates.append(index[:_HELD_OUT_INDEX][::-1])  # A newest-first file's untrained chats.
-        opening_keys: set[int] = set()
+        get_opening_keys = functools.cache(self._read_trained_openings)
         for row in itertools.chain(*candidates):
             is_eligible = row["reply_count"] and int(row["key"]) not in history.trained_keys
             chat = self._chat_file.read_chat(row) if is_eligible else None
@@ -233,9 +234,9 @@ class ClientDataset:
                 continue
             reply_keys = compute_reply_keys(chat)
             if trained_keys := [key for key in reply_keys if key in history.trained_reply_keys]:
-                # One such chat may be an edit of a trained one. A second shows that the opening is shared.
-                if trained_keys[-1] not in opening_keys and row["key"] != history.held_out_key:
-                    opening_keys.add(trained_keys[-1])
+                # This may be an edit of a trained chat, unless another chat continues the same opening.
+                if row["key"] != history.held_out_key and trained_keys[-1] not in get_opening_keys():
+                    get_opening_keys().add(trained_keys[-1])
                     continue
                 trained_count = chat.reply_indexes.index(reply_keys[trained_keys[-1]]) + 1
                 chat = replace(chat, reply_indexes=chat.reply_indexes[trained_count:])
@@ -245,6 +246,12 @@ class ClientDataset:
                     self._held_out_chat = chat
                     return int(row["key"]), example
         return None, None
+
+    def _read_trained_openings(self) -> set[int]:
+        """Return the keys of the replies that a trained chat of the file continues."""
+        rows = (row for row in self._index if int(row["key"]) in self._history.trained_keys)
+        chats = filter(None, map(self._chat_file.read_chat, rows))
+        return {key for chat in chats for key in list(compute_reply_keys(chat))[:-1]}
 
     def _set_held_out_example(self, key: int | None, example: Example | None) -> None:
         """The first losses stay. record_held_out_loss converts them if the example is another one."""

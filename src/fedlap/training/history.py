@@ -87,6 +87,11 @@ def load_history(path: Path) -> TrainingHistory:
     except NotFoundError:
         return TrainingHistory()
     except IntegrityError as error:
+        if isinstance(error.__cause__, OSError):  # The file may be intact.
+            raise IntegrityError(
+                f"{path} cannot be read ({error.__cause__.strerror}). Start the client again once it is "
+                "readable, or delete it to choose the held-out chat again"
+            ) from error
         logger.warning("%s is unreadable, so the held-out chat is chosen again: %s", path, error)
         return TrainingHistory()
 

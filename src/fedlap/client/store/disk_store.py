@@ -221,8 +221,14 @@ class DiskStore:
             record = ClientRecord(ledger=PrivacyLedger(spent_cost=UNKNOWN_COST))
             if isinstance(error.__cause__, OSError):
                 # A read error can be transient. An existing link has the ledger of an earlier failure.
-                with contextlib.suppress(OSError):
-                    kept_path.hardlink_to(path)
+                try:
+                    with contextlib.suppress(FileExistsError):
+                        kept_path.hardlink_to(path)
+                except OSError as link_error:
+                    raise IntegrityError(
+                        f"{path} can be neither read nor linked ({link_error.strerror}). "
+                        "Start the client again once it is readable, or delete it if it is lost"
+                    ) from error
         if record.ledger.spent_cost < UNKNOWN_COST:
             with contextlib.suppress(OSError):  # A crash may have interrupted _write_record.
                 kept_path.unlink()
