@@ -184,3 +184,16 @@ def test_a_long_round_keeps_its_deadline_if_its_members_return():
     report_progress(machine, 5, now=52.0)
 
     assert [machine.decide_action(now) for now in (52.0, deadline - 1, deadline)] == ["wait", "wait", "seal"]
+
+
+def test_an_undone_extension_without_replacements_does_not_delay_the_deadline():
+    machine = create_machine(10)
+    machine.handle_event(events.PlanChanged(machine.plan, 100.0), 0.0)
+    deadline = machine.deadline
+    machine.handle_event(events.ClientsClassified(set(), newest_period_seconds=0.5), 1.0)
+    machine.decide_action(deadline - 2)
+    assert machine.deadline > deadline
+
+    machine.handle_event(events.ClientsClassified(set(machine.client_ids)), deadline - 1)
+
+    assert (machine.decide_action(deadline - 1), machine.deadline) == ("announce", deadline)

@@ -285,7 +285,8 @@ class RoundMachine:
         if now < first_deadline and self._has_min_present(member_ids):
             # The period may be that of a larger block, so the returned members keep their time.
             self.phase, self._extended_at, self._early_extension = "collecting", None, (-math.inf, ())
-            self.deadline = max(self.deadline or now, first_deadline)
+            has_replacements = self.client_ids != member_ids
+            self.deadline = max(self.deadline or now, first_deadline) if has_replacements else first_deadline
             return "announce"
         update_count = self._count_updates()
         if update_count < self._job.min_updates:
