@@ -1,5 +1,6 @@
 """A replica that cannot read its state files is not empty, and continues once it can read them."""
 
+import asyncio
 import errno
 import os
 import shutil
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from fedlap.replication import state_files
 from fedlap.replication.lineage import create_restored_lineage
+from tests.replication.test_replaced_directory import start_services
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
 
@@ -151,35 +153,65 @@ async def test_unreadable_replica_rejoins_once_it_is_readable_or_empty(
 
 async def commit_payload(directory, payload):
     async with run_services(directory, 3) as services:
-        await (await find_leader(services))[1].write(payload, [])
-        await wait_until(lambda: all(service.get_payload() == payload for service in services))
+        leader, leadership = await find_leader(services)
+        if payload:
+            await leadership.write(payload, [])
+        await wait_until(
+            lambda: all(item._replica.known_commit == leader._replica.record for item in services)
+        )
         for service in services:
             await service._replica.save_commit()
 
 
+@pytest.mark.parametrize("is_absent", [False, True])
 @pytest.mark.parametrize("is_other_branch", [False, True])
 async def test_damaged_commit_file_halts_a_replica_only_beside_another_branch(
-    tmp_path, directories, is_other_branch
+    tmp_path, directories, is_other_branch, is_absent
 ):
     for index, directory in enumerate(directories):
         shutil.copytree(directory, tmp_path / f"copy-{index}")
     await commit_payload(tmp_path, b"announced")
+    if not is_absent:
+        await commit_payload(tmp_path, None)  # The first record of a term implies no commit.
     shutil.copytree(directories[0], tmp_path / "current")
     for index, directory in enumerate(directories if is_other_branch else ()):
         shutil.rmtree(directory)
         (tmp_path / f"copy-{index}").rename(directory)
-    for _ in range(2):  # After two terms, the epoch exceeds that of the returning disk.
+    for _ in range(4):  # After these terms, the epoch exceeds that of the returning disk.
         await commit_payload(tmp_path, b"later")
     shutil.rmtree(directories[0])
     commit_path = (tmp_path / "current").rename(directories[0]) / state_files.COMMITTED_FILE_NAME
     content = commit_path.read_bytes()
-    commit_path.write_bytes(b"corrupt")
+    commit_path.unlink() if is_absent else commit_path.write_bytes(b"corrupt")
+    expected_reason = "other_branch" if is_absent else "unreadable_record"
 
     async with run_services(tmp_path, 3) as services:
         reasons = await wait_for_conflict_reasons(services[:1])
-        assert reasons == {"unreadable_record" if is_other_branch else None}
-        if is_other_branch:
+        assert reasons == {expected_reason if is_other_branch else None}
+        if is_other_branch and not is_absent:
             commit_path.write_bytes(content)
             await wait_until(lambda: services[0].get_status().conflict_reason == "other_branch")
 
     assert state_files.read_record(directories[0]).payload == (b"announced" if is_other_branch else b"later")
+
+
+@pytest.mark.parametrize("is_absent", [False, True])
+async def test_former_leader_with_an_uncommitted_record_needs_no_commit_file(
+    tmp_path, directories, is_absent
+):
+    async with start_services(tmp_path, 3) as (services, tasks):
+        leader, leadership = await find_leader(services)
+        await leadership.write(b"announced", [])
+        await wait_until(lambda: all(service.get_payload() == b"announced" for service in services))
+        (task := tasks[index := services.index(leader)]).cancel()
+        await asyncio.wait([task])
+        followers = [service for service in services if service is not leader]
+        await (await find_leader(followers))[1].write(b"later", [])
+    record = state_files.read_record(directories[index])
+    state_files.write_record(directories[index], replace(record, index=record.index + 1, payload=b"lost"))
+    commit_path = directories[index] / state_files.COMMITTED_FILE_NAME
+    commit_path.unlink(missing_ok=True) if is_absent else commit_path.write_bytes(b"corrupt")
+
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services) == {None}
+    assert state_files.read_record(directories[index]).payload == b"later"

@@ -77,6 +77,21 @@ def lacks_commit(record: Record, commit: Record) -> bool:
     return bool(terms) and (commit_terms[-1:] != (terms[-1],) or record.index < commit.index)
 
 
+def infer_commit(record: Record) -> Record:
+    """Return the position before `record` in its term. A leader writes only after its previous commit."""
+    if record.lineage.is_provisional or not record.terms or record.index <= record.terms[-1].first_index:
+        return EMPTY_RECORD
+    return replace(record, index=record.index - 1)
+
+
+def branches_at_restart(record: Record, other: Record) -> bool:
+    """Return whether `record` omits `other` through a term whose voters may have had outdated disks."""
+    return lacks_commit(record, other) and any(
+        term.first_index <= other.index and term not in other.terms
+        for term in _select_restart_terms(record.terms)
+    )
+
+
 def is_member(record: Record, lineage: Lineage) -> bool:
     """An upgrade only names the lineage of an earlier release, so a replica that missed it is a member."""
     if record == EMPTY_RECORD or record.lineage.id == RESTORED_ID:

@@ -44,8 +44,8 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     # Only a quorum of all replicas founds a lineage, so each of them derives the same random id.
     new_id = compute_digest(" ".join(sorted(state.start_id for state in states.values())).encode())[:16]
     choice = choose_record(records, salvaged, membership.own_id, membership.majority_count, new_id)
-    if isinstance(choice, Choice) and lacks_commit(choice.record, replica.known_commit):
-        is_same_lineage = choice.record.lineage.id == replica.known_commit.lineage.id
+    if isinstance(choice, Choice) and lacks_commit(choice.record, replica.protected_commit):
+        is_same_lineage = choice.record.lineage.id == replica.protected_commit.lineage.id
         return Conflict((membership.own_id,), "other_branch" if is_same_lineage else "other_lineage")
     is_empty_start = isinstance(choice, Choice) and not (choice.member_ids or choice.record.payload)
     # An empty cluster would delete the blobs of disks that have lost only their record.

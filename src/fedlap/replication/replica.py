@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Disk, Membership, Network
 from fedlap.replication.lateness import LatenessWatch
-from fedlap.replication.lineage import Conflict, lacks_commit
+from fedlap.replication.lineage import Conflict, branches_at_restart, infer_commit, lacks_commit
 from fedlap.replication.messages import (
     EMPTY_RECORD,
     Accept,
@@ -96,6 +96,11 @@ class Replica:
         return self._inherited_commit if self.committed_record is EMPTY_RECORD else self.committed_record
 
     @property
+    def protected_commit(self) -> Record:
+        """The position that every later record must include, also if committed.json is lost."""
+        return infer_commit(self.record) if self.known_commit == EMPTY_RECORD else self.known_commit
+
+    @property
     def salvaged_record(self) -> Record:
         """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
         return self.known_commit if self.record == EMPTY_RECORD else EMPTY_RECORD
@@ -106,7 +111,7 @@ class Replica:
             return False
         if self.has_damaged_state:
             return self._disk.has_unreadable_record()
-        return self._disk.has_damaged_state() and lacks_commit(record, self.record)
+        return self._disk.has_damaged_state() and branches_at_restart(record, self.record)
 
     async def load_state(self) -> None:
         promised_epoch, self.record = await self._disk.read_state()
@@ -301,7 +306,7 @@ class Replica:
 
         if not is_newer():
             return
-        if lacks_commit(record, self.known_commit) or self.may_hold_other_history(record):
+        if lacks_commit(record, self.protected_commit) or self.may_hold_other_history(record):
             await self.restart_recovery(f"record {record.position} lacks a commit of this replica")
             raise UnavailableError(f"{self.membership.own_id} holds another history")
         incarnation = self._incarnation
