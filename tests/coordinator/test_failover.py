@@ -1,11 +1,14 @@
 import asyncio
 import contextlib
+import functools
 
 import pytest
 
 from fedlap import failpoints
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.client import events
+from fedlap.client.state.job import JobState
+from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.operations.provisioning import create_access_profile
@@ -49,6 +52,19 @@ async def test_a_change_of_leader_costs_no_client_its_invitation_or_its_deadline
     assert None not in first_deadlines
 
 
+@pytest.fixture
+def unrepeated_losses(monkeypatch):
+    """Clients send each loss once, as those of release 0.3.0 do."""
+    apply_reply = JobState.apply_reply
+
+    def drop_sent_losses(job, reply, request, now):
+        apply_reply(job, reply, request, now)
+        job.compute.losses = tuple(item for item in job.compute.losses if item not in request.losses)
+
+    monkeypatch.setattr(JobState, "apply_reply", drop_sent_losses)
+
+
+@pytest.mark.usefixtures("unrepeated_losses")
 async def test_a_change_of_leader_keeps_the_losses_that_show_a_divergence(tmp_path, monkeypatch):
     last_round, reported_ids, repeated_ids, failures = 8, set(), set(), []
     record_reports = FeedbackCollector.record_reports
@@ -79,7 +95,7 @@ async def test_a_change_of_leader_keeps_the_losses_that_show_a_divergence(tmp_pa
 
 
 @pytest.fixture
-def last_loss_reported(monkeypatch):
+def last_loss_reported(monkeypatch, unrepeated_losses):
     """Set when both clients have reported the training loss of round 8, and have checked in again."""
     event, reported_ids, repeated_ids = asyncio.Event(), set(), set()
     record_reports = FeedbackCollector.record_reports
@@ -162,11 +178,16 @@ async def test_a_change_of_leader_during_a_pause_keeps_the_losses_that_show_a_di
     assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client sends each loss once")
 async def test_a_failure_of_the_leader_and_the_aggregators_keeps_the_losses_that_show_a_divergence(
-    tmp_path, monkeypatch, last_loss_reported
+    tmp_path, monkeypatch
 ):
     failures, exchange_reports = [], CheckInService.exchange_reports
+    answered_jobs, apply_reply = set(), JobState.apply_reply
+
+    def track_replies(job, reply, request, now):
+        if any(item.round == 8 and item.train_loss for item in request.losses):
+            answered_jobs.add(job)
+        apply_reply(job, reply, request, now)
 
     def forget_reports(service, *arguments):
         service._latest_reports.clear()
@@ -175,11 +196,53 @@ async def test_a_failure_of_the_leader_and_the_aggregators_keeps_the_losses_that
     async def fail_after_reports(step, round_number):
         if (step, round_number) == ("seal.started", 8) and not failures:
             failures.append(step)
-            await last_loss_reported.wait()
+            await wait_until(lambda: len(answered_jobs) == 2)
             raise OSError("injected failure, which ends the leader's epoch")
 
+    monkeypatch.setattr(JobState, "apply_reply", track_replies)
     monkeypatch.setattr(CheckInService, "exchange_reports", forget_reports)
     failpoints.install_handler(fail_after_reports)
     trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0) for _ in range(2)]
     status = await run_job(tmp_path, trainers, rounds=8, secure_aggregation=False)
     assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
+
+
+async def test_a_failure_of_the_leader_after_the_last_commit_keeps_late_losses(tmp_path, monkeypatch):
+    delayed_calls, record_reports = [], FeedbackCollector.record_reports
+
+    def delay_last_losses(collector, reports, *arguments):
+        for report in reports:
+            call = functools.partial(record_reports, collector, [report], *arguments)
+            if any(item.round == 8 for item in report.check_in.losses):
+                delayed_calls.append(call)
+            else:
+                call()
+
+    async def deliver_after_preparation(sealer, chain):
+        version = await prepare_version(sealer, chain)
+        if chain.latest_version == 7:
+            await wait_until(lambda: len({call.args[1][0].client_id for call in delayed_calls}) == 2)
+            for call in delayed_calls:
+                asyncio.get_running_loop().call_soon(call)
+        return version
+
+    async def fail_after_last_commit(step, round_number):
+        if (step, round_number) == ("commit.announced", 8):
+            raise OSError("injected failure, which ends the leader's epoch")
+
+    prepare_version = Sealer.prepare_version
+    monkeypatch.setattr(FeedbackCollector, "record_reports", delay_last_losses)
+    monkeypatch.setattr(Sealer, "prepare_version", deliver_after_preparation)
+    trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0) for _ in range(2)]
+    failpoints.install_handler(fail_after_last_commit)
+    try:
+        status = await run_job(tmp_path, trainers, rounds=8, secure_aggregation=False)
+    finally:
+        failpoints.install_handler(None)
+    assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
+
+
+async def test_a_job_finishes_if_no_client_reports_its_last_loss(tmp_path):
+    trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else None) for _ in range(2)]
+    status = await run_job(tmp_path, trainers, rounds=6, secure_aggregation=False)
+    assert (status.reason_code, status.history[-1].train_loss) == ("finished", None)

@@ -5,7 +5,7 @@ from fedlap.cli.display import format_status
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.scheduling.round_machine import ClientsClassified, OutageReported, Reason
 from fedlap.protocol.announcements import ClientReport
-from fedlap.protocol.device_messages import CheckIn, JobRefusal, LossReport, PaceReport
+from fedlap.protocol.device_messages import CheckIn, JobRefusal, LossReport, PaceReport, merge_loss_reports
 from fedlap.protocol.operator_messages import JobStatus, RefusalSummary
 from tests.coordinator.jobs import create_job, create_summary
 from tests.coordinator.test_round_machine import DEADLINE, create_machine
@@ -27,6 +27,28 @@ def test_inherited_reports_add_missing_losses_and_replace_no_recorded_one():
     feedback.record_reports(reports, (), 2)
     summaries = feedback.losses.merge_into_summaries(history, {})
     assert [(item.train_loss, item.held_out_loss) for item in summaries] == [(2.0, 2.0), (9.0, 9.0)]
+
+
+def test_repeated_reports_count_once_and_replace_no_recorded_loss():
+    history = [create_summary(1, train_loss=2.0), create_summary(2)]
+    feedback = FeedbackCollector(create_job()[0], history)
+    for index in (*range(10), *[0] * 20):
+        loss = 3.0 if index else 50.0
+        check_in = CheckIn("job", losses=(LossReport(1, loss, loss), LossReport(2, loss)))
+        feedback.record_reports([ClientReport(str(index), check_in, True)], (), 2)
+    summaries = feedback.losses.merge_into_summaries(history, {})
+    assert [(item.train_loss, item.held_out_loss) for item in summaries] == [(2.0, 3.0), (3.0, None)]
+    assert summaries[0].held_out_detail.report_count == 10
+
+
+def test_merged_reports_keep_both_losses_of_the_latest_four_rounds():
+    reports = [LossReport(number, *values) for number in range(6) for values in ((0.0, None), (None, 3.0))]
+    reports += [LossReport(6, is_diverged=True), LossReport(6, is_held_out_diverged=True), reports[0]]
+    expected = (
+        *(LossReport(number, 0.0, 3.0) for number in (3, 4, 5)),
+        LossReport(6, None, None, True, True),
+    )
+    assert merge_loss_reports(reports) == expected
 
 
 def test_uninvited_clients_report_no_loss():

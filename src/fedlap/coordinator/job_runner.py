@@ -101,7 +101,7 @@ class JobRunner:
             self._announce_record()
         if self.job.phase == "finished":
             await self.store_reported_costs()
-            # The last round's losses arrive after its announcement, while clients fetch the final version.
+            # Further losses arrive after the last announcement, while clients fetch the final version.
             await asyncio.sleep(self._pool.timeout_seconds)
             summaries = self.feedback.losses.merge_into_summaries(self._list_recent_summaries(), {})
             await self._store.update_job(
@@ -271,6 +271,8 @@ class JobRunner:
             open_round.handle_event(version, get_time())
             return False
 
+        if open_round.number == self.job.spec.rounds:
+            await self._wait_for_last_losses(len(version.contributions))
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
         contributor_ids = {item.client_id for item in version.contributions}
@@ -316,6 +318,17 @@ class JobRunner:
         await failpoints.reach_step("commit.announced")
         failpoints.current_round.set(None)
         return True
+
+    async def _wait_for_last_losses(self, counted_count: int) -> None:
+        """The commit that ends a plain job must contain its last losses: no later leader collects them."""
+        has_losses = any(item.train_loss is not None for item in self._list_recent_summaries())
+        if self.chain.descriptor.masking is not None or not has_losses:
+            return
+        deadline = get_time() + self._pool.timeout_seconds
+        while self.job.phase == "running" and get_time() < deadline:
+            if self.feedback.losses.has_most_train_losses(self.job.spec.rounds, counted_count):
+                return
+            await asyncio.sleep(self.poll_seconds / 2)
 
     def _summarise_round(
         self, open_round: RoundMachine, version: PreparedVersion, step_times: Mapping[str, float]

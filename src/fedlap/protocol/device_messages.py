@@ -1,6 +1,7 @@
 """Messages between a client and the service. docs/protocol.md describes the exchanges."""
 
 import re
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -52,6 +53,21 @@ class LossReport(Message, frozen=True):
     """The training loss or the update was not finite."""
     is_held_out_diverged: bool = False
     """The held-out loss was not finite."""
+
+
+def merge_loss_reports(reports: Iterable[LossReport]) -> tuple[LossReport, ...]:
+    """Return one report for each of the latest MAX_LOSS_REPORTS rounds. A later loss replaces an earlier."""
+    by_round: dict[int, LossReport] = {}
+    for report in reports:
+        if (earlier := by_round.setdefault(report.round, report)) != report:
+            by_round[report.round] = LossReport(
+                report.round,
+                earlier.train_loss if report.train_loss is None else report.train_loss,
+                earlier.held_out_loss if report.held_out_loss is None else report.held_out_loss,
+                earlier.is_diverged or report.is_diverged,
+                earlier.is_held_out_diverged or report.is_held_out_diverged,
+            )
+    return tuple(by_round[number] for number in sorted(by_round)[-MAX_LOSS_REPORTS:])
 
 
 RefusalReason = Literal["load_error", "policy"]

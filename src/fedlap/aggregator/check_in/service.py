@@ -14,10 +14,10 @@ from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.protocol.announcements import Announcement, ClientReport
 from fedlap.protocol.device_messages import (
     CHECK_IN_PATH,
-    MAX_LOSS_REPORTS,
     CheckIn,
     CheckInReply,
     Ticket,
+    merge_loss_reports,
 )
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
@@ -225,14 +225,14 @@ class CheckInService:
             self._candidate_count += 1
         losses = check_in.losses
         if earlier := self._new_reports.get(client_id):
-            losses = (*earlier[0].check_in.losses, *losses)[-MAX_LOSS_REPORTS:]
+            losses = merge_loss_reports((*earlier[0].check_in.losses, *losses))
         check_in = replace(check_in, losses=losses, state_tag="", wait_seconds=0.0)
         report, now = ClientReport(client_id, check_in, is_invited, token_id=token_id), time.monotonic()
         self._new_reports[client_id] = report, now
         if is_invited:
-            # A client sends each loss once, and the leader has it only in memory until the next commit.
+            # A client may send a loss once, and the leader has it only in memory until the next commit.
             if (latest := self._latest_reports.get(client_id)) and latest[0].check_in.losses:
-                losses = tuple(dict.fromkeys((*latest[0].check_in.losses, *losses)))[-MAX_LOSS_REPORTS:]
+                losses = merge_loss_reports((*latest[0].check_in.losses, *losses))
                 report = replace(report, check_in=replace(check_in, losses=losses))
             self._latest_reports[client_id] = report, now
 

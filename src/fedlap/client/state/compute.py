@@ -19,11 +19,11 @@ from fedlap.client.state.operations import (
 )
 from fedlap.client.trainer import ModelLoadError
 from fedlap.protocol.device_messages import (
-    MAX_LOSS_REPORTS,
     MAX_REFUSAL_LENGTH,
     Assignment,
     JobRefusal,
     LossReport,
+    merge_loss_reports,
 )
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
@@ -42,8 +42,8 @@ class ComputePath:
         self.example_count: int | None = None
         """None while the learner has no model."""
         self.load_error: JobRefusal | None = None
-        self.losses: list[LossReport] = []
-        """For the next check-in, which the operator can read."""
+        self.losses: tuple[LossReport, ...] = ()
+        """The operator can read them. Every check-in repeats them, because only a commit stores them."""
         self.held_out_losses: dict[int, float | None] = {}
         """The latest one, by its version."""
         self.step_count = 0
@@ -219,7 +219,7 @@ class ComputePath:
         """Losses of a masked job travel in the sum, but without noise a round that diverged has no update."""
         job = self._chain.descriptor
         if job.masking is None or (report.is_diverged and job.guarantee is None):
-            self.losses = [*self.losses, report][-MAX_LOSS_REPORTS:]
+            self.losses = merge_loss_reports((*self.losses, report))
 
 
 def _drop_non_finite(loss: float | None) -> float | None:

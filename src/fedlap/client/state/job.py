@@ -120,7 +120,6 @@ class JobState:
         change = chain.manifests[-1].change if chain.manifests else None
         self.pacer.record_announcement(change.patch_size_bytes if change else 0, reply.fleet_rates)
         self._is_next_version_expected = reply.is_invited and not (reply.job and reply.job.is_finished)
-        self.compute.losses = [report for report in self.compute.losses if report not in request.losses]
 
     @property
     def has_undelivered_updates(self) -> bool:

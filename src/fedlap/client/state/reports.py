@@ -39,7 +39,7 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
         finished_pace=pacer.finished_pace,
         upload_bytes_per_second=pacer.upload_rate.bytes_per_second,
         download_bytes_per_second=pacer.download_rate.bytes_per_second,
-        losses=tuple(job.compute.losses) if is_invited else (),
+        losses=job.compute.losses if is_invited else (),
     )
 
 

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Sequence
 from statistics import median
 
+from msgspec.structs import replace
+
 from fedlap.coordinator.feedback.loss_curve import list_held_out_losses
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS, LossReportStore
 from fedlap.protocol.announcements import ClientReport
@@ -19,7 +21,9 @@ class FeedbackCollector:
         self._job = job
         self._recorded_train_rounds = {item.round for item in history if item.train_loss is not None}
         self._recorded_held_out_versions = {
-            version for version, loss, _ in list_held_out_losses(history) if loss is not None
+            version
+            for version, loss, detail in list_held_out_losses(history)
+            if loss is not None or detail.has_diverged
         }
         self._refusing_ids: defaultdict[str, set[str]] = defaultdict(set)
         """By reason."""
@@ -44,10 +48,8 @@ class FeedbackCollector:
                 self._record_refusal(client_id, "no_examples", "the device has no usable training example")
             if report.is_invited or client_id in known_ids:
                 for loss in check_in.losses:
-                    if report.is_inherited and self._is_recorded(loss):
-                        continue
                     if version - REPORT_WINDOW_ROUNDS <= loss.round <= last_round:
-                        self.losses.add_report(client_id, loss)
+                        self.losses.add_report(client_id, self._omit_recorded_losses(loss))
                 if (pace := check_in.finished_pace) and version < pace.round <= last_round:
                     self._train_seconds[pace.round][client_id] = pace.train_seconds
 
@@ -70,11 +72,13 @@ class FeedbackCollector:
                 summaries.append(RefusalSummary(reason, len(client_ids), message))
         return tuple(sorted(summaries, key=lambda summary: -summary.client_count))
 
-    def _is_recorded(self, loss: LossReport) -> bool:
-        """A new leader may inherit only some of the reports from which its predecessor took a median."""
-        if loss.train_loss is not None:
-            return loss.round in self._recorded_train_rounds
-        return not loss.is_diverged and loss.round in self._recorded_held_out_versions
+    def _omit_recorded_losses(self, loss: LossReport) -> LossReport:
+        """A new leader may receive only some of the reports from which its predecessor took a median."""
+        if loss.round in self._recorded_train_rounds:
+            loss = replace(loss, train_loss=None)
+        if loss.round in self._recorded_held_out_versions:
+            loss = replace(loss, held_out_loss=None, is_held_out_diverged=False)
+        return loss
 
     def _record_refusal(self, client_id: str, reason: str, message: str) -> None:
         self._refusing_ids[reason].add(client_id)

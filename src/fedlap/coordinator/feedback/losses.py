@@ -49,7 +49,7 @@ class LossReportStore:
         self._diverged_ids: defaultdict[int, set[str]] = defaultdict(set)
 
     def add_report(self, client_id: str, report: LossReport) -> None:
-        """A client reports the training loss and the held-out loss of one round separately."""
+        """A round's two losses may arrive separately. A repeated report counts once."""
         if report.train_loss is not None:
             self._train_losses[report.round][client_id] = report.train_loss
         if report.held_out_loss is not None:
@@ -58,6 +58,11 @@ class LossReportStore:
             self._held_out_losses[report.round][client_id] = math.inf
         if report.is_diverged:
             self._diverged_ids[report.round].add(client_id)
+
+    def has_most_train_losses(self, round_number: int, counted_count: int) -> bool:
+        """Return whether the reports outnumber half of `counted_count`, and suffice for a median."""
+        report_count = len(self._train_losses.get(round_number, ()))
+        return 2 * report_count > counted_count and report_count >= self._compute_min_count(counted_count)
 
     def discard_reports(self, latest_version: int) -> None:
         for reports in (self._train_losses, self._held_out_losses, self._diverged_ids):
@@ -84,10 +89,13 @@ class LossReportStore:
                     return f"{clients} reported a diverging loss in round {open_round.number}"
         return None
 
+    def _compute_min_count(self, counted_count: int) -> float:
+        return max(min(3, self._job.min_updates), _MIN_REPORT_SHARE * counted_count)
+
     def _merge_into_summary(
         self, summary: RoundSummary, released_losses: Mapping[int, MeasuredLoss]
     ) -> RoundSummary:
-        min_count = max(min(3, self._job.min_updates), _MIN_REPORT_SHARE * summary.counted_count)
+        min_count = self._compute_min_count(summary.counted_count)
 
         def find_median(
             losses: Mapping[str, float], default: MeasuredLoss, is_held_out: bool = False
