@@ -236,6 +236,8 @@ components:
             items: false
           maxItems: 32
           default: []
+        earlier_account_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
+        earlier_total_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
       required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.

@@ -3,6 +3,7 @@
 import { readRecord, writeRecord } from "./record.mjs";
 
 const DELTA = 1e-6;
+const MAX_REPORTED_COST = 1e4;
 const MAX_REPORTED_RANGES = 32;
 const INTEGRATION_POINTS = 1000;
 
@@ -44,6 +45,7 @@ export class Budget {
   #charges;
   #descriptor;
   #remainingCost;
+  #earlierCosts;
   /** The key holders have counted more than the ledger, which a reinstallation may have deleted. */
   isRefused = false;
 
@@ -52,6 +54,12 @@ export class Budget {
     [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, readRecord(ledgerPath).jobs ?? {}, descriptor];
     this.#charges = this.#jobs[descriptorDigest] ??= { account, cost: 0, rounds: [] };
     const jobs = Object.values(this.#jobs);
+    const sumEarlierCosts = (items) =>
+      Math.min(sumValues(items.filter((job) => job !== this.#charges).map((job) => job.cost)), MAX_REPORTED_COST);
+    this.#earlierCosts = {
+      earlier_account_cost: sumEarlierCosts(jobs.filter((job) => job.account === account)),
+      earlier_total_cost: sumEarlierCosts(jobs),
+    };
     this.#remainingCost = Math.min(
       computeMaxCost(epsilon) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
       computeMaxCost(totalEpsilon) - sumValues(jobs.map((job) => job.cost)),
@@ -78,12 +86,16 @@ export class Budget {
 
   /** Return the `budget` of a check-in. */
   createReport() {
-    if (this.isRefused) return { remaining_cost: 0, charged_rounds: [] };
+    if (this.isRefused) return { remaining_cost: 0, charged_rounds: [], ...this.#earlierCosts };
     const ranges = [];
     for (const round of this.#charges.rounds) {
       if (ranges.at(-1)?.[1] === round - 1) ranges.at(-1)[1] = round;
       else ranges.push([round, round]);
     }
-    return { remaining_cost: Math.max(this.#remainingCost, 0), charged_rounds: ranges.slice(-MAX_REPORTED_RANGES) };
+    return {
+      remaining_cost: Math.max(this.#remainingCost, 0),
+      charged_rounds: ranges.slice(-MAX_REPORTED_RANGES),
+      ...this.#earlierCosts,
+    };
   }
 }

@@ -203,7 +203,23 @@ async def test_the_cost_of_reported_rounds_equals_the_sum_of_their_charges():
     for rounds in (charged[:2], (*charged[1:], (41, 10**6)), ()):
         charges.record_reports([ClientReport("a", CheckIn(budget=BudgetReport(0.0, rounds)))])
     record = replace(record, phase="finished", manifest_digests=BlobLog(["digest"] * 41))
-    assert await charges.compute_costs(record) == ((1, pytest.approx(expected_cost)),)
+    assert (await charges.compute_costs(record)).account == ((1, pytest.approx(expected_cost)),)
+
+
+async def test_earlier_costs_are_added_by_client():
+    job, record = create_job(privacy_epsilon=8.0, fleet_size=10)
+    job = plan_job(job, PolicyReply(TOTAL_POLICY, ()))
+    charges, cost = ClientCharges(job), compute_round_cost(job, (), 1)
+    budgets = {
+        "both jobs": BudgetReport(0.0, ((1, 1),), 2 * cost, 5 * cost),
+        "earlier job": BudgetReport(0.0, (), 2 * cost, 2 * cost),
+        "this job": BudgetReport(0.0, ((1, 1),)),
+        "no job": BudgetReport(0.0),
+    }
+    charges.record_reports([ClientReport(key, CheckIn(budget=item)) for key, item in budgets.items()] * 2)
+    costs = await charges.compute_costs(replace(record, phase="cancelled"))
+    assert [item.cost / cost for item in costs.account] == pytest.approx([3, 2, 1])
+    assert [item.cost / cost for item in costs.total] == pytest.approx([6, 2, 1])
 
 
 def test_reported_costs_omit_revoked_clients_and_are_not_added_over_jobs():
@@ -212,7 +228,6 @@ def test_reported_costs_omit_revoked_clients_and_are_not_added_over_jobs():
     assert include_reported_costs(recorded, job_costs).quantiles == ((1, 3.0), (2, 2.0), (4, 1.0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reported costs of jobs are not added")
 async def test_a_second_continuation_is_planned_with_updates_that_no_key_holder_saw(tmp_path, halved_costs):
     async with run_servers(tmp_path) as operator, run_client_pair(tmp_path):
         spec = replace(SPEC, privacy_epsilon=2.0, fleet_size=3)
@@ -224,6 +239,18 @@ async def test_a_second_continuation_is_planned_with_updates_that_no_key_holder_
         await operator.submit_job(JobSubmission("third", SPEC, origin=VersionReference("second", 6)))
         guarantee = (await load_descriptor(operator, tmp_path, "third")).guarantee
     assert guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
+
+
+async def test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw(tmp_path, halved_costs):
+    async with run_servers(tmp_path, policy=TOTAL_POLICY) as operator, run_client_pair(tmp_path):
+        spec = replace(SPEC, privacy_epsilon=2.0, fleet_size=3)
+        model = await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await wait_for_phase(operator, "first", "finished")
+        await operator.submit_job(JobSubmission("second", spec, model))
+        await wait_for_phase(operator, "second", "finished")
+        costs = (await operator.get_policy("second")).costs
+    assert costs.account_costs.quantiles[0].cost == pytest.approx(compute_max_cost(2.0), rel=1e-4)
+    assert costs.total_costs[0].cost == pytest.approx(2 * compute_max_cost(2.0), rel=1e-4)
 
 
 @pytest.mark.parametrize("has_total_limit", [False, True], ids=["continuation", "total limit"])

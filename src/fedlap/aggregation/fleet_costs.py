@@ -61,9 +61,9 @@ def select_highest_costs(distributions: Sequence[CostQuantiles]) -> CostQuantile
 
 
 def include_reported_costs(recorded: RecordedCosts, job_costs: Iterable[CostQuantiles]) -> RecordedCosts:
-    """Raise `recorded` to what the clients have paid in each single job, by their own reports.
+    """Raise `recorded` to what the clients had paid by the end of each job, by their own reports.
 
-    Jobs may have different clients, so their costs are not added. The revoked may have had the first ranks.
+    A job's costs include earlier jobs', so they are not added. The revoked may have had the first ranks.
     """
     revoked_count = recorded.revoked_count
     unrevoked = [

@@ -20,7 +20,7 @@ from fedlap.coordinator.feedback.cohort_changes import CohortTracker
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.divergence import find_divergence
 from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
-from fedlap.coordinator.scheduling.client_charges import ClientCharges
+from fedlap.coordinator.scheduling.client_charges import ClientCharges, ReportedCosts
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -28,7 +28,6 @@ from fedlap.coordinator.state import service_state as transitions
 from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.announcements import AnnouncedRound, Announcement, ClientReport, JobState
-from fedlap.protocol.key_holder_messages import CostQuantiles
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.runtime.tasks import run_until_first_exit
@@ -108,14 +107,21 @@ class JobRunner:
                 self.job_id, lambda job: transitions.record_summaries(job, summaries)
             )
 
-    async def compute_reported_costs(self) -> CostQuantiles:
-        job = self.job
-        return select_highest_costs([job.reported_costs, await self._charges.compute_costs(job)])
+    async def compute_reported_costs(self) -> ReportedCosts:
+        costs = await self._charges.compute_costs(job := self.job)
+        return ReportedCosts(
+            select_highest_costs([job.reported_costs, costs.account]),
+            select_highest_costs([job.reported_total_costs, costs.total]),
+        )
 
     async def store_reported_costs(self) -> None:
         """Keep them for the plan of a later job, if this one has ended."""
-        if self.job.has_ended and (costs := await self.compute_reported_costs()) != self.job.reported_costs:
-            await self._store.update_job(self.job_id, lambda job: replace(job, reported_costs=costs))
+        stored_costs = self.job.reported_costs, self.job.reported_total_costs
+        if self.job.has_ended and (costs := await self.compute_reported_costs()) != stored_costs:
+            await self._store.update_job(
+                self.job_id,
+                lambda job: replace(job, reported_costs=costs.account, reported_total_costs=costs.total),
+            )
 
     def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
         """Return the clients that are invited and await that answer."""

@@ -14,6 +14,8 @@ DEFAULT_EPSILON = 8.0
 MAX_EPSILON = 100.0
 DEMO_MIN_SUM_SIZE = 2
 DEFAULT_MIN_SUM_SIZE = 100
+MAX_REPORTED_COST = 1e4
+_ReportedCost = Annotated[float, msgspec.Meta(ge=0, le=MAX_REPORTED_COST)]
 MAX_REPORTED_RANGES = 32
 PLAIN_PRIVACY = "Plain updates: aggregators can read each client's update. No noise, and no formal guarantee."
 OPERATOR_KEYS_WARNING = (
@@ -115,9 +117,13 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
 class BudgetReport(Message, frozen=True):
     """What a client tells the planner. It follows from its participation alone."""
 
-    remaining_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)]
+    remaining_cost: _ReportedCost
     charged_rounds: Annotated[RoundRanges, msgspec.Meta(max_length=MAX_REPORTED_RANGES)] = ()
     """The latest ranges of rounds that it has paid for in this job."""
+    earlier_account_cost: _ReportedCost = 0.0
+    """What it has paid for the other jobs of this job's account."""
+    earlier_total_cost: _ReportedCost = 0.0
+    """What it has paid for all other jobs of this cluster."""
 
 
 class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):

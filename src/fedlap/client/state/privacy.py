@@ -10,7 +10,7 @@ from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.privacy import MAX_REPORTED_RANGES, BudgetReport, Enrolment
+from fedlap.protocol.privacy import MAX_REPORTED_COST, MAX_REPORTED_RANGES, BudgetReport, Enrolment
 from fedlap.security.tokens import read_unverified_claims
 
 
@@ -45,17 +45,22 @@ class PrivacyAccount:
         self._charges: JobCharges | None = None
         """None unless the job has a budget."""
         self._remaining_cost = math.inf
+        self._earlier_account_cost = self._earlier_total_cost = 0.0
         self._limit_name = ""
         self._refused_rounds: set[int] = set()
         if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
             return
         self._charges = replace(ledger.jobs.get(digest, JobCharges(guarantee.account)), cluster_id=cluster_id)
-        account_cost = sum(
-            item.cost
+        other_jobs = [
+            item
             for key, item in ledger.jobs.items()
-            if item.account == guarantee.account
-            and (key == digest or len({item.cluster_id, cluster_id} - {""}) <= 1)
+            if key != digest and len({item.cluster_id, cluster_id} - {""}) <= 1
+        ]
+        self._earlier_account_cost = sum(
+            item.cost for item in other_jobs if item.account == guarantee.account
         )
+        self._earlier_total_cost = sum(item.cost for item in other_jobs)
+        account_cost = self._earlier_account_cost + self._charges.cost
         self._remaining_cost, self._limit_name = min(
             (compute_max_cost(guarantee.epsilon) - account_cost, "the job's privacy_epsilon"),
             (compute_max_cost(enrolment.total_epsilon) - ledger.spent_cost, "the policy's max_total_epsilon"),
@@ -99,4 +104,9 @@ class PrivacyAccount:
             return None
         # The planner takes a charged round for one that the client can deliver.
         rounds = () if self._refused_rounds else self._charges.rounds[-MAX_REPORTED_RANGES:]
-        return BudgetReport(max(self._remaining_cost, 0.0), rounds)
+        return BudgetReport(
+            max(self._remaining_cost, 0.0),
+            rounds,
+            min(self._earlier_account_cost, MAX_REPORTED_COST),
+            min(self._earlier_total_cost, MAX_REPORTED_COST),
+        )

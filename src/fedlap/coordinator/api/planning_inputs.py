@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, include_reported_costs, predict_costs
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
-from fedlap.protocol.key_holder_messages import CostQuantiles, FleetCosts, PolicyReply, RecordedCosts
+from fedlap.coordinator.scheduling.client_charges import ReportedCosts
+from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
 
 
 async def list_runs(leader: Leader) -> list[JobRun]:
@@ -18,9 +19,12 @@ async def list_runs(leader: Leader) -> list[JobRun]:
     ]
 
 
-async def _collect_reported_costs(leader: Leader) -> dict[str, CostQuantiles]:
+async def _collect_reported_costs(leader: Leader) -> dict[str, ReportedCosts]:
     """Return by job id what the clients have paid by their own reports."""
-    costs = {job.job_id: job.reported_costs for job in leader.store.state.jobs}
+    costs = {
+        job.job_id: ReportedCosts(job.reported_costs, job.reported_total_costs)
+        for job in leader.store.state.jobs
+    }
     if (runner := leader.runner) is not None and runner.job_id in costs:
         costs[runner.job_id] = await runner.compute_reported_costs()
     return costs
@@ -35,11 +39,12 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     recorded = RecordedCosts() if account is None else await key_holders.get_costs(account)
     job_costs = await _collect_reported_costs(leader)
     account_ids = {job.job_id for job, *_ in runs if job.guarantee and job.guarantee.account == account}
-    costs = FleetCosts(include_reported_costs(recorded, (job_costs.get(key, ()) for key in account_ids)))
+    account_costs = (item.account for job_id, item in job_costs.items() if job_id in account_ids)
+    costs = FleetCosts(include_reported_costs(recorded, account_costs))
     costs = replace(costs, is_account_recorded=bool(recorded.quantiles or recorded.revoked_count))
     if reply.policy.total_epsilon < math.inf:
         recorded = await key_holders.get_costs(None)
-        paid = include_reported_costs(recorded, job_costs.values())
+        paid = include_reported_costs(recorded, (item.total for item in job_costs.values()))
         costs = replace(costs, total_costs=await asyncio.to_thread(predict_costs, paid, runs, None))
     earlier_count = max((job.present_count for job in leader.store.state.jobs if job.history), default=0)
     present_count = leader.pool.census.present_count

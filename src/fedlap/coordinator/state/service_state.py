@@ -100,7 +100,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     uncounted_revoked_count: int = 0
     """The revocations at that time, less the revoked clients that present_count includes."""
     reported_costs: CostQuantiles = ()
-    """What the clients had paid for this job at its end. Releases before 0.4.0 did not record it."""
+    """What the clients had paid in this job's account at its end. Releases before 0.4.0 did not record it."""
+    reported_total_costs: CostQuantiles = ()
+    """The same for all accounts."""
 
     @property
     def latest_version(self) -> int:
