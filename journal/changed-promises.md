@@ -84,7 +84,6 @@ Each is the recorded cost of a fix, or has an argument that covers only today's 
 | Any request may be repeated | A pause, resume or drain needs a `command_id`, which the command and the library send | Without one, [a copy equals a new command](bugs/new-retried-commands.md). But refusing such a request would keep the promise, at the price of existing callers |
 | A rise by `divergence_factor` pauses the job, or ends it as diverged | Across a [change of a small cohort](bugs/new-cohort-change-pauses-job.md), or of [those that report a held-out loss](bugs/new-held-out-change-pauses-job.md), it must be larger | A healthy and a diverged job give the same reports, but only because no client measures both versions |
 | The same | In a large masked cohort it must exceed [what one forger can add](bugs/new-forged-losses-in-large-cohorts.md): at 2,000 clients a rise from 0.3 to 0.9 is missed | No decoder can do better, but a range proof could |
-| The same | A plain job's [reports can be lost](bugs/new-pause-loses-losses.md) in some failovers, as in 0.3.0 | An open bug. Clients could repeat their reports |
 | It takes half of a cohort to pause a job | While half is away, [just over a quarter](bugs/new-absent-members-hide-divergence.md) | The present clients cannot be told from a diverged majority, but the job could wait instead |
 | Status shows each round's losses | Below about 150 clients, noise usually hides an evaluation round's [training loss](bugs/D3-self-pause-misses.md). A client whose held-out chat changes [reports no further one](bugs/new-held-out-change-pauses-job.md) to that job | Both losses share one norm, but its share of the budget is a choice |
 | A leader with worse links than a follower resigns | After several such leaders within minutes, [one may stay](bugs/new-successive-congested-leaders.md) | An open bug |

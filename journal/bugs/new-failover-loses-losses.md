@@ -8,7 +8,7 @@
 
 **Tests.** `change_of_leader_keeps_the_losses` in `tests/coordinator/test_failover.py` fails without the fix. `inherited_reports_add_missing_losses` in `test_feedback.py` checks the recorded medians.
 
-**Limit.** Reports are still lost if their aggregator fails together with the leader, or if the leader fails just after the last commit. A pause has [its own fix](new-restart-during-pause-loses-losses.md).
+**Limit.** A failure of their aggregator too, or one just after the last commit, needed [a later fix](new-pause-loses-losses.md). A pause has [its own fix](new-restart-during-pause-loses-losses.md).
 A masked job's losses are in its sums, so only `is_diverged` is affected there.
 
 **Cost.** An aggregator keeps four loss reports per invited client.

@@ -9,6 +9,6 @@ and it was resumed. One of those rounds had no loss, and the job ended as `finis
 
 **Test.** `change_of_leader_during_a_pause` in `tests/coordinator/test_failover.py` fails without the fix. The tester's job with real processes now ends as `finished_diverged`.
 
-**Limit.** The reports are still lost if their aggregator restarts too.
+**Limit.** If their aggregator restarts too, only clients that [repeat their reports](new-pause-loses-losses.md) restore them.
 
 **Cost.** An aggregator keeps those reports for the length of the pause. A new leader takes them for recent check-ins when it counts the fleet.
