@@ -6,6 +6,8 @@
 
 **Fix.** A download repeats it too, at most once a minute. It does not wait for the answer, so that the files stay available without a leader, and the first request after the expiry may still succeed.
 
-**Test.** `downloads_of_an_ended_job_stop` in `tests/aggregator/test_check_ins.py` fails without the fix.
+A model tester of planning found that the job just before the current one was still served and announced for an hour, because it needs no lookup. It is now served only while the leader's view names it.
+
+**Test.** `downloads_of_an_ended_job_stop` and `previous_job_is_neither_served_nor_announced` in `tests/aggregator/test_check_ins.py` fail without the fix.
 
 **Cost.** One request to the leader per minute and ended job, while its files are downloaded.

@@ -313,6 +313,20 @@ async def test_downloads_of_an_ended_job_stop_after_its_expiry(leader, monkeypat
     assert await wait_until(is_download_refused)
 
 
+async def test_previous_job_is_neither_served_nor_announced_after_its_expiry(leader, monkeypatch):
+    monkeypatch.setattr("fedlap.aggregator.download.service.VIEW_WAIT_SECONDS", 0.01)
+    path, leader.ended_job_ids = BLOB_PATH.format(digest=leader.chain.descriptor_digest), ("job-1",)
+    await leader.push_view()
+    await leader.start_job(job_id="job-2")
+    await exchange_reports(leader, job_id="job-2")
+    assert await leader.download_path(path)
+    del leader.job_views["job-1"]
+    await leader.push_view()
+    with pytest.raises(NotFoundError):
+        await leader.download_path(path)
+    assert (await send_check_in(leader, "member", is_invited=True)).job.job_id == "job-2"
+
+
 async def test_clients_that_name_many_ended_jobs_fill_a_bounded_cache(monkeypatch):
     monkeypatch.setattr(ended_jobs, "load_ended_catalog", mock.AsyncMock())
     cache = ended_jobs.EndedJobCache(mock.AsyncMock(), lambda: None)

@@ -29,7 +29,7 @@ from fedlap.transport.tls.transfers import FileTransmission
 VIEW_WAIT_SECONDS = 2.0
 """The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
 
-# After this time the previous job is served from EndedJobCache, which detects its expiry.
+# After this time the previous job is served from EndedJobCache.
 _ENDED_JOB_SECONDS = 3600.0
 
 logger = logging.getLogger(__name__)
@@ -83,7 +83,11 @@ class AggregatorState:
             self.previous_catalog,
             time.monotonic() < self._job_changed_at + _ENDED_JOB_SECONDS,
         )
-        return catalog if catalog is not None and catalog.is_complete and is_recent else None
+        # The view omits a job that has expired.
+        job = self.view.previous_job if self.view else None
+        if catalog is None or job is None or job.descriptor_digest != catalog.chain.descriptor_digest:
+            return None
+        return catalog if catalog.is_complete and is_recent else None
 
     def has_job_ended(self, job_id: str) -> bool:
         return job_id in self._ended_job_ids
