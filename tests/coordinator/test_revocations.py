@@ -219,7 +219,10 @@ async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
 
 
 @pytest.mark.parametrize("is_aggregator_restarted", [False, True])
-async def test_revocations_return_once_the_aggregator_s_file_is_readable(tmp_path, is_aggregator_restarted):
+@pytest.mark.parametrize("is_certificate_rotated", [False, True])
+async def test_revocations_return_once_the_aggregator_s_file_is_readable(
+    tmp_path, is_aggregator_restarted, is_certificate_rotated
+):
     async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
         await wait_for_admission(cluster)
         directory = cluster.get_node_directory("coordinator-1")
@@ -233,10 +236,14 @@ async def test_revocations_return_once_the_aggregator_s_file_is_readable(tmp_pat
         target_path.touch()
         make_unreadable(target_path)
         list_path.symlink_to(target_path)
+        for step in ("add", "activate", "retire") if is_certificate_rotated else ():
+            rotate_key(cluster.directory, "certificate", step)
         shutil.rmtree(directory / "data")
         await asyncio.to_thread(restore_backup, tmp_path / "backup", directory)
         for node_id in ("coordinator-1", "aggregator-1"):
             cluster.start_node(node_id)
+        if is_certificate_rotated:
+            await cluster.reconnect_operator()
         await wait_for_admission(cluster)
         await wait_until(lambda: not list_path.is_symlink() and list_path.exists())
         if is_aggregator_restarted:
@@ -252,6 +259,10 @@ async def test_revocations_return_once_the_aggregator_s_file_is_readable(tmp_pat
         await wait_until(is_refused, 60)
         await wait_until(lambda: not list(list_path.parent.glob("revocations.json.unreadable-*")))
         assert "subject:former" in list_path.read_text()
+        # The leader accepts no further list of a retired authority.
+        await wait_until(
+            lambda: b'"unread_list_aggregator_ids":[]' in read_record(directory / "data").payload
+        )
 
 
 async def test_a_restore_keeps_later_revocations_if_no_ca_pem_has_the_cluster_s_authority(tmp_path):

@@ -96,5 +96,6 @@ class ExchangeService:
                     idle_count,
                     time.monotonic(),
                     revocations.report_lost_lists(has_view=message.view is not None),
+                    revocations.has_unread_files,
                 )
             )

@@ -55,6 +55,8 @@ class AggregatorRevocations:
         self._pending_report_count = 0
         self.lost_lists = self._load_unread_files(logging.ERROR)
         """Earlier lists with entries that the leader's lacks."""
+        self.has_unread_files = bool(self._unread_paths)
+        """Changes together with `lost_lists`, whereas a thread changes `_unread_paths` earlier."""
         self._lost_entries = {entry for item in self.lost_lists for entry in item.entries}
         self._has_list = bool(self.lost_lists)
         self._is_saved = True
@@ -95,6 +97,7 @@ class AggregatorRevocations:
             if self._unread_paths and (lists := await asyncio.to_thread(self._load_unread_files)):
                 self._update_lost_lists((*self.lost_lists, *lists))
                 self._has_list, self._is_saved, self._pending_report_count = True, False, _LATE_REPORT_COUNT
+            self.has_unread_files = bool(self._unread_paths)
             if self._is_saved:
                 continue
             self._is_saved, data = True, encode_message(_StoredLists(lists=self._list_all()))

@@ -140,3 +140,5 @@ class ExchangeReply(Message, frozen=True):
     """The aggregator's monotonic clock."""
     lost_revocations: tuple[SignedRevocations, ...] = ()
     """In the reply to a view: earlier lists with entries that it lacks."""
+    has_unread_revocations: bool = False
+    """A stored list is unreadable, so a later reply may have further `lost_revocations`."""

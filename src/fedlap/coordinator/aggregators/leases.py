@@ -102,6 +102,7 @@ class LeaseKeeper:
         """`reply` answers a request with `grant` and the first `revocation_count` revocations."""
         for item in reply.lost_revocations:
             await self._restore_entries(node_id, item)
+        await self._record_unread_lists(node_id, reply.has_unread_revocations)
         if grant is not None:
             self._end_times[node_id] = grant.end_time
         self._acknowledged_counts[node_id] = revocation_count
@@ -149,6 +150,21 @@ class LeaseKeeper:
         await self._store.update_state(lambda state: replace(state, awaited_aggregator_ids=None))
         self._changed.notify()
 
+    def _is_collecting_from(self, node_id: str) -> bool:
+        state = self._store.state
+        return state.awaited_aggregator_ids is not None or node_id in state.unread_list_aggregator_ids
+
+    async def _record_unread_lists(self, node_id: str, has_unread_lists: bool) -> None:
+        """A restore does not wait for an unreadable list, but its collection stays open for that node."""
+
+        def update_ids(state: ServiceState) -> ServiceState:
+            other_ids = tuple(item for item in state.unread_list_aggregator_ids if item != node_id)
+            return replace(state, unread_list_aggregator_ids=(*other_ids, node_id) if is_open else other_ids)
+
+        is_open = has_unread_lists and self._is_collecting_from(node_id)
+        if is_open != (node_id in self._store.state.unread_list_aggregator_ids):
+            await self._store.update_state(update_ids)
+
     async def _restore_entries(self, node_id: str, item: SignedRevocations) -> None:
         def add_entries(state: ServiceState) -> ServiceState:
             known_entries = set(state.revocations)
@@ -157,7 +173,7 @@ class LeaseKeeper:
 
         authorities = self._node.read_signing_authorities()
         # A retired key may be stolen, so it counts only while a restored cluster collects the lists.
-        if self._store.state.awaited_aggregator_ids is not None:
+        if self._is_collecting_from(node_id):
             authorities += self._node.credentials.retired_certificates
         if is_signed_by_cluster(item.entries, item.signature, authorities):
             await self._store.update_state(add_entries)
