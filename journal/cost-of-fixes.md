@@ -1,18 +1,62 @@
 # What the fixes of 0.4.0 cost together
 
-The scenario `realistic`, shortened to 40 rounds, ran on 4d3e2e4 and 69f37ce alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores. Nothing was tuned.
+4d3e2e4 (0.3.0) and a commit with the fixes ran alternately, three times each without a warm-up run, on an otherwise idle virtual machine with
+32 AMD EPYC cores and 128 GiB. Nothing was tuned. Each commit ran under its own emulator and audit. All runs were masked and shaped, had epsilon 8,
+committed every round and passed the audit.
+
+A cell lists the runs in order, and bold marks a missed goal. "Change" compares the medians. "Host wait" is how long the machine's cores waited for their host.
+
+## `faults` and `realistic`
+
+The whole of `faults` and 40 of the 300 rounds of `realistic` started together, so they shared the cores and the disk until `realistic` ended.
 
 ```sh
-python benchmarks/run_scenarios.py realistic --set rounds=40 --key server_cpu_seconds_per_update --key commit_seconds.p50
+keys="--key server_cpu_seconds_per_update --key commit_seconds.p50"
+python benchmarks/run_scenarios.py realistic --set rounds=40 $keys &
+python benchmarks/run_scenarios.py faults $keys
 ```
 
-| | 4d3e2e4 | 69f37ce |
-|---|---|---|
-| `effective_ratio` | 1.034, 1.061, 1.048 | 1.049, 1.052, 1.040 |
-| `counted_work` | 0.948, 0.954, 0.956 | 0.946, 0.952, 0.955 |
-| Server CPU per update, ms | 46, 49, 45 | 53, 51, 48 |
-| Median commit, ms | 179, 196, 161 | 206, 191, 169 |
-| CPU of the whole run with its clients, s | 380, 385, 352 | 448, 429, 406 |
+The first pair met a contended host: the host wait was 544 s for 4d3e2e4 and 303 s for d208c82, and at most 2.2 s in the other runs.
 
-The ratio did not change beyond its scatter. The median server CPU rose by 12%. The scenario's clients are synthetic, so it does not show what the
-[fixed schedule](bugs/E1-template-timing.md) costs a real trainer. `faults` and `large_blocks` have not been compared yet.
+| `faults` | Goal | 4d3e2e4 | d208c82 | Change |
+|---|---|---|---|---|
+| `effective_ratio` | 1.08 | 1.057, 1.054, 1.053 | 1.053, 1.060, 1.060 | +0.006 |
+| `counted_work` | 0.96 | 0.979, 0.979, 0.978 | 0.981, 0.979, 0.978 | +0.001 |
+| Median round, s | 4.1 | 4.02, 4.02, 4.02 | 4.02, 4.02, 4.02 | 0 |
+| Longest round (kill of all servers), s | 13 | 10.5, 9.9, 9.9 | 9.9, 10.0, 10.3 | +1% |
+| Server CPU per update, ms | | 87, 85, 76 | 88, 95, 97 | +11% |
+| Median commit, ms | | 218, 185, 168 | 185, 201, 219 | +9% |
+| CPU of the emulated fleet, s | | 181, 173, 154 | 201, 218, 218 | +26% |
+
+Both commits met every goal in every run, with 6 leader changes. No fault's median delay rose by more than 0.13 periods.
+Round 63, the third after the kill of all servers, took 6.3 to 6.7 s, against at most 5.7 s before.
+
+| `realistic`, 40 rounds | Goal at 300 rounds | 4d3e2e4 | d208c82 | Change |
+|---|---|---|---|---|
+| `effective_ratio` | 1.06 | **1.066**, 1.020, 1.052 | **1.071**, **1.060**, 1.058 | +0.008 |
+| `counted_work` | 0.94 | 0.948, 0.955, 0.959 | 0.943, 0.947, 0.950 | -0.008 |
+| `discarded_work` | 0.07 | **0.074, 0.074, 0.072** | **0.071, 0.075, 0.072** | -0.002 |
+| `slow_compute_share` | 0.15 | **0.130, 0.118, 0.134** | **0.114, 0.122, 0.132** | -0.008 |
+| `coverage` | 0.78 | **0.465, 0.463, 0.473** | **0.463, 0.457, 0.463** | -0.002 |
+| Server CPU per update, ms | | 47, 43, 44 | 53, 59, 53 | +22% |
+| Median commit, ms | | 227, 176, 172 | 274, 255, 222 | +45% |
+| CPU of the emulated fleet, s | | 133, 111, 111 | 180, 191, 171 | +62% |
+
+d208c82 exceeded the ratio's goal in two runs, once by less than 0.001, and 4d3e2e4 in one. The ranges overlap, but d208c82 was higher in every pair.
+The CPU time rose in all three server roles.
+
+An earlier comparison ran `realistic` alone, with the fixes up to 69f37ce:
+
+| `realistic`, 40 rounds | 4d3e2e4 | 69f37ce | Change |
+|---|---|---|---|
+| `effective_ratio` | 1.034, **1.061**, 1.048 | 1.049, 1.052, 1.040 | +0.001 |
+| `counted_work` | 0.948, 0.954, 0.956 | 0.946, 0.952, 0.955 | -0.002 |
+| Server CPU per update, ms | 46, 49, 45 | 53, 51, 48 | +12% |
+| Median commit, ms | 179, 196, 161 | 206, 191, 169 | +7% |
+| CPU of the whole run with its clients, s | 380, 385, 352 | 448, 429, 406 | +13% |
+
+## Not measured
+
+- No run attributes a cost to one fix. The fleet's CPU time includes the changes of the emulator as well as the client's.
+- The clients are synthetic, so no run shows what the [fixed schedule](bugs/E1-template-timing.md) costs a real trainer.
+- All 300 rounds of `realistic`, and `large_blocks`.
