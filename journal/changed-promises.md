@@ -61,6 +61,7 @@ value, such as 512 windows, 1.5 steps or 64 s, is a choice, and so is which prom
 | A coordinator restarts from an old disk | It halts with `restore_conflict` if the disk has data that the majority's history lacks | Continuing would [overwrite announced versions](bugs/A1-younger-history-overwrites.md) |
 | A blob without a reference is deleted after 120 s | One that another process adds stays until the next start, and released ones until 120 s after such a copy | It can belong to [a copy whose record has not arrived](bugs/new-slow-copy-loses-blobs.md), and so to an announced version |
 | A revocation applies on every node at once | A node without a current list reports its own health, and admits nodes by its last list | It has the same state whether or not the token was revoked. Refusing all would [hide why there is no leader, and prevent its recovery](bugs/B5-revoked-tokens.md) |
+| After a `stale` answer a client downloads the full block, also after a restart | Not if it is killed before it has stored the answer, as in 0.3.0 | Its disk then [equals that after a lost answer](client-state-machine.md). Patches are verified, so its version is exact either way |
 | Logs are JSON lines | A blocked log drops those beyond 10,000, and counts them | A writer without a reader must block, grow without limit or drop. The first two [stop the node](bugs/C6-slow-taken-for-dead.md) |
 | Without a leader only check-ins get 503, and a viewer gets metrics | Uploads and downloads get it too, and metrics shrink to the node's health | A node that is cut off has the same state whether or not a token was revoked meanwhile, and [a revocation applies on every node](bugs/B5-revoked-tokens.md) |
 | A client may send 200 requests a second | A long reply counts as several | 200 replies of 128 manifests take more than an aggregator's core, and [one client must not exhaust it](bugs/C9-one-client-sets-the-pace.md) |

@@ -203,9 +203,10 @@ async def test_former_leader_with_an_uncommitted_record_needs_no_commit_file(
         leader, leadership = await find_leader(services)
         await leadership.write(b"announced", [])
         await wait_until(lambda: all(service.get_payload() == b"announced" for service in services))
+        followers = [service for service in services if service is not leader]
+        await wait_until(lambda: all(service._replica.has_followed_leader for service in followers))
         (task := tasks[index := services.index(leader)]).cancel()
         await asyncio.wait([task])
-        followers = [service for service in services if service is not leader]
         await (await find_leader(followers))[1].write(b"later", [])
     record = state_files.read_record(directories[index])
     state_files.write_record(directories[index], replace(record, index=record.index + 1, payload=b"lost"))
