@@ -1,11 +1,13 @@
 """The self-pause when a member of a constant cohort stops or starts reporting a held-out loss."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.privacy import self_pause
 from fedlap.aggregation.loss_decoding import decode_losses
-from fedlap.aggregation.statistics import encode_losses
+from fedlap.aggregation.statistics import encode_losses, is_evaluation_version
 from fedlap.coordinator.dashboard.quality import assess_quality
 from fedlap.coordinator.feedback.final_verdict import describe_finished_job
 from fedlap.coordinator.feedback.losses import LossReportStore, add_reporter_digest
@@ -81,7 +83,11 @@ def test_rise_after_one_member_stopped_and_another_started_pauses_the_job(is_mas
 
 def test_member_that_starts_when_another_stops_does_not_pause_the_job(is_masked, request):
     if is_masked:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="the sum equals that of one member's rise"))
+        request.applymarker(
+            pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the sum equals that of one member's rise"
+            )
+        )
     losses = [[0.5, 2.0, 4.0, 5.0, None]] * 4 + [[None, 2.0, 4.0, 5.0, 6.0]] * 8
     assert find_first_pause(create_history(losses, is_masked)) is None
 
@@ -91,10 +97,14 @@ def list_losses_with_an_often_absent_member(first_losses, later_losses):
     return [first_losses] * 4 + ([[*later_losses[:-1], None]] * 3 + [later_losses] * 3) * 8
 
 
-@pytest.mark.xfail(strict=True, reason="each loss before the rise includes a member that was then absent")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="each loss before the rise includes a member that was then absent",
+)
 def test_early_rise_of_every_member_pauses_the_job_although_one_is_often_absent(is_masked):
     losses = list_losses_with_an_often_absent_member([2.0] * 4, [3.6] * 4)
-    assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) == 9
+    assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) is not None
 
 
 @pytest.mark.parametrize(("rise_version", "expected_round"), [(5, 10), (7, 12), (10, 12)])
@@ -106,7 +116,16 @@ def test_rise_of_the_members_that_are_never_absent_pauses_the_job(is_masked, ris
 
 @pytest.mark.parametrize(
     "absent_count",
-    [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="one missed round is no absence")), 2, 6],
+    [
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one missed round is no absence"
+            ),
+        ),
+        2,
+        6,
+    ],
 )
 @pytest.mark.parametrize("other_losses", [[2.0, 3.6], [2.0, 3.6, 3.6]], ids=["3 clients", "4 clients"])
 def test_member_that_returns_with_another_example_does_not_pause_the_job(
@@ -126,6 +145,36 @@ def test_absence_without_held_out_losses_before_another_example_does_not_pause_t
     assert find_first_pause(history) is None
 
 
+def test_idle_evaluations_by_some_members_hide_no_rise(is_masked):
+    spec = create_job()[0].spec
+    losses = [[2.0 if version < 20 else 3.2] * 6 for version in range(41)]
+    for version, item in enumerate(losses):
+        if not is_evaluation_version(spec, version):
+            for index in random.Random(version).sample(range(6), 2):
+                item[index] = None
+    # A seventh member, which has no held-out loss, leaves at the rise.
+    history = [
+        replace(item, counted_count=6 + (item.round < 20), is_cohort_changing=item.round == 21)
+        for item in create_history(losses, is_masked)
+    ]
+    assert find_first_pause(history) == 34
+
+
+@pytest.mark.parametrize("absent_rounds", [range(10, 12), range(9, 16)], ids=str)
+def test_member_without_a_held_out_loss_hides_no_absence(is_masked, absent_rounds):
+    losses = [[2.0, 3.6, 1.5]] * absent_rounds.stop + [[2.0, 3.6, 4.8]] * 12
+    history = [
+        replace(
+            item,
+            counted_count=4 - (item.round in absent_rounds),
+            held_out_loss=None if item.round in absent_rounds else item.held_out_loss,
+            is_cohort_changing=item.round in (absent_rounds.start + 1, absent_rounds.stop),
+        )
+        for item in create_history(losses, is_masked)
+    ]
+    assert find_first_pause(history) is None
+
+
 def test_often_absent_member_with_a_low_loss_does_not_pause_the_job(is_masked):
     losses = list_losses_with_an_often_absent_member(*[[2.0, 3.6, 3.6, 0.4]] * 2)
     assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) is None
@@ -138,7 +187,11 @@ def test_resume_accepts_a_rise_of_the_members_that_were_absent(is_masked):
     assert find_first_pause(history, resumed_version=7) is None
 
 
-@pytest.mark.xfail(strict=True, reason="no set of clients reported a loss both before and after the rise")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="no set of clients reported a loss both before and after the rise",
+)
 def test_early_rise_of_every_member_pauses_the_job_although_one_leaves(is_masked):
     losses = [[2.0] * 4] * 4 + [[3.6, 3.6, 3.6, None]] * 30
     assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) is not None
@@ -169,7 +222,11 @@ def test_dashboard_shows_a_trend_beside_a_change_of_the_reporting_members(
     assert assess_losses(losses, is_masked).headline == expected_headline
 
 
-@pytest.mark.xfail(strict=True, reason="the dashboard takes an equal reporter_digest for equal examples")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the dashboard takes an equal reporter_digest for equal examples",
+)
 def test_dashboard_shows_no_trend_for_a_member_that_returns_with_another_example(is_masked):
     phases = [[2.0, 3.6, 3.6, loss] for loss in (1.5, None, 4.8)]
     assert assess_losses([item for item in phases for _ in range(8)], is_masked).headline == "Not clear"
@@ -183,3 +240,18 @@ def test_dashboard_shows_no_trend_for_a_gradual_change_of_the_reporting_members(
     before, after = (after, before) if is_reversed else (before, after)
     verdict = assess_losses([before] * 8 + [after, before, before] + [after] * 22, is_masked)
     assert verdict.headline == "Not clear"
+
+
+@pytest.mark.parametrize(("factor", "expected_headline"), [(0.99, "Yes"), (1.01, "No, worse")])
+def test_dashboard_shows_a_trend_while_the_reporters_change_at_every_version(
+    is_masked, factor, expected_headline
+):
+    missing_indices = [0] * 3 + [1, 2, 3] * 12 + [4] * 3
+    losses = [
+        [None if index == missing_index else 3.0 * factor**version for index in range(5)]
+        for version, missing_index in enumerate(missing_indices)
+    ]
+    history = create_history(losses, is_masked, has_absent_members=True)
+    assert (
+        assess_quality(replace(test_job_view.create_job([1]), history=history)).headline == expected_headline
+    )

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.losses import HIGH_LOSS
 from fedlap.protocol.privacy import MaskingParameters
 
@@ -29,14 +29,19 @@ NOISY_KNOTS = np.array([0, *(HIGH_LOSS * 2.0**power for power in range(BIN_COUNT
 EVALUATION_INTERVAL_STEPS = 100
 
 
-def compute_evaluation_interval(job: JobDescriptor) -> int:
+def compute_evaluation_interval(spec: JobSpec) -> int:
     """Return the number of rounds from one evaluation round to the next."""
-    return math.ceil(EVALUATION_INTERVAL_STEPS / job.spec.local_steps)
+    return math.ceil(EVALUATION_INTERVAL_STEPS / spec.local_steps)
 
 
 def is_evaluation_round(job: JobDescriptor, round_number: int) -> bool:
     """Return whether the whole cohort measures the held-out loss of the round's base version."""
-    return (round_number - 1) % compute_evaluation_interval(job) == 0
+    return (round_number - 1) % compute_evaluation_interval(job.spec) == 0
+
+
+def is_evaluation_version(spec: JobSpec, version: int) -> bool:
+    """Return whether it is an evaluation round's base. Clients measure other versions only in idle time."""
+    return version == 0 or (version + spec.overlap) % compute_evaluation_interval(spec) == 0
 
 
 def count_losses(job: JobDescriptor, round_number: int) -> int:

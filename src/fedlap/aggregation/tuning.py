@@ -105,7 +105,7 @@ def set_held_out_share(job: JobDescriptor, guarantee: FormalGuarantee) -> Formal
     """Where the losses miss their target error, favour the held-out loss, which fewer rounds measure."""
     if guarantee.statistics_share < _STATISTICS_SHARE_RANGE[1]:
         return guarantee
-    interval = compute_evaluation_interval(job)
+    interval = compute_evaluation_interval(job.spec)
     return replace(guarantee, held_out_share=min(interval / (interval + 1), _MAX_HELD_OUT_SHARE))
 
 

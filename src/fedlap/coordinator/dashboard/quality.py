@@ -113,11 +113,13 @@ def _sum_reporter_steps(curve: LossCurve) -> NDArray[np.float64]:
         end = start + len(list(group))
         if count and (start == 0 or end - start >= LATEST_COUNT):
             index = previous_end - 1
-            if index >= 0 and reporters[index] != (count, digest):
+            # The step follows the previous clients' last value. A longer gap would include the trend.
+            index = max(item for item in range(index, start) if reporters[item] == reporters[index])
+            if previous_end and start - index <= LATEST_COUNT and reporters[index] != (count, digest):
                 loss = curve.losses[index]
                 max_step = abs(loss) * compute_max_cohort_share(min(count, reporters[index][0]))
-                steps = np.clip(curve.losses[previous_end : start + 1] - loss, -max_step, max_step)
-                offsets[previous_end:start] += steps[:-1]
+                steps = np.clip(curve.losses[index + 1 : start + 1] - loss, -max_step, max_step)
+                offsets[index + 1 : start] += steps[:-1]
                 offsets[start:] += steps[-1]
             if digest:  # Clients that return need no estimate, which would also remove some of the trend.
                 offsets[start:] = offsets_by_digest.setdefault(digest, offsets[start])

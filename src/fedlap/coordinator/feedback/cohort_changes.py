@@ -1,10 +1,15 @@
 """Detects the rounds whose losses come from other clients than those of their neighbours. No I/O."""
 
+import itertools
 from collections.abc import Sequence, Set
 
+import numpy as np
+
+from fedlap.aggregation.statistics import is_evaluation_version
 from fedlap.coordinator.feedback.loss_curve import LATEST_COUNT, list_held_out_losses
 from fedlap.coordinator.feedback.losses import count_reports
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
+from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import RoundSummary
 
 # One planned replacement sets is_cohort_changing at its planning, in the next round, and in its first.
@@ -48,21 +53,34 @@ def find_reporter_change(history: Sequence[RoundSummary]) -> int | None:
     return change_version
 
 
-def find_last_absence(history: Sequence[RoundSummary], reporter_digest: str) -> int:
+def find_last_absence(spec: JobSpec, history: Sequence[RoundSummary], reporter_digest: str) -> int:
     """Return the last version that lacks a client of `reporter_digest` and precedes a loss with it, or -1.
 
     A digest does not list its clients, so a larger set of reporters is assumed to include them.
     """
     details = {version: detail for version, loss, detail in list_held_out_losses(history) if loss is not None}
-    last_version = max(number for number, item in details.items() if item.reporter_digest == reporter_digest)
-    reporter_count = count_reports(details[last_version])
-    for version in reversed(range(last_version)):
-        if (detail := details.get(version)) is None:
-            if version and history[version - 1].counted_count < reporter_count:
+    versions = [number for number, item in details.items() if item.reporter_digest == reporter_digest]
+    reporter_count = count_reports(details[versions[-1]])
+    for end, start in itertools.pairwise(reversed(versions)):
+        # With overlap, a client that returns measures version `end` in round `end` + 2.
+        absence_rounds = _list_absence_rounds(history[max(start - 1, 0) : end + 2])
+        for version in reversed(range(start + 1, end)):
+            count = count_reports(details[version]) if version in details else 0
+            if count <= reporter_count and (
+                count == reporter_count
+                or is_evaluation_version(spec, version)
+                or history[version - 1].counted_count < reporter_count
+                or version in absence_rounds
+            ):
                 return version
-        elif detail.reporter_digest != reporter_digest and count_reports(detail) <= reporter_count:
-            return version
     return -1
+
+
+def _list_absence_rounds(summaries: Sequence[RoundSummary]) -> set[int]:
+    """Return each round that, like the next, has fewer updates than both an earlier and a later round."""
+    counts = np.array([item.counted_count for item in summaries])
+    is_low = counts < np.minimum(np.maximum.accumulate(counts), np.maximum.accumulate(counts[::-1])[::-1])
+    return {summaries[index].round for index in np.flatnonzero(is_low[:-1] & is_low[1:]).tolist()}
 
 
 class CohortTracker:

@@ -153,7 +153,7 @@ def _find_recurring_reporters_rise(job: JobRecord, history: Sequence[RoundSummar
         if loss is not None
     }
     for digest in set(list(digests.values())[-LATEST_COUNT:]) - {""}:
-        absence_version = find_last_absence(history, digest)
+        absence_version = find_last_absence(job.spec, history, digest)
         versions = {number for number, item in digests.items() if item == digest and number > absence_version}
         selected_history = [
             item if item.round in versions else replace(item, held_out_loss=None) for item in history

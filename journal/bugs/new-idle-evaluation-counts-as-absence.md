@@ -1,0 +1,18 @@
+# The self-pause misjudged which reporters had been absent
+
+**Found by** a model tester of [an earlier fix](new-wiped-client-pauses-job.md), in two plain jobs with real processes.
+
+- The held-out loss of six clients that missed no round rose from 2.0 to 3.2, and the job did not pause. That fix had caused this.
+- A reinstalled member returned with another example beside a member without a held-out loss, and the healthy job paused.
+
+**Cause.** Every version with fewer reporters counted as an absence, although between evaluation rounds only clients with idle time report.
+A version without a loss counted as one only if it had fewer updates than there were reporters.
+
+**Fix.** Missing reports show an absence only at the base of an evaluation round. Elsewhere the number of updates does: it is below the number of reporters,
+or for two rounds below both an earlier and a later one. Both jobs now end correctly.
+
+**Measured** by direct calls, in 100 synthetic jobs per cell. With a member that returns with a threefold loss, 0 healthy and 86 rising jobs pause. If each misses 15% of the rounds, 0 and 47 do. The fix changes none of these.
+
+**Tests.** `idle_evaluations_by_some_members` and `hides_no_absence` in `tests/coordinator/test_held_out_reporters.py` fail without the fix.
+
+**Cost.** A member without a held-out loss that misses two rounds and returns between two measurements also counts as an absence, so a rise there needs the wider margin.
