@@ -254,6 +254,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A client that returned without its directory paused a healthy job](new-wiped-client-pauses-job.md)
 - [A change of leader during a pause lost the losses that showed a divergence](new-restart-during-pause-loses-losses.md)
 - [The dashboard showed a gradual change of the reporting members as a trend](new-dashboard-gradual-reporter-change.md)
+- [The dashboard took a real trend for a change of the reporting members](new-dashboard-subtracts-trend.md)
+- [The self-pause misjudged which reporters had been absent](new-idle-evaluation-counts-as-absence.md)
+- [A resumption or a failover during a pause lost the reported costs](new-pause-loses-reported-costs.md)
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL has other bytes in a later job](new-full-download-changes-bytes.md)

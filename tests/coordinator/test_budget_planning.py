@@ -191,6 +191,45 @@ async def test_reported_costs_outlast_the_leader(tmp_path, monkeypatch, actions)
     assert cost >= compute_job_cost(descriptor, ((1, 3),), 3) > 0
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
+async def test_reported_costs_outlast_a_pause(tmp_path, monkeypatch, has_failover):
+    runners, run_rounds = [], JobRunner.run
+
+    async def get_no_costs(client, account):
+        return RecordedCosts()
+
+    async def run_without_reports(runner):
+        runners.append(runner)
+        if has_failover and len(runners) == 2:
+            raise OSError("injected failure, which ends the leader's epoch")
+        try:
+            await run_rounds(runner)
+        finally:
+            check_in = CheckIn("first", budget=BudgetReport(0.0, ((1, runner.chain.latest_version + 1),)))
+            runner._charges.record_reports([ClientReport(f"client-{index}", check_in) for index in range(2)])
+            monkeypatch.setattr(ClientCharges, "record_reports", lambda charges, reports: None)
+            monkeypatch.setattr(ClientCharges, "record_contributors", lambda charges, *arguments: None)
+            stopped.set()
+
+    stopped = asyncio.Event()
+    monkeypatch.setattr(KeyHolderClient, "get_costs", get_no_costs)
+    monkeypatch.setattr(JobRunner, "run", run_without_reports)
+    async with run_servers(tmp_path) as operator:
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=60), "first")
+            await wait_for_status(operator, "first", lambda status: status.latest_version >= 3)
+            await operator.control_job("first", "pause")
+            await wait_until(stopped.is_set, 120)
+        await operator.control_job("first", "resume")
+        await wait_until(lambda: len(runners) >= 2 + has_failover, 120)
+        await operator.control_job("first", "cancel")
+        quantiles = (await operator.get_policy("first")).costs.account_costs.quantiles
+        descriptor = await load_descriptor(operator, tmp_path, "first")
+    assert len(quantiles) == 2
+    last_round = runners[0].chain.latest_version + 1
+    assert quantiles[-1].cost >= compute_job_cost(descriptor, ((1, last_round),), last_round)
+
+
 async def test_the_cost_of_reported_rounds_equals_the_sum_of_their_charges():
     job, record = create_job(privacy_epsilon=8.0, fleet_size=10)
     job = plan_job(job, PolicyReply(TOTAL_POLICY, ()))

@@ -107,17 +107,23 @@ class JobRunner:
                 self.job_id, lambda job: transitions.record_summaries(job, summaries)
             )
 
-    async def compute_reported_costs(self) -> ReportedCosts:
-        costs = await self._charges.compute_costs(job := self.job)
+    def inherit_reports(self, previous: "JobRunner") -> None:
+        """Keep what clients reported before the job's pause, because they may not report it again."""
+        self.feedback.losses, self._charges = previous.feedback.losses, previous._charges
+
+    async def compute_reported_costs(self, job: JobRecord) -> ReportedCosts:
+        costs = await self._charges.compute_costs(job)
+        if not job.has_ended:
+            return costs  # The stored costs include open rounds, which a plan reserves separately.
         return ReportedCosts(
             select_highest_costs([job.reported_costs, costs.account]),
             select_highest_costs([job.reported_total_costs, costs.total]),
         )
 
     async def store_reported_costs(self) -> None:
-        """Keep them for the plan of a later job, if this one has ended."""
-        stored_costs = self.job.reported_costs, self.job.reported_total_costs
-        if self.job.has_ended and (costs := await self.compute_reported_costs()) != stored_costs:
+        """Keep them for the plan of a later job. Those of a paused job are those of its cancellation."""
+        costs = await self.compute_reported_costs(replace(self.job, phase="cancelled"))
+        if costs != (self.job.reported_costs, self.job.reported_total_costs):
             await self._store.update_job(
                 self.job_id,
                 lambda job: replace(job, reported_costs=costs.account, reported_total_costs=costs.total),

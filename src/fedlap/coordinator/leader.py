@@ -155,8 +155,7 @@ class Leader:
     def _create_runner(self, chain: ManifestChain) -> JobRunner:
         runner = JobRunner(chain, self.store, self.pool, self._sealer, self._find_outage)
         if self.runner is not None and self.runner.job_id == runner.job_id:
-            # A client may send a loss once, and the job was paused before the commit that records it.
-            runner.feedback.losses = self.runner.feedback.losses
+            runner.inherit_reports(self.runner)
         return runner
 
 

@@ -26,7 +26,7 @@ async def _collect_reported_costs(leader: Leader) -> dict[str, ReportedCosts]:
         for job in leader.store.state.jobs
     }
     if (runner := leader.runner) is not None and runner.job_id in costs:
-        costs[runner.job_id] = await runner.compute_reported_costs()
+        costs[runner.job_id] = await runner.compute_reported_costs(runner.job)
     return costs
 
 

@@ -100,7 +100,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     uncounted_revoked_count: int = 0
     """The revocations at that time, less the revoked clients that present_count includes."""
     reported_costs: CostQuantiles = ()
-    """What the clients had paid in this job's account at its end. Releases before 0.4.0 did not record it."""
+    """What the clients had paid in its account at its end or pause. Releases before 0.4.0 lack it."""
     reported_total_costs: CostQuantiles = ()
     """The same for all accounts."""
 
