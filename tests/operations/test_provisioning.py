@@ -30,6 +30,7 @@ from fedlap.operations.provisioning import (
     ProfileIssuer,
     create_access_profile,
     get_node_directory,
+    load_authority,
     load_topology,
 )
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
@@ -537,7 +538,7 @@ async def test_replacement_of_a_single_key_holder_keeps_the_recorded_revocations
     directory = tmp_path / "key-holders"
     credential = create_access_profile(tmp_path, "device", "stolen").privacy.credential
     grant = ProfileIssuer(directory).create_grant()
-    for entry in ("subject:stolen", "token:grant.1"):
+    for entry in ("subject:stolen", f"token:grant.1{load_authority(directory).grant_id_suffix}"):
         record_revocation(directory, entry)
     changes.replace_node(directory, "key-holder-1")
     async with open_node(get_node_directory(tmp_path, "key-holder-1")) as node:

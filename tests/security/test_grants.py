@@ -92,6 +92,9 @@ async def test_replaced_node_alone_loses_its_access_to_the_key_holders(tmp_path,
 async def test_one_entry_revokes_all_earlier_grants_also_those_of_0_3_0(tmp_path):
     cluster, holders = tmp_path / "cluster", tmp_path / "holders"
     create_granted_cluster(cluster, holders)
+    authority_path = holders / "authority.toml"  # That of 0.3.0 has no suffixes.
+    authority_path.write_text(re.sub(r"\w+_id_suffix = .*\n", "", authority_path.read_text()))
+    connect_new_grant(cluster, holders)
     issuer = load_authority(holders).create_token_issuer()
     old_tokens = [issuer.issue_token(role, f"{role}s") for role in ("coordinator", "aggregator")]
     old_tokens += [read_grant_token(cluster, name) for name in ("coordinator-1", "aggregator-1")]

@@ -183,9 +183,11 @@ def revoke_credential(
 ) -> None:
     """Refuse a client's credential, or a token of the key holders, permanently."""
     from fedlap.operations.enrolment_registry import is_credential_recorded, record_revocation
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, has_authority, load_authority
     from fedlap.security.authority import is_generation_entry, reject_node_subject
 
+    if is_generation_entry(entry) and has_authority(directory):
+        entry = load_authority(directory).qualify_grant_entry(entry)
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
     )
@@ -248,11 +250,21 @@ def merge_history(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Add the costs and revocations of another history, such as that of a start without the volumes."""
+    import asyncio
+
     from fedlap.operations import key_holder_merge
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
 
+    profile_path = directory / OPERATOR_PROFILE_NAME
+    if profile_path.exists() and (
+        subject := asyncio.run(key_holder_merge.replace_revoked_operator(directory, data_directory))
+    ):
+        typer.echo(
+            f"That history revokes the token in {profile_path}, which now has one for subject {subject}. "
+            "Replace any copy of that file."
+        )
     job_count, revocation_count = run_operator_call(
-        directory / OPERATOR_PROFILE_NAME,
+        profile_path,
         lambda client: key_holder_merge.merge_history(client, data_directory, directory),
         _DIRECTORY_HINT,
     )

@@ -8,6 +8,7 @@ from fedlap.aggregation.planning import describe_privacy, may_omit_key_custody
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.coordinator.state.store import StateStore
+from fedlap.protocol.encoding import compute_digest, encode_message
 
 _CONTROLLER = "the upgrade from 0.2.0; continue it with `fedlap job submit --from`"
 
@@ -26,6 +27,18 @@ async def upgrade_state(store: StateStore, blobs: LocalBlobs) -> None:
         for descriptor in (item for _, item in entries if item.is_retired):
             job = replace(state.get_job(descriptor.job_id), privacy=describe_privacy(descriptor))
             state = state.replace_job(job if job.has_ended else control_job(job, "cancel", None, _CONTROLLER))
-        return replace(state, cluster_id=cluster_id or secrets.token_hex(8))
+        return replace(state, cluster_id=cluster_id or _create_cluster_id(state))
 
     await store.update_state(apply_upgrade)
+
+
+def _create_cluster_id(state: ServiceState) -> str:
+    """Derive it from the first submission, so that a backup from before release 0.3.0 gets the same one.
+
+    A restored cluster finds the keys of its dropped jobs by that id. Release 0.1.0 has no audit log.
+    """
+    submissions = [
+        (item.unix_seconds, item.detail) for item in state.audit_log if item.action == "submit"
+    ]
+    submissions += [(job.submitted_unix_seconds, job.descriptor_digest) for job in state.jobs]
+    return compute_digest(encode_message(submissions[0]))[:16] if submissions else secrets.token_hex(8)

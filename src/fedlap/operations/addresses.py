@@ -37,7 +37,8 @@ def create_peer(
         raise InvalidInputError(f"address {address!r} is not HOST, HOST:PORT or [IPV6]:PORT")
     host = match["ipv6"] or match["name"]
     port_count = _PORT_COUNTS[role]
-    used_ports = {port for peer in peers if peer.host == host for port in peer.ports}
+    host_peers = [peer for peer in peers if _normalise_host(peer.host) == _normalise_host(host)]
+    used_ports = {port for peer in host_peers for port in peer.ports}
     if match["port"]:
         port = int(match["port"])
     else:
@@ -48,7 +49,7 @@ def create_peer(
     if shared_ports := used_ports.intersection(ports):
         raise InvalidInputError(f"two listeners share port {min(shared_ports)} on host {host}")
     if role == "coordinator":
-        coordinator_ports = [peer.port for peer in peers if peer.host == host and peer.etcd_peer_port]
+        coordinator_ports = [peer.port for peer in host_peers if peer.etcd_peer_port]
         candidates = itertools.count(min([port, *coordinator_ports]) + _REPLICATION_PORT_OFFSET)
         ports.append(next(each for each in candidates if each not in used_ports and each not in ports))
     if port <= 0 or max(ports) >= 2**16:
@@ -90,8 +91,12 @@ def is_loopback_host(host: str) -> bool:
 def choose_listen_host(host: str) -> str:
     """Keep a loopback node off the network. Any other listens on all addresses, which also suits NAT."""
     if is_loopback_host(host):
-        return "127.0.0.1" if host == "localhost" else host
+        return _normalise_host(host)
     return "::"
+
+
+def _normalise_host(host: str) -> str:
+    return "127.0.0.1" if host == "localhost" else host
 
 
 def parse_public_url(text: str) -> str:

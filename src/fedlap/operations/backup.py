@@ -19,7 +19,7 @@ from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.model.tensor_file import read_file_chunks
 from fedlap.operations.backup_source import BackupSource
-from fedlap.operations.provisioning import has_topology, load_topology
+from fedlap.operations.provisioning import is_cluster_directory, load_topology
 from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
@@ -208,7 +208,7 @@ def _list_awaited_aggregators(state: ServiceState, config: NodeConfig) -> tuple[
     """Return the aggregators that may hold revocations which are newer than `state`."""
     node_ids = {*state.aggregator_urls, *(state.awaited_aggregator_ids or ())} - set(state.draining_node_ids)
     # A new cluster may have fewer aggregators, which only its cluster directory shows.
-    if has_topology(cluster_directory := config.directory.absolute().parent.parent):
+    if is_cluster_directory(cluster_directory := config.directory.absolute().parent.parent):
         node_ids &= {peer.node_id for peer in load_topology(cluster_directory).aggregators}
     return tuple(sorted(node_ids))
 

@@ -5,6 +5,7 @@ Keys and releases are never merged: a round could then be released twice.
 
 import json
 import logging
+import secrets
 from collections.abc import AsyncIterator, Iterable, Iterator
 from math import inf
 from pathlib import Path
@@ -16,6 +17,7 @@ from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
 from fedlap.operations.enrolment_registry import record_revocation
 from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, has_authority, load_authority
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
@@ -23,8 +25,10 @@ from fedlap.protocol.key_holder_messages import ForeignCosts
 from fedlap.protocol.log import LogLoader
 from fedlap.replication.messages import Record
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, COMMITTED_FILE_NAME, read_record
-from fedlap.security.tokens import validate_revocation
+from fedlap.security.tokens import read_unverified_claims, validate_revocation
 from fedlap.storage.blobs import BlobStore
+from fedlap.storage.locks import wait_for_directory_lock
+from fedlap.transport.config import load_access_profile, write_access_profile
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +41,42 @@ class _StoredBlobs:
         return self._store.read_blob(digest)
 
 
+async def replace_revoked_operator(directory: Path, data_directory: Path) -> str | None:
+    """If `data_directory` revokes the operator's token in `directory`, issue one with a new subject.
+
+    Return that subject. The revocation must still be merged: the two histories may have one authority.
+    """
+    *_, entries = await _read_history(data_directory)
+    profile_path = directory / OPERATOR_PROFILE_NAME
+    with wait_for_directory_lock(directory):
+        profile = load_access_profile(profile_path)
+        claims = read_unverified_claims(profile.token)
+        if {f"subject:{claims.sub}", f"token:{claims.jti}"}.isdisjoint(entries):
+            return None
+        if not has_authority(directory):
+            raise ConflictError(
+                f"merged nothing: {data_directory} revokes the token of {claims.sub} in {profile_path}. Run "
+                f"`fedlap token issue NEW_NAME --role operator --cluster HOLDERS --output {profile_path}` "
+                "with the directory that has the key holders' authority.toml, and merge again"
+            )
+        subject = f"operator-{secrets.token_hex(4)}"
+        token = load_authority(directory).create_token_issuer().issue_token("operator", subject)
+        write_access_profile(profile_path, replace(profile, token=token))
+    return subject
+
+
+async def _read_history(data_directory: Path) -> tuple[Record, KeyHolderState, list[str]]:
+    """Return the record of `data_directory`, its state, and its stored revocations."""
+    record = read_record(data_directory)
+    if not record.payload:
+        raise NotFoundError(f"{data_directory} holds no key holder's record")
+    if not isinstance(json.loads(record.payload).get("jobs"), dict):
+        raise InvalidInputError(f"{data_directory} is not the data directory of a key holder")
+    state = decode_state(record.payload)
+    loader = LogLoader(_StoredBlobs(data_directory).read_blob)
+    return record, state, list(await loader.load_log(state.revocation_log, str))
+
+
 async def merge_history(
     client: OperatorClient, data_directory: Path, registry_directory: Path | None = None
 ) -> tuple[int, int]:
@@ -44,13 +84,8 @@ async def merge_history(
 
     The key holders' directory `registry_directory` records the revocations, even if the costs must wait.
     """
-    record, blobs = read_record(data_directory), _StoredBlobs(data_directory)
-    if not record.payload:
-        raise NotFoundError(f"{data_directory} holds no key holder's record")
-    if not isinstance(json.loads(record.payload).get("jobs"), dict):
-        raise InvalidInputError(f"{data_directory} is not the data directory of a key holder")
-    state = decode_state(record.payload)
-    entries = await LogLoader(blobs.read_blob).load_log(state.revocation_log, str)
+    record, state, entries = await _read_history(data_directory)
+    blobs = _StoredBlobs(data_directory)
     revocations = list(_select_valid_revocations(entries))
     # Revocations come first, because the costs may have to wait for the end of a job.
     for entry in revocations:

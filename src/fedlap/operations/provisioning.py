@@ -24,7 +24,7 @@ from fedlap.operations.node_certificates import (
 )
 from fedlap.operations.os_errors import convert_os_errors
 from fedlap.operations.topology import TOPOLOGY_FILE_NAME, Topology
-from fedlap.protocol.errors import ConflictError, NotFoundError
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.config import (
     NODE_FILE_NAME,
@@ -99,7 +99,7 @@ def add_key_holders(directory: Path, key_holders: Topology) -> None:
 
 def create_cluster_directory(directory: Path, topology: Topology) -> None:
     """Create new keys, one self-contained directory per node, and the operator's profile."""
-    if (directory / _AUTHORITY_FILE_NAME).exists():
+    if has_authority(directory):
         raise ConflictError(f"{directory} already holds a cluster")
     write_cluster(
         directory, topology, create_authority(has_identity_key=topology.key_holder_policy is not None)
@@ -185,13 +185,31 @@ def is_inside_cluster(directory: Path) -> bool:
 def list_enclosing_clusters(directory: Path) -> list[Path]:
     """Return the cluster directories that contain `directory`, or the symbolic link by which it is named."""
     parents = {*directory.resolve().parents, *Path(os.path.abspath(directory)).parents}
-    return sorted(filter(has_topology, parents))
+    return sorted(filter(is_cluster_directory, parents))
+
+
+def is_cluster_directory(directory: Path) -> bool:
+    """Another program's cluster.toml does not count. An unreadable or damaged one of a cluster does."""
+    if not has_topology(directory):
+        return False
+    try:
+        load_topology(directory)
+    except InvalidInputError:
+        patterns = (_AUTHORITY_FILE_NAME, OPERATOR_PROFILE_NAME, f"nodes/coordinator-*/{NODE_FILE_NAME}")
+        return any(any(directory.glob(pattern)) for pattern in patterns)
+    except OSError:
+        pass
+    return True
 
 
 def load_topology(directory: Path) -> Topology:
     if not has_topology(directory):
         raise NotFoundError(f"{directory} is not a cluster directory; create one with `fedlap cluster init`")
     return load_toml_file(directory / TOPOLOGY_FILE_NAME, Topology)
+
+
+def has_authority(directory: Path) -> bool:
+    return (directory / _AUTHORITY_FILE_NAME).exists()
 
 
 def load_authority(directory: Path) -> Authority:

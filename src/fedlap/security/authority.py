@@ -81,6 +81,8 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     """Identifies the cluster's former authorities, in node directories and in the signatures of exports."""
     token_id_suffix: str = ""
     """Random, so that revocations that are restored from another cluster match no node of this one."""
+    grant_id_suffix: str | None = None
+    """Likewise for merged revocations and grants. None where grants without a suffix may exist."""
     sample_key: Key | None = None
     """The range check's secret. A second query about an update under another one reveals its sums."""
     revoked_token_ids: tuple[str, ...] = ()
@@ -107,7 +109,12 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         return f"{node_id}.{self.generations.get(node_id, 0)}{self.token_id_suffix}"
 
     def get_grant_token_id(self) -> str:
-        return f"{GRANT_NAME}.{self.generations.get(GRANT_NAME, 0)}"
+        return f"{GRANT_NAME}.{self.generations.get(GRANT_NAME, 0)}{self.grant_id_suffix or ''}"
+
+    def qualify_grant_entry(self, entry: str) -> str:
+        """Return the revocation `entry`, with `grant_id_suffix` if it names only a grant's generation."""
+        is_unqualified = re.fullmatch(rf"token:{GRANT_NAME}\.\d{{1,3}}", entry)
+        return entry + (self.grant_id_suffix or "") if is_unqualified else entry
 
     def increment_generation(self, node_id: str) -> Self:
         generations = self.generations | {node_id: self.generations.get(node_id, 0) + 1}
@@ -163,6 +170,7 @@ def create_authority(*, has_identity_key: bool = False) -> Authority:
     return Authority(
         rings={kind: KeyRing((_create_key(kind),)) for kind in kinds},
         token_id_suffix=f".{secrets.token_hex(4)}",
+        grant_id_suffix=f".{secrets.token_hex(4)}" if has_identity_key else None,
         sample_key=None if has_identity_key else secrets.token_hex(32),
     )
 

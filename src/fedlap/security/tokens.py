@@ -20,7 +20,7 @@ from fedlap.security.roles import NODE_ROLES, Role
 AUDIENCE = "fedlap"
 DEFAULT_LIFETIME_SECONDS = 365 * 86_400
 GRANT_NAME = "grant"
-"""The tokens of the key holders' grants have the id grant.GENERATION."""
+"""The tokens of the key holders' grants have the id grant.GENERATION, with `grant_id_suffix`."""
 GRANT_SUBJECTS: dict[Role, str] = {"coordinator": "coordinators", "aggregator": "aggregators"}
 _MAX_CACHED_TOKENS = 65_536
 _MIN_RSA_KEY_BITS = 2048
