@@ -276,3 +276,6 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md)
 - [A read error during a node's download started no repair](new-download-read-error-starts-no-repair.md)
 - [A transient read error reset a client's state](new-read-error-resets-client-state.md)
+- [A merge revoked the new key holders' own credentials](new-merge-revokes-new-key-holders.md)
+- [A restored backup of 0.2.0 left a dropped job's key live](new-early-backup-leaves-job-key.md)
+- [Set-up misread another program's `cluster.toml`, and took `localhost` for another host](new-set-up-on-shared-hosts.md)

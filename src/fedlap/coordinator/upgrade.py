@@ -37,8 +37,6 @@ def _create_cluster_id(state: ServiceState) -> str:
 
     A restored cluster finds the keys of its dropped jobs by that id. Release 0.1.0 has no audit log.
     """
-    submissions = [
-        (item.unix_seconds, item.detail) for item in state.audit_log if item.action == "submit"
-    ]
+    submissions = [(item.unix_seconds, item.detail) for item in state.audit_log if item.action == "submit"]
     submissions += [(job.submitted_unix_seconds, job.descriptor_digest) for job in state.jobs]
     return compute_digest(encode_message(submissions[0]))[:16] if submissions else secrets.token_hex(8)

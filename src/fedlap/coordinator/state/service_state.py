@@ -126,7 +126,7 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """Whatever grows with time is a Log, so that the cost of a commit does not."""
 
     cluster_id: str = ""
-    """Drawn by the first leader. Clients compare record positions only within one cluster."""
+    """Set by the first leader. Clients compare record positions only within one cluster."""
     jobs: tuple[JobRecord, ...] = ()
     """In submission order."""
     current_job_id: str | None = None
