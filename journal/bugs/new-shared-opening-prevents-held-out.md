@@ -4,9 +4,9 @@
 
 **Cause.** A chat with [any trained reply](new-held-out-chat-is-trained.md) is not held out, because its loss would be too low. The first chat had trained the shared reply.
 
-**Fix.** If another chat of the file continues the same trained reply, a new chat's later replies are held out. Otherwise it may be an edit of a trained chat with the same later replies.
-The first attempt required two new chats at once, and a tester showed that it missed a file that grows by one chat at a time.
+**Fix.** If another chat of the file continues the same trained reply differently, a new chat's later replies are held out. Otherwise it may be an edit of a trained chat with the same later replies.
+The first attempt required two new chats at once, and a tester showed that it missed a file that grows by one chat at a time. The second held out an edited copy beside its original, so the next reply must differ.
 
-**Test.** `test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` fails without the fix.
+**Test.** `test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` fails without the fix, and `an_edited_copy_with_the_replies_of_a_trained_chat_is_not_held_out` with the second attempt.
 
 **Cost.** None.

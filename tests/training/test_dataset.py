@@ -216,3 +216,16 @@ def test_returning_held_out_chat_is_held_out_if_its_reply_was_never_drawn(tmp_pa
         write_replies(path, replies)
         assert "held out" not in draw_replies(dataset, 9)
     assert decode_reply(dataset.held_out_example) == "held out"
+
+
+def test_an_edited_copy_with_the_replies_of_a_trained_chat_is_not_held_out(tmp_path):
+    records = [{"messages": create_messages(reply, "Hello", "?", reply)} for reply in "abc"]
+    (path := tmp_path / "chats").write_text("".join(json.dumps(record) + "\n" for record in records))
+    dataset = create_dataset(path)
+    draw_replies(dataset, 9)
+    records += [{"messages": create_messages(*texts)} for texts in (("a", "Hello", "??", "a"), ("?", "new"))]
+
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+
+    dataset.refresh_chats()
+    assert decode_reply(dataset.held_out_example) == "new"

@@ -3,6 +3,7 @@
 import functools
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -226,7 +227,7 @@ class ClientDataset:
         candidates = [index[index["key"] == history.held_out_key], index[_HELD_OUT_INDEX:]]
         if history.trained_keys and np.count_nonzero(index["reply_count"]) > _HELD_OUT_INDEX:
             candidates.append(index[:_HELD_OUT_INDEX][::-1])  # A newest-first file's untrained chats.
-        get_opening_keys = functools.cache(self._read_trained_openings)
+        get_next_replies = functools.cache(self._read_next_replies)
         for row in itertools.chain(*candidates):
             is_eligible = row["reply_count"] and int(row["key"]) not in history.trained_keys
             chat = self._chat_file.read_chat(row) if is_eligible else None
@@ -234,12 +235,15 @@ class ClientDataset:
                 continue
             reply_keys = compute_reply_keys(chat)
             if trained_keys := [key for key in reply_keys if key in history.trained_reply_keys]:
-                # This may be an edit of a trained chat, unless another chat continues the same opening.
-                if row["key"] != history.held_out_key and trained_keys[-1] not in get_opening_keys():
-                    get_opening_keys().add(trained_keys[-1])
-                    continue
                 trained_count = chat.reply_indexes.index(reply_keys[trained_keys[-1]]) + 1
                 chat = replace(chat, reply_indexes=chat.reply_indexes[trained_count:])
+                if chat.reply_indexes and row["key"] != history.held_out_key:
+                    # This may be an edit of a trained chat, unless others continue its opening differently.
+                    other_replies = get_next_replies()[trained_keys[-1]]
+                    reply = chat.messages[chat.reply_indexes[0]]["content"]
+                    if not other_replies or hash(reply) in other_replies:
+                        other_replies.add(hash(reply))
+                        continue
             if chat.reply_indexes and (examples := self._encoder.encode_segment(chat, 0)):
                 example = max(examples, key=lambda item: len(item.target_positions))
                 if example.key not in history.first_relative_losses:
@@ -247,11 +251,14 @@ class ClientDataset:
                     return int(row["key"]), example
         return None, None
 
-    def _read_trained_openings(self) -> set[int]:
-        """Return the keys of the replies that a trained chat of the file continues."""
+    def _read_next_replies(self) -> defaultdict[int, set[int]]:
+        """Map each reply key to the hashes of the replies that follow it in the file's trained chats."""
+        next_replies = defaultdict(set)
         rows = (row for row in self._index if int(row["key"]) in self._history.trained_keys)
-        chats = filter(None, map(self._chat_file.read_chat, rows))
-        return {key for chat in chats for key in list(compute_reply_keys(chat))[:-1]}
+        for chat in filter(None, map(self._chat_file.read_chat, rows)):
+            for (key, _), (_, index) in itertools.pairwise(compute_reply_keys(chat).items()):
+                next_replies[key].add(hash(chat.messages[index]["content"]))
+        return next_replies
 
     def _set_held_out_example(self, key: int | None, example: Example | None) -> None:
         """The first losses stay. record_held_out_loss converts them if the example is another one."""
