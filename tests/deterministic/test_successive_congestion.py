@@ -3,15 +3,11 @@
 import asyncio
 import math
 
-import pytest
-
+from fedlap.replication.lateness import LatenessWatch
 from tests.deterministic.cluster import Settings
 from tests.deterministic.test_slowness import check_schedule, saturate_links
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/new-successive-congested-leaders.md"
-)
 def test_each_of_six_successively_congested_leaders_is_replaced_within_a_minute():
     async def congest_leader(cluster, attempt):
         leader, expected_version = cluster.find_leader(), cluster.checker.get_announced_version() + 2
@@ -30,3 +26,15 @@ def test_each_of_six_successively_congested_leaders_is_replaced_within_a_minute(
             await asyncio.sleep(4.0)
 
     check_schedule(run_schedule, Settings(rounds=60, train_seconds=2.0))
+
+
+async def test_only_a_leader_without_a_late_heartbeat_resets_the_timeouts():
+    watch = LatenessWatch()
+    for epoch in (1, 2):
+        watch.record_leader(epoch)
+        watch.record_late_heartbeat()
+    watch.record_progress()
+    assert watch.timeout_factor == 2
+    watch.record_leader(3)
+    watch.record_progress()
+    assert watch.timeout_factor == 1

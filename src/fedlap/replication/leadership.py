@@ -100,6 +100,7 @@ class Leadership:
         self._silent_counts = dict.fromkeys(replica.membership.peer_ids, 0)
         self._heartbeat_replies: Replies = {}
         self._committed_index = 0
+        self._has_progress = False
         self._terms: tuple[Term, ...] = ()
         self._confirmation_count = 0
         self._confirmed_counts = dict.fromkeys(replica.membership.peer_ids, 0)
@@ -191,6 +192,11 @@ class Leadership:
         if not self._lost.is_set():
             self.resignation, self.successor_id = cause, successor_id
         self._end_epoch("resigned" if cause is None else f"resigned because {cause.message}")
+
+    def record_progress(self) -> None:
+        """Call this after the commit of a version, which is a leader's heaviest traffic."""
+        self._has_progress = True
+        self._replica.lateness.record_progress()
 
     def extend_timeout(self, code: str, timeout_seconds: float) -> float:
         """Double `timeout_seconds` for each recent resignation with `code`.
@@ -326,7 +332,9 @@ class Leadership:
 
         while True:
             sent_count, silent_count = self._confirmation_count, self._silent_counts[peer_id]
-            heartbeat = Heartbeat(self.epoch, self.lineage.id, self.timeout_seconds, self._committed_index)
+            heartbeat = Heartbeat(
+                self.epoch, self.lineage.id, self.timeout_seconds, self._committed_index, self._has_progress
+            )
             timeout_seconds = REQUEST_TIMEOUT_SECONDS * self._replica.lateness.timeout_factor
             reply = await try_request(self._replica.network, peer_id, heartbeat, timeout_seconds)
             if reply is not None and reply.is_recovered:

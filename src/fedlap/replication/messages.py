@@ -101,6 +101,8 @@ class Heartbeat(Message, frozen=True, tag="heartbeat"):
     """Silence that followers tolerate from this leader, if longer than their own minimum."""
     committed_index: Count = 0
     """Index of the latest record that this leader has committed."""
+    has_progress: bool = False
+    """This leader has committed a version. See LatenessWatch.record_progress."""
 
 
 class Resign(Message, frozen=True, tag="resign"):

@@ -76,6 +76,7 @@ class Replica:
         """The epoch whose leader did not answer this replica's latest request."""
         self.heartbeat_count = 0
         self.leader_timeout_seconds = 0.0
+        self.has_leader_progress = False
         self.lateness = LatenessWatch()
         self._incoming_blobs: set[str] = set()
         self._incoming_links: dict[str, Links] = {}
@@ -153,7 +154,7 @@ class Replica:
                         await self.confirm_commit(record)
                 case Prefetch(epoch, blobs):
                     await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
-                case Heartbeat(epoch, lineage_id, timeout_seconds, committed_index):
+                case Heartbeat(epoch, lineage_id, timeout_seconds, committed_index, has_progress):
                     # A recovering replica still learns which node leads, and refers callers to it.
                     if self.is_recovered:
                         self._require_lineage(lineage_id)
@@ -161,6 +162,7 @@ class Replica:
                     self.observe_commit(lineage_id, (epoch, committed_index))
                     self._observe_leader(epoch)
                     self.leader_timeout_seconds = timeout_seconds
+                    self.has_leader_progress = has_progress and epoch == self.leader_epoch
                 case Resign(epoch, successor_id):
                     if epoch == self.leader_epoch:
                         self.successor_id = successor_id
@@ -256,6 +258,7 @@ class Replica:
         if epoch >= max(self.promised_epoch, self.leader_epoch or 0):
             if epoch != self.leader_epoch:
                 self.fetcher.failed_peer_ids.clear()
+                self.has_leader_progress = False
             self.leader_epoch, self.successor_id = epoch, None
             self.heartbeat_count += 1
             self.lateness.record_leader(epoch)

@@ -75,6 +75,9 @@ class StateStore:
             await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
             for entry in state.audit_log[len(self.state.audit_log) - self.state.unlogged_entry_count :]:
                 logger.info("audit", extra=msgspec.to_builtins(entry))
+            old_job, job = self.state.get_current_job(), state.get_current_job()
+            if old_job and job and job.latest_version > old_job.latest_version:
+                self._leadership.record_progress()
             self.state = state
             self._sequence += 1
             self.changed.notify()
