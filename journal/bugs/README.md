@@ -241,7 +241,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A backup's record, copied into a running replica, undid the restore](new-earlier-record-undoes-restore.md)
 - [One copied blob kept all orphans until the next start](new-copied-blob-keeps-orphans.md)
 - [Handovers ignored the follower's speed, and one kind had no backoff](new-handover-without-backoff.md)
-- [A congested leader stays after several others were replaced](new-successive-congested-leaders.md) (open)
+- [A congested leader stayed after several others were replaced](new-successive-congested-leaders.md)
 - [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)
 - [Clients that had withdrawn once kept budgets that the last rounds needed](new-interrupted-clients-strand-budgets.md)
 - [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md)
@@ -259,7 +259,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A resumption or a failover during a pause lost the reported costs](new-pause-loses-reported-costs.md)
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
-- [One download URL has other bytes in a later job](new-full-download-changes-bytes.md)
+- [One download URL had other bytes in a later job](new-full-download-changes-bytes.md)
 - [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md)
 - [The duration of an outage became the period](new-outage-becomes-pace.md)
 - [A template with the current date ended the held-out loss](new-dated-template.md)

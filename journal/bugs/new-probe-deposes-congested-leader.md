@@ -10,6 +10,6 @@ The rule that a congested leader waits 64 s applied to one link resignation of t
 
 **Test.** That test, restored unchanged in `tests/deterministic/test_slowness.py`. Its schedule passes with the same seeds.
 
-**Limit.** If one leader's link after another is limited to 400 kbit/s within two minutes, the doubled timeouts can keep the fourth or a later one. It then commits at most two versions in the next minute, as on 5249fee.
+The doubled timeouts also [kept a congested leader](new-successive-congested-leaders.md) after several others were replaced.
 
 **Cost.** While heartbeats are still late after a slow leader's replacement, a handover to a slow follower takes up to 64 s.
