@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 from prometheus_client import Histogram
 
-from fedlap.protocol.errors import ConflictError, NotFoundError
+from fedlap.protocol.errors import ConflictError, NotFoundError, UnavailableError
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
 from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
@@ -149,9 +149,17 @@ class ReplicationService:
         """Replace a corrupt or absent local copy from a peer.
 
         Raise NotFoundError if no replica has one, and UnavailableError if only unreachable ones may.
+        A key holder also raises the latter while its file is unreadable, because its 404 pauses the job.
         """
         await self._replica.verify_blob(digest)
         if await self._replica.fetcher.fetch_blobs([digest], self._replica.membership.own_id):
+            if self._node.config.role == "key_holder" and await asyncio.to_thread(
+                self._disk.quarantine.may_have_intact_copy, digest
+            ):
+                raise UnavailableError(
+                    f"{self._node.config.node_id} cannot read the only copy of blob {digest}: "
+                    "see docs/runbook.md#a-disk-is-corrupt"
+                )
             raise NotFoundError(f"no coordinator has an intact copy of blob {digest}")
         await self._replica.recheck_blobs([digest])
 

@@ -39,6 +39,13 @@ class Quarantine:
     def list_digests(self) -> list[str]:
         return [file.digest for file in self._files.copy().values()]
 
+    def may_have_intact_copy(self, digest: str) -> bool:
+        """Return whether the blob is in the store, or has a file that no complete read has shown corrupt."""
+        with self._lock:
+            return self._blobs.has_blob(digest) or any(
+                file.digest == digest and file.mismatch_fingerprint is None for file in self._files.values()
+            )
+
     def load_files(self) -> None:
         """Adopt the files of an earlier process, and restore the intact ones."""
         for prefix in _PREFIXES:

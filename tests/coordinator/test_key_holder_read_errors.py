@@ -1,0 +1,62 @@
+"""A running job whose only key holder cannot read its blobs."""
+
+import asyncio
+import contextlib
+import errno
+import os
+from pathlib import Path
+
+import pytest
+
+from fedlap.key_holder.server import run_key_holder
+from fedlap.operations.provisioning import get_node_directory
+from fedlap.runtime.config import load_node_config
+from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
+from tests.coordinator.test_masked_rounds import create_spec, create_trainers
+from tests.support.trainer import submit_tiny_job
+
+
+@contextlib.asynccontextmanager
+async def run_job_without_key_holder(directory):
+    """Yield the operator, the stopped key holder's directory, and the path of its descriptor blob."""
+    tasks = {}
+    async with (
+        run_servers(directory, lambda node_id: tasks.update({node_id: asyncio.current_task()})) as operator,
+        run_clients(directory, create_trainers()),
+    ):
+        await submit_tiny_job(operator, directory / "model", create_spec(10_000))
+        status = await wait_for_status(operator, "tiny", lambda status: status.latest_version > 1)
+        tasks["key-holder-1"].cancel()
+        await asyncio.wait([tasks["key-holder-1"]])
+        node_directory = get_node_directory(directory, "key-holder-1")
+        blob_directory = load_node_config(node_directory).data_directory / "blobs"
+        yield operator, node_directory, blob_directory / status.descriptor_digest
+
+
+async def test_job_continues_after_a_transient_read_error(tmp_path, monkeypatch):
+    def open_or_fail(path, *arguments, **options):
+        if path.parent == blob_path.parent and path.name.endswith(blob_path.name) and path.exists():
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return original_open(path, *arguments, **options)
+
+    original_open = Path.open
+    async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
+        monkeypatch.setattr(Path, "open", open_or_fail)
+        async with run_tasks([run_key_holder(node_directory)]):
+            status = await wait_for_status(
+                operator, "tiny", lambda item: item.phase == "paused" or "only copy" in (item.reason or "")
+            )
+            assert (status.phase, status.reason_code) == ("running", "no_key_holder")
+            monkeypatch.setattr(Path, "open", original_open)
+            await wait_for_status(operator, "tiny", lambda item: item.latest_version > status.latest_version)
+
+
+@pytest.mark.parametrize(
+    "damage_blob", [Path.unlink, lambda path: path.write_bytes(b"damaged")], ids=["deleted", "corrupt"]
+)
+async def test_lost_blob_pauses_the_job(tmp_path, damage_blob):
+    async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
+        damage_blob(blob_path)
+        async with run_tasks([run_key_holder(node_directory)]):
+            status = await wait_for_phase(operator, "tiny", "paused")
+    assert status.reason_code == "key_lost" and "--from" in status.reason
