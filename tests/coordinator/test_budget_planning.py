@@ -31,6 +31,7 @@ from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import BudgetReport, PrivacyPolicy
 from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
@@ -228,6 +229,37 @@ async def test_reported_costs_outlast_a_pause(tmp_path, monkeypatch, has_failove
     assert len(quantiles) == 2
     last_round = runners[0].chain.latest_version + 1
     assert quantiles[-1].cost >= compute_job_cost(descriptor, ((1, last_round),), last_round)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running job's reported costs are not stored")
+async def test_reported_costs_of_offline_clients_outlast_a_failover(tmp_path, monkeypatch):
+    runners, run_rounds, clients_stopped = [], JobRunner.run, asyncio.Event()
+
+    async def get_no_costs(client, account):
+        return RecordedCosts()
+
+    async def fail_after_clients_stop(runner):
+        runners.append(runner)
+        if clients_stopped.is_set():
+            return await run_rounds(runner)
+        await run_until_first_exit(run_rounds(runner), clients_stopped.wait())
+        raise OSError("injected failure, which ends the leader's epoch")
+
+    monkeypatch.setattr(KeyHolderClient, "get_costs", get_no_costs)
+    monkeypatch.setattr(JobRunner, "run", fail_after_clients_stop)
+    async with run_servers(tmp_path) as operator:
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=60), "first")
+            await wait_for_status(operator, "first", lambda status: status.latest_version >= 9)
+        # The aggregator must not repeat the stopped clients' reports to the next leader.
+        monkeypatch.setattr(ClientCharges, "record_reports", lambda charges, reports: None)
+        runners.clear()
+        clients_stopped.set()
+        await wait_until(lambda: runners, 120)
+        await operator.control_job("first", "cancel")
+        quantiles = (await operator.get_policy("first")).costs.account_costs.quantiles
+        descriptor = await load_descriptor(operator, tmp_path, "first")
+    assert max((item.cost for item in quantiles), default=0) >= compute_job_cost(descriptor, ((1, 9),), 9)
 
 
 async def test_the_cost_of_reported_rounds_equals_the_sum_of_their_charges():

@@ -207,6 +207,14 @@ async def test_a_failure_of_the_leader_and_the_aggregators_keeps_the_losses_that
     assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process has a copy of the reports")
+@pytest.mark.usefixtures("unrepeated_losses")
+async def test_a_failure_of_the_leader_and_the_aggregators_keeps_unrepeated_losses(tmp_path, monkeypatch):
+    await test_a_failure_of_the_leader_and_the_aggregators_keeps_the_losses_that_show_a_divergence(
+        tmp_path, monkeypatch
+    )
+
+
 async def test_a_failure_of_the_leader_after_the_last_commit_keeps_late_losses(tmp_path, monkeypatch):
     delayed_calls, record_reports = [], FeedbackCollector.record_reports
 
@@ -240,6 +248,32 @@ async def test_a_failure_of_the_leader_after_the_last_commit_keeps_late_losses(t
     finally:
         failpoints.install_handler(None)
     assert (status.reason_code, status.history[-1].train_loss) == ("finished_diverged", 30.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a successor records no loss of an ended job")
+async def test_a_failure_of_the_leader_keeps_losses_that_arrive_after_the_last_commit(tmp_path, monkeypatch):
+    failures, record_reports = [], FeedbackCollector.record_reports
+
+    def drop_last_losses(collector, reports, *arguments):
+        if not failures:
+            reports = [item for item in reports if all(loss.round < 8 for loss in item.check_in.losses)]
+        record_reports(collector, reports, *arguments)
+
+    async def fail_after_last_commit(step, round_number):
+        if (step, round_number) == ("commit.announced", 8):
+            failures.append(step)
+            raise OSError("injected failure, which ends the leader's epoch")
+
+    monkeypatch.setattr(FeedbackCollector, "record_reports", drop_last_losses)
+    monkeypatch.setattr(failpoints, "_handler", fail_after_last_commit)
+    trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0) for _ in range(2)]
+    spec = JobSpec(rounds=8, clients_per_round=2, local_steps=4, update_rms=0.01, secure_aggregation=False)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        await wait_for_phase(operator, "tiny", "finished")
+        await asyncio.sleep(5)
+        status = await operator.get_job("tiny")
+    assert status.reason_code == "finished_diverged"
 
 
 async def test_a_job_finishes_if_no_client_reports_its_last_loss(tmp_path):

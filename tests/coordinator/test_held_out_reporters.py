@@ -175,6 +175,32 @@ def test_member_without_a_held_out_loss_hides_no_absence(is_masked, absent_round
     assert find_first_pause(history) is None
 
 
+@pytest.mark.parametrize(
+    "absent_rounds",
+    [
+        (),
+        pytest.param(
+            (10, 11),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="counted_count does not identify the absent member"
+            ),
+        ),
+    ],
+    ids=str,
+)
+def test_absent_member_without_a_held_out_loss_hides_no_rise(is_masked, absent_rounds):
+    history = [
+        replace(
+            item,
+            counted_count=5 - (item.round in absent_rounds),
+            held_out_loss=None if 8 <= item.round < 14 else item.held_out_loss,
+            is_cohort_changing=item.round - 1 in absent_rounds,
+        )
+        for item in create_history([[2.0] * 4] * 14 + [[3.2] * 4] * 12, is_masked)
+    ]
+    assert find_first_pause(history) is not None
+
+
 def test_often_absent_member_with_a_low_loss_does_not_pause_the_job(is_masked):
     losses = list_losses_with_an_often_absent_member(*[[2.0, 3.6, 3.6, 0.4]] * 2)
     assert find_first_pause(create_history(losses, is_masked, has_absent_members=True)) is None
@@ -240,6 +266,15 @@ def test_dashboard_shows_no_trend_for_a_gradual_change_of_the_reporting_members(
     before, after = (after, before) if is_reversed else (before, after)
     verdict = assess_losses([before] * 8 + [after, before, before] + [after] * 22, is_masked)
     assert verdict.headline == "Not clear"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step over three or more values is kept")
+def test_dashboard_shows_no_trend_for_a_change_through_other_sets_of_reporters(is_masked):
+    losses = [
+        [None if index in missing_indices else loss for index, loss in enumerate([0.5, 0.5, 2, 4, 5, 5])]
+        for missing_indices in [()] * 8 + [(0,), (0, 1, 2), (0,)] + [(0, 1)] * 22
+    ]
+    assert assess_losses(losses, is_masked).headline != "No, worse"
 
 
 @pytest.mark.parametrize(("factor", "expected_headline"), [(0.99, "Yes"), (1.01, "No, worse")])

@@ -166,6 +166,23 @@ async def test_enrolled_clients_finish_a_private_job_and_keep_their_ledgers(tmp_
             assert "at most 8" in str(status.client_refusals) and await first.wait() == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger records no cluster_id")
+async def test_jobs_of_two_clusters_with_equal_ids_have_separate_budgets(tmp_path):
+    blobs = open_model_store(tmp_path)
+    spec = JobSpec(rounds=2, clients_per_round=2, local_steps=2, privacy_epsilon=8.0, fleet_size=2)
+    submission, exit_statuses = JobSubmission("example", spec, create_tiny_model(blobs)), []
+    for directory in (tmp_path / "first-cluster", tmp_path / "second-cluster"):
+        async with (
+            run_cluster(directory, 1, 1) as cluster,
+            start_script(MAIN_SCRIPT, directory, "first", "--ledger", tmp_path / "first.json") as first,
+            start_script(MAIN_SCRIPT, directory, "second", "--ledger", tmp_path / "second.json") as second,
+        ):
+            await cluster.operator.submit_job(submission, blobs.get_path)
+            await asyncio.wait_for(asyncio.gather(first.communicate(), second.communicate()), 200)
+            exit_statuses.append((first.returncode, second.returncode))
+    assert exit_statuses == [(0, 0), (0, 0)]
+
+
 def test_faults_of_servers_proxies_and_files(tmp_path):
     authority = create_certificate_authority()
     node = issue_certificate(authority, "node", ["127.0.0.1"], is_client=False)

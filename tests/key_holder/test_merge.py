@@ -439,6 +439,23 @@ async def test_branches_that_0_3_0_ended_with_equal_costs_count_in_both(tmp_path
     assert merged_costs == pytest.approx({key: 2 * cost for key, cost in costs.items()})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record of 0.3.0 has no version vector")
+async def test_job_of_a_lagging_directory_of_0_3_0_counts_once(tmp_path):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        for round_number, name in ((1, "lagging"), (2, "latest")):
+            await former.release_round(await former.accept_updates(2, round_number), round_number)
+            save_history(former, tmp_path / name)
+            record = read_record(tmp_path / name)
+            write_record(tmp_path / name, replace(record, payload=convert_to_format_2(record.payload)))
+        await end_job(former)
+        expected_costs = await get_client_costs(former)
+    async with run_key_holders(POLICY, job_id="current", **SETTINGS) as holders:
+        for name in ("lagging", "latest"):
+            await merge_history(LeaderClient(holders, "current"), tmp_path / name)
+        merged_costs = await get_client_costs(holders)
+    assert merged_costs == pytest.approx(expected_costs)
+
+
 async def test_later_state_of_a_suspended_job_counts_once(tmp_path):
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         expected_costs = await roll_back_second_round(holders, tmp_path)

@@ -9,6 +9,7 @@ import pytest
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.blobs import ReplicaBlobs
+from fedlap.replication.service import ReplicationService
 from fedlap.replication.storage.scrub import Scrubber
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
@@ -70,6 +71,32 @@ async def test_one_damaged_inode_does_not_stop_the_deletion_of_other_blobs(
         await leader._garbage.collect_garbage()
 
         assert leader.blobs.list_digests() == set(failing_digests)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error of stat ends the replica's start")
+async def test_replica_starts_with_a_damaged_inode_of_a_referenced_blob(tmp_path, monkeypatch):
+    def stat_or_fail(path, **options):
+        if path == blob_path:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return original_stat(path, **options)
+
+    async def run_and_record_error(service):
+        try:
+            await original_run(service)
+        except Exception as error:
+            errors.append(error)
+            await asyncio.Event().wait()
+
+    original_stat, original_run, errors = Path.stat, ReplicationService.run, []
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        blob_path = leader.blobs.get_path(digest := leader.blobs.write_blob(b"version"))
+        await leadership.write(b"state", [digest])
+    monkeypatch.setattr(Path, "stat", stat_or_fail)
+    monkeypatch.setattr(ReplicationService, "run", run_and_record_error)
+    async with run_services(tmp_path, 3) as services:
+        await wait_until(lambda: errors or all(service.is_loaded for service in services))
+    assert not errors
 
 
 async def test_read_error_during_a_download_starts_a_repair(tmp_path, monkeypatch):
