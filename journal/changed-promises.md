@@ -88,6 +88,7 @@ Each is the recorded cost of a fix, or has an argument that covers only today's 
 | It takes half of a cohort to pause a job | While half is away, [just over a quarter](bugs/new-absent-members-hide-divergence.md) | The present clients cannot be told from a diverged majority, but the job could wait instead |
 | Status shows each round's losses | Below about 150 clients, noise usually hides an evaluation round's [training loss](bugs/D3-self-pause-misses.md). A client whose held-out chat changes [reports no further one](bugs/new-held-out-change-pauses-job.md) to that job | Both losses share one norm, but its share of the budget is a choice |
 | Commit costs do not grow with history | The [self-pause](bugs/D3-self-pause-misses.md) takes 2.6 ms per commit at 300 rounds, and 19 ms at 10,000. A submission or a job's start rewrites the list of all jobs, which by default [no longer expire](bugs/A9-expiry.md). The second reviewer's direct calls gave 30 MB and 0.12 s for 1,000 jobs of 160 rounds, and 1 ms more per version. The manual still states the promise | The list could be a chain of segments |
+| A job's key is deleted at its end | A restore of some backups from before 0.3.0 [leaves the dropped jobs' keys live](bugs/new-early-backup-leaves-job-key.md) | An open bug |
 | A restore loses the later drains | It clears all drains | A backup's drain may have been undone, or name another machine of a new cluster, and would then keep a working aggregator unused. The restore also forgets the aggregators' addresses, so a stopped one needs no drain. This is inferred from the code |
 | Decoder-only models train, and no reply is dropped without lost input | A checkpoint with `transformers_weights`, or whose tokenizer needs [an unlisted text setting](bugs/B9-checkpoint-files.md), is refused. A reply to an [empty message](bugs/D4-dropped-chat-text.md) is skipped with a warning | 0.3.0 handled such input wrongly or unsafely, but supporting it was not tried |
 | A job at epsilon 8 gains 64% | A long job has 6% [more noise](bugs/C10-absent-clients.md), and a short one up to half as much again. The [fixed schedule](bugs/E1-template-timing.md) made one model's rounds 1.5 times as long | The gain and the ratios were not measured again |

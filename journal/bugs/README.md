@@ -53,7 +53,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Jobs were planned with budget that was already spent](C10-budget-that-does-not-exist.md)
 - [The default `fleet_size` counted the wrong clients](C10-fleet-size-miscounts.md)
 - [A job that waited for spent budgets did not say so](C10-spent-budgets-not-reported.md)
-- [A job that just enough clients could pay for spent its budgets and stopped](C10-small-cohorts-spend-budgets.md)
+- [A job that just enough clients could pay for spent its budgets and stopped](C10-small-cohorts-spend-budgets.md) (partly open)
 - [Clients missed a job's end, or all later jobs](C11-client-misses-job-end.md)
 - [The JavaScript client crashed, exited or looped](C12-javascript-client.md)
 - [The download cache kept an aggregator's old address](C13-cache-keeps-old-address.md)
@@ -62,7 +62,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ## Wrong answers
 
-- [A masked job's loss was not the mean](D1-masked-loss-not-mean.md)
+- [A masked job's loss was not the mean](D1-masked-loss-not-mean.md) (partly open)
 - [A held-out loss was not that of its version](D2-held-out-loss-of-other-weights.md)
 - [The self-pause missed real divergence](D3-self-pause-misses.md)
 - [Chat text was cut or dropped on a guess](D4-dropped-chat-text.md)
@@ -80,9 +80,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ## Bugs that the documents had excused
 
-- [A chat template showed a digit of each client's chats in the upload time](E1-template-timing.md)
+- [A chat template showed a digit of each client's chats in the upload time](E1-template-timing.md) (partly open)
 - [The range check's verdict leaked one chosen bit per envelope](E2-range-verdict.md)
-- [Five harmful clients of 99 ruin a private job (mitigated)](E3-harmful-clients.md)
+- [Five harmful clients of 99 ruin a private job (mitigated)](E3-harmful-clients.md) (partly open)
 
 ## Checks and promises that had been weakened
 
@@ -122,17 +122,17 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [One replica's 401 stopped every command, and every masked job](new-one-replica-refuses-token.md)
 - [A raw download needed twice its size on a client's disk](new-raw-download-doubles-disk.md)
 - [A refused submission deleted the blobs that another one was uploading](new-refusal-deletes-staged-model.md)
-- [A retried command undid a later one](new-retried-commands.md)
+- [A retried command undid a later one](new-retried-commands.md) (partly open)
 - [A change of a small cohort paused a healthy job](new-cohort-change-pauses-job.md)
 - [A masked job paused for a rise while every loss fell](new-falling-outlier-pauses-job.md)
-- [One client blanked a large cohort's losses, or paused its job](new-forged-losses-in-large-cohorts.md)
+- [One client blanked a large cohort's losses, or paused its job](new-forged-losses-in-large-cohorts.md) (partly open)
 - [`fedlap client --directory X seed` ignored X](new-seed-ignores-directory.md)
 - [Clients stayed out after a restore was undone, or after a start on old disks](new-undone-restore-stalls-clients.md)
 - [One update counted for two clients, or in two rounds](new-update-counts-twice.md)
 - [A job of 0.2.0 stated an epsilon as if another party had held the keys](new-upgraded-job-hides-key-custody.md)
 - [Two submissions at once filled the followers' disks](new-concurrent-submissions-fill-followers.md)
 - [Under the fixed schedule, a failed correction counted as done](new-failed-correction-ignored.md)
-- [Under the fixed schedule, a slow device sent only zeros](new-schedule-empties-updates.md)
+- [Under the fixed schedule, a slow device sent only zeros](new-schedule-empties-updates.md) (partly open)
 - [A template's huge output showed a digit in the reported pace](new-pace-reveals-digit.md)
 - [Restarts during an upgrade gave one history two lineage ids](new-upgrade-with-two-lineage-ids.md)
 - [A restored leader admitted revoked tokens before the aggregators started](new-restore-before-aggregators.md)
@@ -160,8 +160,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Every `cluster` command wrote a stolen authority back into `authorities.pem`](new-stolen-authority-returns.md)
 - [A volume that was mounted under a running replica was erased](new-directory-replaced-under-a-replica.md)
 - [With a lost blob, one stopped follower halted the service](new-lost-blob-and-one-replica-down.md)
-- [A revoked replica that still ran got every record, with the keys of new jobs](new-revoked-replica-gets-records.md)
-- [The replacement of a single key holder readmitted revoked grants and credentials](new-single-key-holder-forgets-revocations.md)
+- [A revoked replica that still ran got every record, with the keys of new jobs](new-revoked-replica-gets-records.md) (partly open)
+- [The replacement of a single key holder readmitted revoked grants and credentials](new-single-key-holder-forgets-revocations.md) (partly open)
 - [`key-holder grant` wrote a grant whose id was revoked](new-grant-with-revoked-id.md)
 - [Status advised starting or replacing a replica whose certificate failed verification](new-certificate-error-reported-as-outage.md)
 - [Key holders forgot what they had charged without their volumes](new-costs-of-another-history.md)
@@ -193,11 +193,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Clients that were revoked during a job still counted as budget supply](new-revoked-clients-count-as-supply.md)
 - [A stalled former member was never assigned again](new-former-member-never-assigned.md)
 - [A client gave up a job while `refresh_token` was bringing a new credential](new-refusal-overtakes-the-hook.md)
-- [A diverged round made its chats look memorised](new-inflated-first-losses.md)
+- [A diverged round made its chats look memorised](new-inflated-first-losses.md) (partly open)
 - [A late update narrowed its round to a quarter of the values](new-late-update-narrows-round.md)
 - [After a restart with an expired credential, `refresh_token` was never called](new-restart-skips-refresh-token.md)
 - [A private client stayed out of 15 rounds after a slowdown had ended](new-slow-return-after-slowdown.md)
-- [A private client paid for zeros while its tokenizer process restarted](new-zeros-during-encoder-restart.md)
+- [A private client paid for zeros while its tokenizer process restarted](new-zeros-during-encoder-restart.md) (partly open)
 - [Absent members hid a divergence](new-absent-members-hide-divergence.md)
 - [`job status` omitted clients that could not train](new-status-omits-unable-clients.md)
 - [A client dropped a `stale` answer, and did not resync](new-stale-answer-dropped.md)
@@ -215,7 +215,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Round 1 stayed in `measuring` after its cohort had left](new-deserted-round-stays-measuring.md)
 - [Clients that the key holders had revoked still counted as budget supply](new-refused-credentials-count-as-supply.md)
 - [Round 1 stayed `measuring` while refused credentials blocked it](new-measuring-hides-refused-credentials.md)
-- [A continuation that the fleet could not pay for was accepted](new-continuation-never-starts.md)
+- [A continuation that the fleet could not pay for was accepted](new-continuation-never-starts.md) (partly open)
 - [An emulated client's repeated upload had another digest](new-emulated-padding.md)
 - [Noise alone was shown as diverged clients, and paused a tiny job](new-noise-shown-as-diverged.md)
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)
@@ -233,7 +233,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A coordinator ignored a correction of its clock](new-corrected-clock-ignored.md)
 - [A synthetic phone's `corrupt_disk` could miss every block](new-ineffective-corrupt-disk.md)
 - [`key-holder status` reset the enrolled count after the loss of the registry](new-status-resets-enrolled-count.md)
-- [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md)
+- [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md) (partly open)
 - [Without its node directories, the key holders' directory recorded no revocation](new-moved-node-directory-loses-revocations.md)
 - [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (partly open)
 - [A start during read errors erased the cluster](new-read-error-at-start-erases-cluster.md)
@@ -244,19 +244,19 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A congested leader stayed after several others were replaced](new-successive-congested-leaders.md)
 - [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)
 - [Clients that had withdrawn once kept budgets that the last rounds needed](new-interrupted-clients-strand-budgets.md)
-- [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md)
-- [A pause lost the losses that showed a divergence](new-pause-loses-losses.md)
+- [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md) (partly open)
+- [A pause lost the losses that showed a divergence](new-pause-loses-losses.md) (partly open)
 - [A restore rejected the revocations that a leader with a wrong clock had signed](new-revocations-signed-with-wrong-clock.md)
 - [Status gave wrong remedies during an address change, and omitted an aggregator's clock](new-status-address-and-aggregator-clock.md)
 - [A held-out chat that returned had been trained](new-returning-held-out-chat.md)
-- [The self-pause did not know whose held-out losses it compared](new-unidentified-reporters.md)
+- [The self-pause did not know whose held-out losses it compared](new-unidentified-reporters.md) (partly open)
 - [The dashboard showed a change of the reporting members as a trend](new-dashboard-ignores-reporters.md)
-- [A client that returned without its directory paused a healthy job](new-wiped-client-pauses-job.md)
+- [A client that returned without its directory paused a healthy job](new-wiped-client-pauses-job.md) (partly open)
 - [A change of leader during a pause lost the losses that showed a divergence](new-restart-during-pause-loses-losses.md)
 - [The dashboard showed a gradual change of the reporting members as a trend](new-dashboard-gradual-reporter-change.md)
-- [The dashboard took a real trend for a change of the reporting members](new-dashboard-subtracts-trend.md)
-- [The self-pause misjudged which reporters had been absent](new-idle-evaluation-counts-as-absence.md)
-- [A resumption or a failover during a pause lost the reported costs](new-pause-loses-reported-costs.md)
+- [The dashboard took a real trend for a change of the reporting members](new-dashboard-subtracts-trend.md) (partly open)
+- [The self-pause misjudged which reporters had been absent](new-idle-evaluation-counts-as-absence.md) (partly open)
+- [A resumption or a failover during a pause lost the reported costs](new-pause-loses-reported-costs.md) (partly open)
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL had other bytes in a later job](new-full-download-changes-bytes.md)
@@ -271,11 +271,12 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An idle leader whose disk failed every read kept leading](new-idle-leader-with-read-errors.md)
 - [A read error let another history replace a backup](new-read-error-replaces-backup.md)
 - [Another lineage overwrote a disk whose records were unreadable](new-other-lineage-overwrites-unreadable-disk.md)
-- [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md)
+- [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md) (partly open)
 - [Status advised cancelling a job that could be resumed](new-key-lost-remedy-omits-resume.md)
-- [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md)
+- [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md) (partly open)
 - [A read error during a node's download started no repair](new-download-read-error-starts-no-repair.md)
 - [A transient read error reset a client's state](new-read-error-resets-client-state.md)
 - [A merge revoked the new key holders' own credentials](new-merge-revokes-new-key-holders.md)
-- [A restored backup of 0.2.0 left a dropped job's key live](new-early-backup-leaves-job-key.md)
+- [A restored backup of 0.2.0 left a dropped job's key live](new-early-backup-leaves-job-key.md) (partly open)
 - [Set-up misread another program's `cluster.toml`, and took `localhost` for another host](new-set-up-on-shared-hosts.md)
+- [A key holder's transient read error paused the job as `key_lost`](new-read-error-pauses-as-key-lost.md)

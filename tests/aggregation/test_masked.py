@@ -254,7 +254,10 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
     [
         "inf",
         pytest.param(
-            8, marks=pytest.mark.xfail(strict=True, reason="a harmful client spends the blinding's allowance")
+            8,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a harmful client spends the blinding's allowance"
+            ),
         ),
     ],
 )

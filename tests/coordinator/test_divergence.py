@@ -395,7 +395,7 @@ def test_one_client_that_fills_several_high_bins_does_not_pause_the_job(cohort_s
 
 
 _UNBOUNDED = pytest.mark.xfail(
-    strict=True, reason="the range check lets one client weigh as much as this cohort"
+    strict=True, raises=AssertionError, reason="the range check lets one client weigh as much as this cohort"
 )
 
 

@@ -215,7 +215,13 @@ def test_last_step_and_end_of_a_private_round_share_one_forward_pass(tmp_path, m
         (2, 12.0),
         (0, 12.0),
         (2, 7.0),
-        pytest.param(0, 7.0, marks=pytest.mark.xfail(strict=True, reason="the client has no reference loss")),
+        pytest.param(
+            0,
+            7.0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the client has no reference loss"
+            ),
+        ),
     ],
 )
 def test_diverged_version_does_not_shrink_later_steps_without_a_held_out_chat(
