@@ -60,12 +60,15 @@ def select_highest_costs(distributions: Sequence[CostQuantiles]) -> CostQuantile
     return _combine_costs(np.maximum, distributions)
 
 
-def include_reported_costs(recorded: RecordedCosts, job_costs: Iterable[CostQuantiles]) -> RecordedCosts:
+def include_reported_costs(
+    recorded: RecordedCosts, job_costs: Iterable[CostQuantiles], min_revoked_count: int = 0
+) -> RecordedCosts:
     """Raise `recorded` to what the clients had paid by the end of each job, by their own reports.
 
     A job's costs include earlier jobs', so they are not added. The revoked may have had the first ranks.
+    Unlike `recorded.revoked_count`, `min_revoked_count` includes subjects that no key holder has charged.
     """
-    revoked_count = recorded.revoked_count
+    revoked_count = max(recorded.revoked_count, min_revoked_count)
     unrevoked = [
         tuple(CostQuantile(rank - revoked_count, cost) for rank, cost in quantiles if rank > revoked_count)
         for quantiles in job_costs

@@ -65,6 +65,8 @@ class JobRunner:
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self._divergence_reason = find_divergence(self.job)
         self._charges = ClientCharges(chain.descriptor)
+        self._inherited_costs = ReportedCosts(self.job.reported_costs, self.job.reported_total_costs)
+        """Stored before `_charges` existed. A merge with each later record would accumulate quantiles."""
         self.feedback = FeedbackCollector(chain.descriptor, self._list_recent_summaries())
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time())
         self.change_count = 0
@@ -109,15 +111,15 @@ class JobRunner:
 
     def inherit_reports(self, previous: "JobRunner") -> None:
         """Keep what clients reported before the job's pause, because they may not report it again."""
-        self.feedback.losses, self._charges = previous.feedback.losses, previous._charges
+        self.feedback.inherit_losses(previous.feedback)
+        self._charges, self._inherited_costs = previous._charges, previous._inherited_costs
 
     async def compute_reported_costs(self, job: JobRecord) -> ReportedCosts:
+        """Inherited costs include a pause's open rounds, which a plan also reserves until the job ends."""
         costs = await self._charges.compute_costs(job)
-        if not job.has_ended:
-            return costs  # The stored costs include open rounds, which a plan reserves separately.
         return ReportedCosts(
-            select_highest_costs([job.reported_costs, costs.account]),
-            select_highest_costs([job.reported_total_costs, costs.total]),
+            select_highest_costs([self._inherited_costs.account, costs.account]),
+            select_highest_costs([self._inherited_costs.total, costs.total]),
         )
 
     async def store_reported_costs(self) -> None:

@@ -26,6 +26,11 @@ def _get_count_time(job: JobRecord) -> float:
     return -math.inf if job.has_ended else job.submitted_unix_seconds
 
 
+def _count_possible_revocations(job: JobRecord, state: ServiceState) -> int:
+    """Return the revocations that may apply to a client of `job.present_count`."""
+    return len(state.revocations) - job.uncounted_revoked_count
+
+
 class ClientCensus:
     def __init__(self) -> None:
         self._check_in_times: OrderedDict[str, float] = OrderedDict()
@@ -61,11 +66,15 @@ class ClientCensus:
         A stored count has no ids, so every later revocation reduces it.
         """
         stored_counts = [
-            job.present_count - (len(state.revocations) - job.uncounted_revoked_count)
+            job.present_count - _count_possible_revocations(job, state)
             for job in state.jobs
             if _get_count_time(job) > unix_seconds - _RETENTION_SECONDS
         ]
         return max([self.present_count - self._count_revoked_clients(state), *stored_counts])
+
+    def estimate_revoked_count(self, job: JobRecord, state: ServiceState) -> int:
+        """Return an upper limit of the revoked subjects among the clients of `job.present_count`."""
+        return min(_count_possible_revocations(job, state), len(self.get_revoked_ids(state)))
 
     def update_stored_count(self, job: JobRecord, state: ServiceState) -> JobRecord:
         """Return `job` with this leader's present_count, unless an earlier commit stored a higher one."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -9,7 +10,7 @@ from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, include
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.scheduling.client_charges import ReportedCosts
-from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
+from fedlap.protocol.key_holder_messages import CostQuantiles, FleetCosts, PolicyReply, RecordedCosts
 
 
 async def list_runs(leader: Leader) -> list[JobRun]:
@@ -30,6 +31,17 @@ async def _collect_reported_costs(leader: Leader) -> dict[str, ReportedCosts]:
     return costs
 
 
+def _include_job_costs(
+    leader: Leader, recorded: RecordedCosts, costs_by_job: Mapping[str, CostQuantiles]
+) -> RecordedCosts:
+    state = leader.store.state
+    for job in state.jobs:
+        if costs := costs_by_job.get(job.job_id):
+            revoked_count = leader.pool.census.estimate_revoked_count(job, state)
+            recorded = include_reported_costs(recorded, [costs], revoked_count)
+    return recorded
+
+
 async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     """Return the key holders' reply with the costs and the clients that limit a new job in `account`."""
     key_holders = leader.key_holders
@@ -39,12 +51,14 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     recorded = RecordedCosts() if account is None else await key_holders.get_costs(account)
     job_costs = await _collect_reported_costs(leader)
     account_ids = {job.job_id for job, *_ in runs if job.guarantee and job.guarantee.account == account}
-    account_costs = (item.account for job_id, item in job_costs.items() if job_id in account_ids)
-    costs = FleetCosts(include_reported_costs(recorded, account_costs))
+    account_costs = {job_id: item.account for job_id, item in job_costs.items() if job_id in account_ids}
+    costs = FleetCosts(_include_job_costs(leader, recorded, account_costs))
     costs = replace(costs, is_account_recorded=bool(recorded.quantiles or recorded.revoked_count))
     if reply.policy.total_epsilon < math.inf:
         recorded = await key_holders.get_costs(None)
-        paid = include_reported_costs(recorded, (item.total for item in job_costs.values()))
+        paid = _include_job_costs(
+            leader, recorded, {job_id: item.total for job_id, item in job_costs.items()}
+        )
         costs = replace(costs, total_costs=await asyncio.to_thread(predict_costs, paid, runs, None))
     earlier_count = max((job.present_count for job in leader.store.state.jobs if job.history), default=0)
     present_count = leader.pool.census.present_count

@@ -32,6 +32,12 @@ class FeedbackCollector:
         self._train_seconds: defaultdict[int, dict[str, float]] = defaultdict(dict)
         self.losses = LossReportStore(job)
 
+    def inherit_losses(self, previous: "FeedbackCollector") -> None:
+        """`previous` has all reports of the medians that it recorded, so later reports may revise those."""
+        self.losses = previous.losses
+        self._recorded_train_rounds = previous._recorded_train_rounds
+        self._recorded_held_out_versions = previous._recorded_held_out_versions
+
     def record_reports(
         self, reports: Sequence[ClientReport], known_ids: Container[str], version: int
     ) -> None:

@@ -66,7 +66,7 @@ class ClientCharges:
             rounds: min(compute_job_cost(self._job, rounds, last_round), max_cost)
             for rounds in {rounds for rounds, _, _ in charges}
         }
-        account_costs = [costs[rounds] + earlier_cost for rounds, earlier_cost, _ in charges]
+        account_costs = [min(costs[rounds] + earlier_cost, max_cost) for rounds, earlier_cost, _ in charges]
         total_costs = [costs[rounds] + earlier_cost for rounds, _, earlier_cost in charges]
         return ReportedCosts(
             *(summarise_costs([cost for cost in sums if cost > 0]) for sums in (account_costs, total_costs))
