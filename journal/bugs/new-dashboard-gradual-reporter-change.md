@@ -5,7 +5,7 @@
 
 **Cause.** The step between two lasting sets of reporters was removed only if fewer than three values lay between them.
 
-**Fix.** It is removed across any number of values, still up to the self-pause's margin for other clients. [A later fix](new-dashboard-subtracts-trend.md) replaces this.
+**Fix.** It is removed across any number of values, still up to the self-pause's margin for other clients. [A later fix](new-dashboard-subtracts-trend.md) moves the step's start.
 
 **Measured** by direct calls on [synthetic losses](new-unidentified-reporters.md), in 200 jobs of 40 rounds per cell.
 

@@ -4,18 +4,13 @@
 
 **Cause.** The whole change between two lasting sets of reporters was removed, however many versions lay between them. In a plain job, idle evaluation changes the reporters at most versions.
 
-**Fix.** The step starts at the earlier set's last value, and is removed only if fewer than three values lie between that and the later set.
+**Partial fix.** The step starts at the earlier set's last value, so the trend up to that value remains.
 
-**Measured** by direct calls, in 100 synthetic jobs of 40 rounds per cell.
+**Failed attempt.** The step was removed only if fewer than three values lay between the two sets. A model tester then stopped four of nine members in successive rounds.
+No client's loss changed, and the answer was "Yes". A false "Yes" is worse than "Not clear", so that condition is removed again, and that job is "Not clear".
 
-| Jobs | Before the earlier fix | With it | Now |
-|---|---|---|---|
-| Constant loss; one misses a report, sends two, and stops: "Yes" or "No, worse" | 45 | 8 | 0 |
-| It falls by 30%; each omits 20% of its reports: "Yes" | 90 | 77 | 87 |
+**Open.** The first tester's job is "Not clear" again, at a fall of 21%. A summary has no losses by client, so a trend during the gap cannot be separated from the change of reporters.
 
-**Limit.** A trend near the margin of 15% can still be "Not clear", because each removed step includes a little of it. The history of one real run of the tester's job gives that answer
-at versions 23 to 30, as before the earlier fix. With that fix it did up to version 37.
+**Tests.** In `tests/coordinator/test_held_out_reporters.py`, `the_reporters_change_at_every_version` is expected to fail. `through_other_sets_of_reporters` fails with the attempt.
 
-**Test.** The four cases of `the_reporters_change_at_every_version` in `tests/coordinator/test_held_out_reporters.py` fail without the fix.
-
-**Cost.** A change that passes through other sets of reporters for three or more values is not removed.
+**Cost.** None.

@@ -113,9 +113,9 @@ def _sum_reporter_steps(curve: LossCurve) -> NDArray[np.float64]:
         end = start + len(list(group))
         if count and (start == 0 or end - start >= LATEST_COUNT):
             index = previous_end - 1
-            # The step follows the previous clients' last value. A longer gap would include the trend.
+            # The step follows the previous clients' last value. It includes any trend during the gap.
             index = max(item for item in range(index, start) if reporters[item] == reporters[index])
-            if previous_end and start - index <= LATEST_COUNT and reporters[index] != (count, digest):
+            if previous_end and reporters[index] != (count, digest):
                 loss = curve.losses[index]
                 max_step = abs(loss) * compute_max_cohort_share(min(count, reporters[index][0]))
                 steps = np.clip(curve.losses[index + 1 : start + 1] - loss, -max_step, max_step)
