@@ -160,7 +160,19 @@ def test_idle_evaluations_by_some_members_hide_no_rise(is_masked):
     assert find_first_pause(history) == 34
 
 
-@pytest.mark.parametrize("absent_rounds", [range(10, 12), range(9, 16)], ids=str)
+@pytest.mark.parametrize(
+    "absent_rounds",
+    [
+        pytest.param(
+            range(10, 12),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="counted_count identifies no absent member"
+            ),
+        ),
+        range(9, 16),
+    ],
+    ids=str,
+)
 def test_member_without_a_held_out_loss_hides_no_absence(is_masked, absent_rounds):
     losses = [[2.0, 3.6, 1.5]] * absent_rounds.stop + [[2.0, 3.6, 4.8]] * 12
     history = [
@@ -175,25 +187,13 @@ def test_member_without_a_held_out_loss_hides_no_absence(is_masked, absent_round
     assert find_first_pause(history) is None
 
 
-@pytest.mark.parametrize(
-    "absent_rounds",
-    [
-        (),
-        pytest.param(
-            (10, 11),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="counted_count does not identify the absent member"
-            ),
-        ),
-    ],
-    ids=str,
-)
+@pytest.mark.parametrize("absent_rounds", [(), (10, 11)], ids=str)
 def test_absent_member_without_a_held_out_loss_hides_no_rise(is_masked, absent_rounds):
     history = [
         replace(
             item,
             counted_count=5 - (item.round in absent_rounds),
-            held_out_loss=None if 8 <= item.round < 14 else item.held_out_loss,
+            held_out_loss=None if 10 <= item.round < 14 else item.held_out_loss,
             is_cohort_changing=item.round - 1 in absent_rounds,
         )
         for item in create_history([[2.0] * 4] * 14 + [[3.2] * 4] * 12, is_masked)

@@ -3,8 +3,6 @@
 import itertools
 from collections.abc import Sequence, Set
 
-import numpy as np
-
 from fedlap.aggregation.statistics import is_evaluation_version
 from fedlap.coordinator.feedback.loss_curve import LATEST_COUNT, list_held_out_losses
 from fedlap.coordinator.feedback.losses import count_reports
@@ -62,25 +60,15 @@ def find_last_absence(spec: JobSpec, history: Sequence[RoundSummary], reporter_d
     versions = [number for number, item in details.items() if item.reporter_digest == reporter_digest]
     reporter_count = count_reports(details[versions[-1]])
     for end, start in itertools.pairwise(reversed(versions)):
-        # With overlap, a client that returns measures version `end` in round `end` + 2.
-        absence_rounds = _list_absence_rounds(history[max(start - 1, 0) : end + 2])
         for version in reversed(range(start + 1, end)):
             count = count_reports(details[version]) if version in details else 0
             if count <= reporter_count and (
                 count == reporter_count
                 or is_evaluation_version(spec, version)
                 or history[version - 1].counted_count < reporter_count
-                or version in absence_rounds
             ):
                 return version
     return -1
-
-
-def _list_absence_rounds(summaries: Sequence[RoundSummary]) -> set[int]:
-    """Return each round that, like the next, has fewer updates than both an earlier and a later round."""
-    counts = np.array([item.counted_count for item in summaries])
-    is_low = counts < np.minimum(np.maximum.accumulate(counts), np.maximum.accumulate(counts[::-1])[::-1])
-    return {summaries[index].round for index in np.flatnonzero(is_low[:-1] & is_low[1:]).tolist()}
 
 
 class CohortTracker:
