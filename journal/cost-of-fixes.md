@@ -5,6 +5,7 @@
 committed every round and passed the audit.
 
 A cell lists the runs in order, and bold marks a missed goal. "Change" compares the medians. "Host wait" is how long the machine's cores waited for their host.
+Figures that the commands do not print come from `runs/NAME/report.json`.
 
 ## `faults` and `realistic`
 
@@ -55,8 +56,36 @@ An earlier comparison ran `realistic` alone, with the fixes up to 69f37ce:
 | Median commit, ms | 179, 196, 161 | 206, 191, 169 | +7% |
 | CPU of the whole run with its clients, s | 380, 385, 352 | 448, 429, 406 | +13% |
 
+## `large_blocks`
+
+```sh
+python benchmarks/run_scenarios.py large_blocks --set rounds=4 --key commit_seconds.p50 --key round_seconds.max
+```
+
+| `large_blocks`, 4 of 6 rounds | Goal | 4d3e2e4 | 15ff65e | Change |
+|---|---|---|---|---|
+| Server CPU per update, s | 0.30 | **0.349**, 0.284, 0.275 | **0.443, 0.465, 0.452** | +59% |
+| Peak RSS of an aggregator, MiB | 768 | 501, 503, 493 | 643, 619, 613 | +24% |
+| Peak RSS of a coordinator, MiB | 1,024 | 529, 530, 521 | 631, 630, 629 | +19% |
+| `counted_work` | 0.95 | 1, 1, 1 | 1, 1, 1 | 0 |
+| `effective_ratio` | | 1.096, 1.095, 1.094 | 1.133, 1.159, 1.146 | +0.051 |
+| Longest round, s | | 63.4, 63.5, 63.6 | 63.7, 69.3, 65.2 | +3% |
+| Median commit, s | | 1.95, 1.96, 2.02 | 2.33, 2.34, 2.24 | +19% |
+| Its `reduce` step, s | | 0.46, 0.47, 0.56 | 0.71, 0.68, 0.72 | +51% |
+| CPU of the aggregators, s | | 211, 161, 154 | 278, 290, 287 | +78% |
+| CPU of the coordinators, s | | 50, 46, 46 | 56, 60, 55 | +22% |
+| CPU of the key holders, s | | 41, 38, 38 | 48, 50, 48 | +26% |
+| CPU of the emulated fleet, s | | 527, 481, 474 | 710, 719, 692 | +48% |
+| Host wait, s | | 39, 28, 10 | 15, 204, 15 | |
+
+**15ff65e misses the CPU goal in every run, and 4d3e2e4 met it in two of three.** Most of the servers' increase is in the aggregators, which now verify each update's
+[commitment](bugs/E2-range-verdict.md) and their [spool](bugs/A6-unverified-spool.md). No profile confirms that these are the cause.
+
+The higher ratio is 12 s in a job of 263 s, of which the four commits explain about 1.5 s. The emulator now encodes a whole update before its upload, to compute
+the commitment, where it encoded one chunk. That may explain the rest. Four rounds do not show whether the delay occurs once or grows with the job.
+
 ## Not measured
 
 - No run attributes a cost to one fix. The fleet's CPU time includes the changes of the emulator as well as the client's.
 - The clients are synthetic, so no run shows what the [fixed schedule](bugs/E1-template-timing.md) costs a real trainer.
-- All 300 rounds of `realistic`, and `large_blocks`.
+- `realistic` and `large_blocks` at their full lengths.
