@@ -284,3 +284,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A restored backup of 0.2.0 left a dropped job's key live](new-early-backup-leaves-job-key.md) (partly open)
 - [Set-up misread another program's `cluster.toml`, and took `localhost` for another host](new-set-up-on-shared-hosts.md)
 - [A key holder's transient read error paused the job as `key_lost`](new-read-error-pauses-as-key-lost.md)
+- [A follower of another branch looked healthy and stored nothing](new-reused-epoch-hides-other-branch.md)

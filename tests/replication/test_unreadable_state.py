@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedlap.replication import state_files
 from fedlap.replication.lineage import create_restored_lineage
+from fedlap.replication.messages import Term
 from tests.replication.test_replaced_directory import start_services
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
@@ -163,16 +164,17 @@ async def commit_payload(directory, payload):
             await service._replica.save_commit()
 
 
+@pytest.mark.parametrize("has_takeover", [False, True])
 @pytest.mark.parametrize("is_absent", [False, True])
 @pytest.mark.parametrize("is_other_branch", [False, True])
 async def test_damaged_commit_file_halts_a_replica_only_beside_another_branch(
-    tmp_path, directories, is_other_branch, is_absent
+    tmp_path, directories, is_other_branch, is_absent, has_takeover
 ):
     for index, directory in enumerate(directories):
         shutil.copytree(directory, tmp_path / f"copy-{index}")
     await commit_payload(tmp_path, b"announced")
-    if not is_absent:
-        await commit_payload(tmp_path, None)  # The first record of a term implies no commit.
+    if has_takeover:
+        await commit_payload(tmp_path, None)
     shutil.copytree(directories[0], tmp_path / "current")
     for index, directory in enumerate(directories if is_other_branch else ()):
         shutil.rmtree(directory)
@@ -181,16 +183,11 @@ async def test_damaged_commit_file_halts_a_replica_only_beside_another_branch(
         await commit_payload(tmp_path, b"later")
     shutil.rmtree(directories[0])
     commit_path = (tmp_path / "current").rename(directories[0]) / state_files.COMMITTED_FILE_NAME
-    content = commit_path.read_bytes()
     commit_path.unlink() if is_absent else commit_path.write_bytes(b"corrupt")
-    expected_reason = "other_branch" if is_absent else "unreadable_record"
 
     async with run_services(tmp_path, 3) as services:
         reasons = await wait_for_conflict_reasons(services[:1])
-        assert reasons == {expected_reason if is_other_branch else None}
-        if is_other_branch and not is_absent:
-            commit_path.write_bytes(content)
-            await wait_until(lambda: services[0].get_status().conflict_reason == "other_branch")
+        assert reasons == {"other_branch" if is_other_branch else None}
 
     assert state_files.read_record(directories[0]).payload == (b"announced" if is_other_branch else b"later")
 
@@ -216,3 +213,29 @@ async def test_former_leader_with_an_uncommitted_record_needs_no_commit_file(
     async with run_services(tmp_path, 3) as services:
         assert await wait_for_conflict_reasons(services) == {None}
     assert state_files.read_record(directories[index]).payload == b"later"
+
+
+async def test_disk_of_another_branch_halts_if_the_majority_reuses_its_epoch(tmp_path, directories):
+    record = state_files.read_record(directories[0])
+    terms = (Term(record.terms[-1].first_index, "other", True),)
+    record = replace(record, index=record.index + 10, payload=b"announced", terms=terms)
+    for name in (state_files.RECORD_FILE_NAME, state_files.COMMITTED_FILE_NAME):
+        state_files.write_record(directories[0], record, name)
+
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services[:1]) == {"other_branch"}
+    assert state_files.read_record(directories[0]) == record
+
+
+async def test_last_record_is_kept_until_a_damaged_commit_file_is_readable(tmp_path, directories):
+    record = state_files.read_record(directories[0])
+    record = replace(record, index=record.index + 1, payload=b"announced")
+    await commit_payload(tmp_path, b"later")
+    state_files.write_record(directories[0], record)
+    (directories[0] / state_files.COMMITTED_FILE_NAME).write_bytes(b"corrupt")
+
+    async with run_services(tmp_path, 3) as services:
+        assert await wait_for_conflict_reasons(services[:1]) == {"unreadable_record"}
+        state_files.write_record(directories[0], record, state_files.COMMITTED_FILE_NAME)
+        await wait_until(lambda: services[0].get_status().conflict_reason == "other_branch")
+    assert state_files.read_record(directories[0]) == record

@@ -78,10 +78,19 @@ def lacks_commit(record: Record, commit: Record) -> bool:
 
 
 def infer_commit(record: Record) -> Record:
-    """Return the position before `record` in its term. A leader writes only after its previous commit."""
-    if record.lineage.is_provisional or not record.terms or record.index <= record.terms[-1].first_index:
-        return EMPTY_RECORD
-    return replace(record, index=record.index - 1)
+    """Return the latest index that has a successor in its term. A leader writes only after a commit."""
+    terms, last_index = () if record.lineage.is_provisional else record.terms, record.index
+    for term in reversed(terms[-RECENT_TERM_COUNT:]):
+        if last_index > term.first_index:
+            return replace(record, index=last_index - 1, terms=terms)
+        terms, last_index = terms[:-1], term.first_index - 1
+    return EMPTY_RECORD
+
+
+def reuses_epoch(record: Record, other: Record) -> bool:
+    """Return whether two terms have one epoch, which needs a majority of outdated disks."""
+    is_same_epoch = (record.lineage.id, record.epoch) == (other.lineage.id, other.epoch)
+    return is_same_epoch and not record.lineage.is_provisional and record.terms[-1:] != other.terms[-1:]
 
 
 def branches_at_restart(record: Record, other: Record) -> bool:

@@ -15,6 +15,7 @@ from fedlap.replication.lineage import (
     contains_record,
     is_member,
     lacks_commit,
+    reuses_epoch,
 )
 from fedlap.replication.messages import EMPTY_RECORD, Query, Record, ReplicaState
 from fedlap.replication.quorum import Broadcaster, Replies, try_request
@@ -47,6 +48,8 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     if isinstance(choice, Choice) and lacks_commit(choice.record, replica.protected_commit):
         is_same_lineage = choice.record.lineage.id == replica.protected_commit.lineage.id
         return Conflict((membership.own_id,), "other_branch" if is_same_lineage else "other_lineage")
+    if sum(reuses_epoch(replica.record, record) for record in records.values()) >= membership.majority_count:
+        return Conflict((membership.own_id,), "other_branch")
     is_empty_start = isinstance(choice, Choice) and not (choice.member_ids or choice.record.payload)
     # An empty cluster would delete the blobs of disks that have lost only their record.
     used_ids = tuple(node_id for node_id, state in lost.items() if state.promised_epoch > _UNUSED_PROMISE)
