@@ -142,3 +142,16 @@ A further model reviewer, which had written none of them, read every removed or 
 | `benchmarks/client_memory.py` | The limit covers the tokenizer's process too | The limit is stricter. That process's figure is now its sampled private memory, 0.28 GB, instead of the kernel's peak with shared libraries, 0.37 GB. So it can miss a short peak |
 
 The other changes are new tests. `a_continuation_is_planned_with_updates_that_no_key_holder_saw`, an expected failure, halves the key holders' costs with a mock. It shows the likely cause of [its bug](bugs/new-continuation-never-starts.md), not the bug's trigger.
+
+## Changes after 90f134a
+
+Model testers of the fixes, which had written none of them, read the changes to existing tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `key_holder/test_merge.py`: `directories_of_one_history_give_its_latest_costs_in_any_order` | Supplies `batch_counts` | Less strict. Its former input, a lagging directory of 0.3.0, is a known issue with an expected failure |
+| `coordinator/test_held_out_reporters.py`: the often absent member | Lost `raises=AssertionError`, and expected one particular round | Restored |
+| The same file: a trend while the reporters change at every version, and a reinstalled member | Became expected failures | The fix that had passed them gave false verdicts, and was [undone](bugs/new-dashboard-subtracts-trend.md) |
+| `coordinator/test_failover.py` | Three tests keep clients that send each loss once, and a fourth has another trigger | As strict |
+| Two tests of revoked grants | Use the grant's full id, or an authority without a suffix | Their assertions are unchanged |
+| `deterministic/test_slowness.py`: `padded_seal_that_needs_many_stall_timeouts_ends` | Allows 170 s more, only if all three rounds are padded | It failed in one run of the whole suite, and never alone. Its limit fitted two padded rounds, and other seeds pad three, which takes up to 1,098 s. What varied in that run under the fixed seed was not found |
