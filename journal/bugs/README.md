@@ -285,3 +285,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Set-up misread another program's `cluster.toml`, and took `localhost` for another host](new-set-up-on-shared-hosts.md)
 - [A key holder's transient read error paused the job as `key_lost`](new-read-error-pauses-as-key-lost.md)
 - [A follower of another branch looked healthy and stored nothing](new-reused-epoch-hides-other-branch.md)
+- [An id without its suffix was reported as revoked](new-unqualified-id-reported-revoked.md)
+- [A restore into a new cluster revoked its `operator.toml`](new-restore-revokes-new-operator.md)

@@ -19,6 +19,7 @@ from fedlap.cli.options import (
     ProfileOption,
     RotationStepArgument,
     print_result,
+    report_replaced_operator,
     run_operator_call,
 )
 
@@ -263,6 +264,28 @@ def create_backup(
     typer.echo(f"Saved:\n{backup.format_jobs(state)}")
 
 
+def _replace_revoked_operator(node_directory: Path, entries: set[str]) -> None:
+    """Keep operator.toml valid under the restored revocation `entries`, or print the command that does."""
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, has_authority
+    from fedlap.operations.revocation_entries import replace_revoked_operator
+    from fedlap.protocol.errors import FedlapError
+
+    directory = node_directory.absolute().parent.parent
+    try:
+        if entries and has_authority(directory):
+            if subject := replace_revoked_operator(directory, entries):
+                report_replaced_operator(directory / OPERATOR_PROFILE_NAME, subject)
+            return
+    except (FedlapError, OSError) as error:
+        # The restore has succeeded, and a repetition would be refused.
+        typer.echo(f"{directory / OPERATOR_PROFILE_NAME} is unchanged, and may be revoked: {error}", err=True)
+    if "subject:operator" in entries:
+        typer.echo(
+            "The backup revokes subject:operator, which a new cluster's operator.toml has. Replace its token "
+            "with `fedlap token issue NEW_NAME --role operator --output cluster/operator.toml`."
+        )
+
+
 @app.command("restore")
 def restore_backup(
     backup_directory: Annotated[Path, typer.Argument(help="A directory from `cluster backup`.")],
@@ -271,7 +294,9 @@ def restore_backup(
     """Restore a backup to one stopped, empty coordinator, after all coordinators have lost their data."""
     from fedlap.operations import backup
 
-    typer.echo(f"Restored:\n{backup.format_jobs(backup.restore_backup(backup_directory, node_directory))}")
+    state = backup.restore_backup(backup_directory, node_directory)
+    typer.echo(f"Restored:\n{backup.format_jobs(state)}")
+    _replace_revoked_operator(node_directory, set(state.revocations))
     typer.echo("Start all nodes. Continue an interrupted job with `fedlap job submit --from JOB@VERSION`.")
     typer.echo(
         "If the key holders are new, first run `fedlap key-holder merge` on each former one's data "

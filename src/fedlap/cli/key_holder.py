@@ -15,6 +15,8 @@ from fedlap.cli.options import (
     MinNoiseOption,
     MinSumSizeOption,
     RotationStepArgument,
+    describe_unqualified_entry,
+    report_replaced_operator,
     run_operator_call,
     send_enrolled_count,
 )
@@ -183,11 +185,21 @@ def revoke_credential(
 ) -> None:
     """Refuse a client's credential, or a token of the key holders, permanently."""
     from fedlap.operations.enrolment_registry import is_credential_recorded, record_revocation
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, has_authority, load_authority
-    from fedlap.security.authority import is_generation_entry, reject_node_subject
+    from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, OPERATOR_PROFILE_NAME
+    from fedlap.operations.revocation_entries import qualify_entry
+    from fedlap.protocol.errors import InvalidInputError
+    from fedlap.security.authority import get_unqualified_name, is_generation_entry, reject_node_subject
+    from fedlap.security.tokens import GRANT_NAME
 
-    if is_generation_entry(entry) and has_authority(directory):
-        entry = load_authority(directory).qualify_grant_entry(entry)
+    name, issuer_directory = get_unqualified_name(entry) or "", directory.absolute()
+    if not name.startswith(("coordinator-", "aggregator-")):
+        qualified_entry = qualify_entry(entry, issuer_directory / OPERATOR_PROFILE_NAME)
+    elif issuer_directory.name == KEY_HOLDER_DIRECTORY_NAME:
+        # The grant of a cluster's node has the node's token id, with the suffix of the cluster's authority.
+        qualified_entry = qualify_entry(entry, issuer_directory.parent / OPERATOR_PROFILE_NAME)
+    else:
+        qualified_entry = None
+    entry = qualified_entry or entry
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
     )
@@ -195,7 +207,11 @@ def revoke_credential(
     _synchronise_registry(directory)
     reject_node_subject(entry)
     kind, _, token_id = entry.partition(":")
-    if kind == "subject" or is_generation_entry(entry) or is_credential_recorded(directory, token_id):
+    if qualified_entry is None:
+        if name == GRANT_NAME:
+            raise InvalidInputError(describe_unqualified_entry(entry))
+        typer.echo(describe_unqualified_entry(entry))
+    elif kind == "subject" or is_generation_entry(entry) or is_credential_recorded(directory, token_id):
         typer.echo(f"Revoked {entry}.")
     else:
         # Credentials from before release 0.4.0, and tokens of the key holders' own users, are not recorded.
@@ -259,10 +275,7 @@ def merge_history(
     if profile_path.exists() and (
         subject := asyncio.run(key_holder_merge.replace_revoked_operator(directory, data_directory))
     ):
-        typer.echo(
-            f"That history revokes the token in {profile_path}, which now has one for subject {subject}. "
-            "Replace any copy of that file."
-        )
+        report_replaced_operator(profile_path, subject)
     job_count, revocation_count = run_operator_call(
         profile_path,
         lambda client: key_holder_merge.merge_history(client, data_directory, directory),

@@ -88,6 +88,21 @@ def run_operator_call(
     return asyncio.run(run_call())
 
 
+def describe_unqualified_entry(entry: str) -> str:
+    return (
+        f"{entry} is now refused, but only an authority from before release 0.4.0 issues that id. A later "
+        "one adds a suffix, and its token is still valid: no readable authority.toml supplied the suffix. "
+        "Revoke the full id that `replace` or `grant --replace` printed, or use the directory with that file."
+    )
+
+
+def report_replaced_operator(profile_path: Path, subject: str) -> None:
+    typer.echo(
+        f"That history revokes the token in {profile_path}, which now has one for subject {subject}. "
+        "Replace any copy of that file."
+    )
+
+
 def send_enrolled_count(directory: Path) -> None:
     """Tell the key holders of `directory`, if it exists, how many clients they have enrolled."""
     from fedlap.operations import provisioning

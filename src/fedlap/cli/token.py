@@ -11,6 +11,7 @@ from fedlap.cli.options import (
     REDEPLOY_INSTRUCTION,
     ClusterOption,
     ProfileOption,
+    describe_unqualified_entry,
     run_operator_call,
     send_enrolled_count,
 )
@@ -71,11 +72,14 @@ def revoke_token(
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
 ) -> None:
     """Refuse a token or a subject on all nodes, permanently."""
+    from fedlap.operations.revocation_entries import qualify_entry
     from fedlap.security.authority import reject_node_subject
 
+    qualified_entry = qualify_entry(entry, profile)
+    entry = qualified_entry or entry
     run_operator_call(profile, lambda client: client.add_revocation(entry))
     reject_node_subject(entry)
-    typer.echo(f"Revoked {entry}.")
+    typer.echo(f"Revoked {entry}." if qualified_entry else describe_unqualified_entry(entry))
 
 
 @app.command("trust")

@@ -5,7 +5,6 @@ Keys and releases are never merged: a round could then be released twice.
 
 import json
 import logging
-import secrets
 from collections.abc import AsyncIterator, Iterable, Iterator
 from math import inf
 from pathlib import Path
@@ -15,9 +14,9 @@ from msgspec.structs import replace
 from fedlap.key_holder.budgets import JobBudgets, is_uncovered_continuation, read_archive, read_link
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
+from fedlap.operations import revocation_entries
 from fedlap.operations.enrolment_registry import record_revocation
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, has_authority, load_authority
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
@@ -25,10 +24,8 @@ from fedlap.protocol.key_holder_messages import ForeignCosts
 from fedlap.protocol.log import LogLoader
 from fedlap.replication.messages import Record
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, COMMITTED_FILE_NAME, read_record
-from fedlap.security.tokens import read_unverified_claims, validate_revocation
+from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
-from fedlap.storage.locks import wait_for_directory_lock
-from fedlap.transport.config import load_access_profile, write_access_profile
 
 logger = logging.getLogger(__name__)
 
@@ -42,27 +39,12 @@ class _StoredBlobs:
 
 
 async def replace_revoked_operator(directory: Path, data_directory: Path) -> str | None:
-    """If `data_directory` revokes the operator's token in `directory`, issue one with a new subject.
-
-    Return that subject. The revocation must still be merged: the two histories may have one authority.
-    """
+    """Replace the operator's token in `directory` if `data_directory` revokes it. Return the new subject."""
     *_, entries = await _read_history(data_directory)
-    profile_path = directory / OPERATOR_PROFILE_NAME
-    with wait_for_directory_lock(directory):
-        profile = load_access_profile(profile_path)
-        claims = read_unverified_claims(profile.token)
-        if {f"subject:{claims.sub}", f"token:{claims.jti}"}.isdisjoint(entries):
-            return None
-        if not has_authority(directory):
-            raise ConflictError(
-                f"merged nothing: {data_directory} revokes the token of {claims.sub} in {profile_path}. Run "
-                f"`fedlap token issue NEW_NAME --role operator --cluster HOLDERS --output {profile_path}` "
-                "with the directory that has the key holders' authority.toml, and merge again"
-            )
-        subject = f"operator-{secrets.token_hex(4)}"
-        token = load_authority(directory).create_token_issuer().issue_token("operator", subject)
-        write_access_profile(profile_path, replace(profile, token=token))
-    return subject
+    try:
+        return revocation_entries.replace_revoked_operator(directory, entries)
+    except ConflictError as error:
+        raise ConflictError(f"merged nothing from {data_directory}: {error}, and merge again") from error
 
 
 async def _read_history(data_directory: Path) -> tuple[Record, KeyHolderState, list[str]]:

@@ -111,10 +111,11 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     def get_grant_token_id(self) -> str:
         return f"{GRANT_NAME}.{self.generations.get(GRANT_NAME, 0)}{self.grant_id_suffix or ''}"
 
-    def qualify_grant_entry(self, entry: str) -> str:
-        """Return the revocation `entry`, with `grant_id_suffix` if it names only a grant's generation."""
-        is_unqualified = re.fullmatch(rf"token:{GRANT_NAME}\.\d{{1,3}}", entry)
-        return entry + (self.grant_id_suffix or "") if is_unqualified else entry
+    def qualify_entry(self, entry: str) -> str:
+        """Return the revocation `entry`, with its suffix if it names only a node's or grant's generation."""
+        if (name := get_unqualified_name(entry)) is None:
+            return entry
+        return entry + ((self.grant_id_suffix or "") if name == GRANT_NAME else self.token_id_suffix)
 
     def increment_generation(self, node_id: str) -> Self:
         generations = self.generations | {node_id: self.generations.get(node_id, 0) + 1}
@@ -179,6 +180,12 @@ def is_generation_entry(entry: str) -> bool:
     """Return whether the revocation `entry` has the token id of a node or of a grant."""
     legacy_pattern = f"token:{_NODE_ID_PATTERN}{re.escape(LEGACY_ID_SUFFIX)}"
     return bool(_GENERATION_ENTRY.fullmatch(entry) or re.fullmatch(legacy_pattern, entry))
+
+
+def get_unqualified_name(entry: str) -> str | None:
+    """Return the node id or GRANT_NAME in the revocation `entry`, if it has a generation but no suffix."""
+    match = _GENERATION_ENTRY.fullmatch(entry)
+    return match[1].removeprefix("token:") if match and not match[3] else None
 
 
 def reject_node_subject(entry: str) -> None:

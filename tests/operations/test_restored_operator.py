@@ -1,0 +1,48 @@
+"""Restored revocations leave the operator of a new cluster a valid token."""
+
+import shutil
+
+import pytest
+from typer.testing import CliRunner
+
+from fedlap.cli.main import app
+from fedlap.coordinator.state.migration import create_record, read_state
+from fedlap.coordinator.state.service_state import ServiceState
+from fedlap.operations.inherited_credentials import read_operator_subject
+from fedlap.operations.provisioning import get_node_directory
+from fedlap.protocol.log import Log
+from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record, write_record
+from fedlap.storage.blobs import BlobStore
+from tests.support.cluster import provision_cluster
+
+
+@pytest.fixture
+def node_directory(tmp_path):
+    provision_cluster(tmp_path / "cluster")
+    return get_node_directory(tmp_path / "cluster", "coordinator-1")
+
+
+def restore_revocation(backup_directory, node_directory, entry):
+    store, state = BlobStore(backup_directory / BLOB_DIRECTORY_NAME), ServiceState(revocations=Log([entry]))
+    write_record(backup_directory, create_record((1, 1), state, store, store.has_blob))
+    arguments = ["cluster", "restore", str(backup_directory), str(node_directory)]
+    output = CliRunner().invoke(app, arguments, catch_exceptions=False).output
+    restored_blobs = BlobStore(node_directory / "data" / BLOB_DIRECTORY_NAME)
+    assert list(read_state(read_record(node_directory / "data"), restored_blobs).revocations) == [entry]
+    return output
+
+
+@pytest.mark.parametrize(("entry", "is_replaced"), [("subject:operator", True), ("subject:other", False)])
+def test_restore_replaces_only_a_revoked_operator_token(tmp_path, node_directory, entry, is_replaced):
+    restore_revocation(tmp_path / "backup", node_directory, entry)
+    assert (read_operator_subject(tmp_path / "cluster" / "operator.toml") != "operator") == is_replaced
+
+
+@pytest.mark.parametrize("is_deployed", [True, False])
+def test_restore_without_a_readable_authority_prints_the_remedy(tmp_path, node_directory, is_deployed):
+    if is_deployed:
+        node_directory = shutil.copytree(node_directory, tmp_path / "host" / "coordinator-1")
+    else:
+        (tmp_path / "cluster" / "authority.toml").write_text("[")
+    output = restore_revocation(tmp_path / "backup", node_directory, "subject:operator")
+    assert "token issue NEW_NAME" in output
