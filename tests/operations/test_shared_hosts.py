@@ -8,9 +8,9 @@ from fedlap.coordinator.state.migration import create_record
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.operations.addresses import create_peers
 from fedlap.operations.backup import restore_backup
-from fedlap.operations.changes import renew_credentials
+from fedlap.operations.changes import create_cluster, renew_credentials
 from fedlap.operations.key_holders import PolicyOptions, create_separate_key_holders
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.provisioning import get_node_directory, load_topology
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, write_record
 from fedlap.runtime.config import load_node_config
@@ -56,3 +56,9 @@ def test_localhost_shares_its_ports_with_the_loopback_address(role):
     assert len(ports) == len(set(ports))
     with pytest.raises(InvalidInputError, match="share port 9000"):
         create_peers(role, ["127.0.0.1:9000", "localhost:9000"])
+
+
+def test_default_aggregator_port_avoids_a_coordinator_on_localhost(tmp_path):
+    create_cluster(tmp_path, "localhost:10730", "1", base_port=10700)
+    ports = [port for peer in load_topology(tmp_path).peers for port in peer.ports]
+    assert len(ports) == len(set(ports))

@@ -69,9 +69,10 @@ def create_cluster(
     Off loopback it gets key holders only with `operator_holds_keys`.
     """
     coordinators = coordinators or ("3" if shutil.which("etcd") else "1")
+    coordinator_peers = parse_peers("coordinator", coordinators, base_port)
     topology = Topology(
-        coordinators=tuple(parse_peers("coordinator", coordinators, base_port)),
-        aggregators=tuple(parse_peers("aggregator", aggregators, base_port)),
+        coordinators=tuple(coordinator_peers),
+        aggregators=tuple(parse_peers("aggregator", aggregators, base_port, coordinator_peers)),
         public_url=public_url and parse_public_url(public_url),
         base_port=None if base_port == DEFAULT_BASE_PORT else base_port,
     )
