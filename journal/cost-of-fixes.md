@@ -46,7 +46,27 @@ Round 63, the third after the kill of all servers, took 6.3 to 6.7 s, against at
 d208c82 exceeded the ratio's goal in two runs, once by less than 0.001, and 4d3e2e4 in one. The ranges overlap, but d208c82 was higher in every pair.
 The CPU time rose in all three server roles.
 
-An earlier comparison ran `realistic` alone, with the fixes up to 69f37ce:
+## `realistic` alone
+
+The same command ran again without `faults`, to check the missed ratio.
+
+| `realistic`, 40 rounds | Goal at 300 rounds | 4d3e2e4 | 8463d6d | Change |
+|---|---|---|---|---|
+| `effective_ratio` | 1.06 | 1.020, 1.057, **1.063** | 1.059, 1.055, 1.052 | -0.002 |
+| `counted_work` | 0.94 | 0.958, 0.959, 0.962 | 0.955, 0.953, 0.947 | -0.006 |
+| Server CPU per update, ms | | 44, 48, 45 | 58, 57, 61 | +29% |
+| Median commit, ms | | 169, 179, 155 | 231, 231, 258 | +37% |
+| Its `store_sums` step, ms | | 29, 34, 28 | 45, 45, 51 | +55% |
+| Its `release` step, ms | | 32, 39, 34 | 52, 52, 58 | +53% |
+| Its `replicate` step, ms | | 21, 23, 20 | 36, 36, 43 | +71% |
+| CPU of the emulated fleet, s | | 117, 119, 115 | 177, 173, 198 | +51% |
+| CPU of the whole run with its clients, s | | 359, 364, 348 | 452, 446, 501 | +26% |
+| Host wait, s | | 0.6, 0.3, 0.3 | 0.5, 0.4, 48 | |
+
+The miss did not recur: at 40 rounds the ratio of either commit scatters across its goal. The higher CPU time, the longer commit and the lower `counted_work` did recur.
+Both commits again missed the goals for `discarded_work`, `slow_compute_share` and `coverage` in every run.
+
+An earlier comparison had the fixes up to 69f37ce:
 
 | `realistic`, 40 rounds | 4d3e2e4 | 69f37ce | Change |
 |---|---|---|---|
