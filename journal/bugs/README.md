@@ -260,11 +260,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A false reported cost refused jobs after its sender's revocation](new-false-cost-outlives-revocation.md)
 - [Check-ins during a pause enlarged the job's record](new-pause-accumulates-cost-quantiles.md)
 - [A new leader planned without a paused job's stored costs](new-paused-job-ignores-stored-costs.md)
-- [A resumed job discarded the later reports of a recorded loss](new-pause-freezes-partial-median.md)
+- [A resumed job discarded the later reports of a recorded loss](new-pause-freezes-partial-median.md) (partly open)
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL had other bytes in a later job](new-full-download-changes-bytes.md)
-- [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md)
+- [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md) (partly open)
 - [The duration of an outage became the period](new-outage-becomes-pace.md)
 - [A template with the current date ended the held-out loss](new-dated-template.md)
 - [`key-holder revoke` reported success for the cluster's directory](new-key-holder-command-on-cluster-directory.md)

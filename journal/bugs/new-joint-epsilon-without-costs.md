@@ -14,6 +14,9 @@ In the other, a restore dropped the one continuation with `covers_origin = false
 once such a continuation has charged a client. They report it with the costs, and `key-holder merge` carries it. On real processes, the continuation after the restore claimed a joint epsilon
 before this fix and none after it, and it still claims one if the key holders have kept their data.
 
+**Still open.** Key holders of 0.3.0 archived such a continuation's costs without the flag. If a restore drops that job, the next continuation claims a joint epsilon.
+The case `lost_under_0_3_0_before_a_restore`, which disables the flag, is expected to fail.
+
 **Test.** `test_continuation_covers_its_origin_only_with_the_recorded_costs` fails without the fix for lost data, and before a merge, and so does `test_expired_job_of_the_account_needs_recorded_costs`. The case `lost_before_a_restore` fails without the key holders' flag.
 `test_costs_of_an_uncovered_continuation_mark_their_account` follows the flag through a job's end, a suspension, a restart and a merge.
 

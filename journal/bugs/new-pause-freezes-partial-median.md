@@ -10,5 +10,6 @@ The history kept 5 for that version.
 **Limit.** A client does not repeat an evaluation that the pause interrupts. That version's median, `report_count` and `reporter_digest` are those of the other clients.
 
 **Test.** `before_and_after_a_pause` in `tests/coordinator/test_report_retention.py` fails without the fix.
+`evaluation_that_a_pause_interrupted` in `tests/client/test_machine.py` shows the limit, and is expected to fail. No fix for it was tried.
 
 **Cost.** None.

@@ -168,6 +168,18 @@ def test_version_0_is_evaluated_before_round_1() -> None:
     ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="held_out_losses keeps a cancelled version")
+def test_evaluation_that_a_pause_interrupted_is_repeated() -> None:
+    driver = Driver(create_chain(0)).start()
+    driver.manual_types += (ops.EvaluateModel,)
+    driver.announce(0, {1: None})
+    driver.get_running(ops.EvaluateModel)  # Raises ValueError unless the evaluation is running.
+    driver.uninvite()  # A paused job invites no client.
+    driver.wake()
+    driver.announce(0, {1: None})
+    assert [item.version for item in driver.list_running(ops.EvaluateModel)] == [0]
+
+
 def test_evaluation_replaces_the_provisional_block_with_that_of_the_version() -> None:
     chain = create_chain(20, local_steps=100)
     driver = Driver(chain, installed_version=3).start()

@@ -29,9 +29,22 @@ SHORT_SPEC = replace(SPEC, rounds=2, fleet_size=2)
 
 @pytest.mark.parametrize(
     "key_holder_data",
-    ["kept", "kept_and_revoked", "kept_before_a_restore", "lost", "merged", "lost_before_a_restore"],
+    [
+        *("kept", "kept_and_revoked", "kept_before_a_restore", "lost", "merged", "lost_before_a_restore"),
+        pytest.param(
+            "lost_under_0_3_0_before_a_restore",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a record of 0.3.0 has no uncovered_accounts"
+            ),
+        ),
+    ],
 )
-async def test_continuation_covers_its_origin_only_with_the_recorded_costs(tmp_path, key_holder_data):
+async def test_continuation_covers_its_origin_only_with_the_recorded_costs(
+    tmp_path, monkeypatch, key_holder_data
+):
+    if "0_3_0" in key_holder_data:
+        # That release archived the costs of "second" without marking its account.
+        monkeypatch.setattr("fedlap.key_holder.store.is_uncovered_continuation", lambda job: False)
     provision_cluster(tmp_path, 1, 1)
     directory = get_node_directory(tmp_path, "key-holder-1")
     operator = OperatorClient(create_access_profile(tmp_path, "operator", "test"), 120)
