@@ -66,7 +66,7 @@ value, such as 512 windows, 1.5 steps or 64 s, is a choice, and so is which prom
 | Without a leader only check-ins get 503, and a viewer gets metrics | Uploads and downloads get it too, and metrics shrink to the node's health | A node that is cut off has the same state whether or not a token was revoked meanwhile, and [a revocation applies on every node](bugs/B5-revoked-tokens.md) |
 | A client may send 200 requests a second | A long reply counts as several | 200 replies of 128 manifests take more than an aggregator's core, and [one client must not exhaust it](bugs/C9-one-client-sets-the-pace.md) |
 | Restoring one coordinator suffices, also into a new cluster | The backup's aggregators must start too. A new cluster needs fewer only if the restore runs inside its cluster directory | Revocations are permanent, and those after the backup exist [only on the aggregators](bugs/new-restore-before-aggregators.md) |
-| Retired keys are refused | While a restored cluster collects revocations, it accepts lists that a retired authority signed | After a rotation, those can be [the only copies](bugs/new-rotation-before-restore.md), and revocations are permanent |
+| Retired keys are refused | While a restored cluster collects revocations, it accepts lists that a retired authority signed, and later from an aggregator whose list was unreadable then | After a rotation, those can be [the only copies](bugs/new-rotation-before-restore.md), and revocations are permanent |
 | A restored cluster continues at higher positions | It begins a lineage, which a client must follow | A restore can be undone, so either history may follow the other. Each [cannot be the higher](bugs/A2-highest-epoch-taken-for-current.md) |
 | A job's key is deleted at its end | After a restore it stays encrypted, until the former data directories are deleted | A mistaken restore must lose nothing, and differs from a needed one [only in whether those directories exist](bugs/new-copy-deletes-live-keys.md) |
 | `verify` checks the signer | After its certificate has expired, only with `--received` | The signer chooses a signature's date, so an old export equals [one that an expired key has backdated](bugs/B6-stolen-machines.md) |
@@ -91,7 +91,8 @@ Each is the recorded cost of a fix, or has an argument that covers only today's 
 | A job's key is deleted at its end | A restore of some backups from before 0.3.0 [leaves the dropped jobs' keys live](bugs/new-early-backup-leaves-job-key.md) | An open bug |
 | A restore loses the later drains | It clears all drains | A backup's drain may have been undone, or name another machine of a new cluster, and would then keep a working aggregator unused. The restore also forgets the aggregators' addresses, so a stopped one needs no drain. This is inferred from the code |
 | Decoder-only models train, and no reply is dropped without lost input | A checkpoint with `transformers_weights`, or whose tokenizer needs [an unlisted text setting](bugs/B9-checkpoint-files.md), is refused. A reply to an [empty message](bugs/D4-dropped-chat-text.md) is skipped with a warning | 0.3.0 handled such input wrongly or unsafely, but supporting it was not tried |
-| A job at epsilon 8 gains 64% | A long job has 6% [more noise](bugs/C10-absent-clients.md), and a short one up to half as much again. The [fixed schedule](bugs/E1-template-timing.md) made one model's rounds 1.5 times as long | The gain and the ratios were not measured again |
+| A job at epsilon 8 gains 64% | A long job has 6% [more noise](bugs/C10-absent-clients.md), and a short one up to half as much again. The [fixed schedule](bugs/E1-template-timing.md) made one model's rounds 1.5 times as long | The gain and the headline ratios were not measured again |
+| `large_blocks` has a goal of 0.30 s of server CPU per update, which 0.3.0 met in two of three short runs, but not in its published ones | It [needs 0.45 s](cost-of-fixes.md), 59% more, and its ratio is 0.05 higher. Two scenarios with small blocks need 11 and 22% more | No profile attributes the cost to a fix, or shows that it is necessary |
 
 ## Others
 
