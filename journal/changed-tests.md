@@ -152,6 +152,7 @@ Model testers of the fixes, which had written none of them, read the changes to 
 | `key_holder/test_merge.py`: `directories_of_one_history_give_its_latest_costs_in_any_order` | Supplies `batch_counts` | Less strict. Its former input, a lagging directory of 0.3.0, is a known issue with an expected failure |
 | `coordinator/test_held_out_reporters.py`: the often absent member | Lost `raises=AssertionError`, and expected one particular round | Restored |
 | The same file: a trend while the reporters change at every version, and a reinstalled member | Became expected failures | The fix that had passed them gave false verdicts, and was [undone](bugs/new-dashboard-subtracts-trend.md) |
+| The same file: `absent_member_without_a_held_out_loss_hides_no_rise` | Got a shorter gap without losses | Less strict. The longer gap is back as an expected failure |
 | `coordinator/test_failover.py` | Three tests keep clients that send each loss once, and a fourth has another trigger | As strict |
 | Two tests of revoked grants | Use the grant's full id, or an authority without a suffix | Their assertions are unchanged |
 | `deterministic/test_slowness.py`: `padded_seal_that_needs_many_stall_timeouts_ends` | Allows 170 s more, only if all three rounds are padded | It failed in one run of the whole suite, and never alone. Its limit fitted two padded rounds, and other seeds pad three, which takes up to 1,098 s. What varied in that run under the fixed seed was not found |

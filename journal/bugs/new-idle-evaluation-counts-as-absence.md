@@ -20,4 +20,4 @@ and a rise from 2.0 to 3.2 did not pause the job. A missed rise is worse than a 
 
 **Open.** Beside a member without a held-out loss, an absence between two evaluation rounds is not detected. That case of `hides_no_absence` is expected to fail.
 
-**Cost.** None.
+**Cost.** An evaluation round without a loss counts as the reporters' absence. If the cohort also changes, it now hides a moderate rise, and that case of `hides_no_rise` is expected to fail.

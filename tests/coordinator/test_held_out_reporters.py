@@ -187,13 +187,22 @@ def test_member_without_a_held_out_loss_hides_no_absence(is_masked, absent_round
     assert find_first_pause(history) is None
 
 
-@pytest.mark.parametrize("absent_rounds", [(), (10, 11)], ids=str)
-def test_absent_member_without_a_held_out_loss_hides_no_rise(is_masked, absent_rounds):
+MISSED_EVALUATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an evaluation round without a loss counts as an absence"
+)
+
+
+@pytest.mark.parametrize(
+    ("gap_start", "absent_rounds"),
+    [(8, ()), (10, ()), (10, (10, 11)), pytest.param(8, (10, 11), marks=MISSED_EVALUATION)],
+    ids=str,
+)
+def test_absent_member_without_a_held_out_loss_hides_no_rise(is_masked, gap_start, absent_rounds):
     history = [
         replace(
             item,
             counted_count=5 - (item.round in absent_rounds),
-            held_out_loss=None if 10 <= item.round < 14 else item.held_out_loss,
+            held_out_loss=None if gap_start <= item.round < 14 else item.held_out_loss,
             is_cohort_changing=item.round - 1 in absent_rounds,
         )
         for item in create_history([[2.0] * 4] * 14 + [[3.2] * 4] * 12, is_masked)
