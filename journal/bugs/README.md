@@ -260,7 +260,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A false reported cost refused jobs after its sender's revocation](new-false-cost-outlives-revocation.md)
 - [Check-ins during a pause enlarged the job's record](new-pause-accumulates-cost-quantiles.md)
 - [A new leader planned without a paused job's stored costs](new-paused-job-ignores-stored-costs.md)
-- [A resumed job discarded the later reports of a recorded loss](new-pause-freezes-partial-median.md) (partly open)
+- [A resumed job discarded the later reports of a recorded loss](new-pause-freezes-partial-median.md)
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL had other bytes in a later job](new-full-download-changes-bytes.md)

@@ -7,9 +7,9 @@ The history kept 5 for that version.
 
 **Fix.** It also inherits which medians an earlier leader recorded. The tester's job now records 2, from seven reports.
 
-**Limit.** A client does not repeat an evaluation that the pause interrupts. That version's median, `report_count` and `reporter_digest` are those of the other clients.
+**Second cause.** A client took an evaluation that the pause had interrupted for finished. It now repeats it, if that version is still installed.
 
 **Test.** `before_and_after_a_pause` in `tests/coordinator/test_report_retention.py` fails without the fix.
-`evaluation_that_a_pause_interrupted` in `tests/client/test_machine.py` shows the limit, and is expected to fail. No fix for it was tried.
+`evaluation_that_a_pause_interrupted` in `tests/client/test_machine.py` fails without the second fix.
 
 **Cost.** None.

@@ -168,7 +168,6 @@ def test_version_0_is_evaluated_before_round_1() -> None:
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="held_out_losses keeps a cancelled version")
 def test_evaluation_that_a_pause_interrupted_is_repeated() -> None:
     driver = Driver(create_chain(0)).start()
     driver.manual_types += (ops.EvaluateModel,)

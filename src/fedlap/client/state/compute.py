@@ -135,6 +135,8 @@ class ComputePath:
     def stop(self) -> None:
         if isinstance(self.operation, TrainRound):
             self._report_event(TrainingEnded(self.operation.assignment.round, self.step_count, True))
+        elif isinstance(self.operation, EvaluateModel):
+            self.held_out_losses = {}
         self.operation = self._preparing_round = None
 
     def list_corrections(self, version: int, round_number: int | None) -> list[int]:
