@@ -268,7 +268,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [The duration of an outage became the period](new-outage-becomes-pace.md)
 - [A template with the current date ended the held-out loss](new-dated-template.md)
 - [`key-holder revoke` reported success for the cluster's directory](new-key-holder-command-on-cluster-directory.md)
-- [A growing file whose chats share their first exchange gets no held-out chat](new-shared-opening-prevents-held-out.md)
+- [A growing file whose chats share their first exchange gets no held-out chat](new-shared-opening-prevents-held-out.md) (partly open)
 - [A replacement took a key holder's port](new-replacement-takes-key-holder-port.md)
 - [An aggregator overwrote a revocation file that it could not read](new-unreadable-revocations-overwritten.md)
 - [A transient read error spent a client's budgets permanently](new-read-error-spends-budgets.md)
@@ -287,3 +287,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A follower of another branch looked healthy and stored nothing](new-reused-epoch-hides-other-branch.md)
 - [An id without its suffix was reported as revoked](new-unqualified-id-reported-revoked.md)
 - [A restore into a new cluster revoked its `operator.toml`](new-restore-revokes-new-operator.md)
+- [A single key holder with a corrupt descriptor refuses later jobs](new-lost-descriptor-blocks-submissions.md) (open)

@@ -9,4 +9,4 @@ The first attempt required two new chats at once, and a tester showed that it mi
 
 **Test.** `test_a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` fails without the fix, and `an_edited_copy_with_the_replies_of_a_trained_chat_is_not_held_out` with the second attempt.
 
-**Cost.** None.
+**Cost.** Once an edit has replaced a trained chat with a shared opening, its next reply is unknown, and the edit can be held out. `an_edited_chat_with_a_shared_opening_is_not_held_out` is expected to fail.

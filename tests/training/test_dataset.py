@@ -229,3 +229,18 @@ def test_an_edited_copy_with_the_replies_of_a_trained_chat_is_not_held_out(tmp_p
 
     dataset.refresh_chats()
     assert decode_reply(dataset.held_out_example) == "new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replaced chat's next reply is unknown")
+def test_an_edited_chat_with_a_shared_opening_is_not_held_out(tmp_path):
+    records = [{"messages": create_messages("Hi", "Hello", "?", reply)} for reply in "abc"]
+    (path := tmp_path / "chats").write_text("".join(json.dumps(record) + "\n" for record in records))
+    dataset = create_dataset(path)
+    draw_replies(dataset, 9)
+    records += [{"messages": create_messages("Hi", "Hello", "??", reply)} for reply in ("a", "new")]
+    records[0] = {"messages": create_messages("?", "d")}
+
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+
+    dataset.refresh_chats()
+    assert decode_reply(dataset.held_out_example) == "new"
