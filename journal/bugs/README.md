@@ -288,3 +288,4 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An id without its suffix was reported as revoked](new-unqualified-id-reported-revoked.md)
 - [A restore into a new cluster revoked its `operator.toml`](new-restore-revokes-new-operator.md)
 - [A single key holder with a corrupt descriptor refuses later jobs](new-lost-descriptor-blocks-submissions.md) (open)
+- [`make test` failed with Debian 12's Python](new-tests-fail-with-debian-python.md)

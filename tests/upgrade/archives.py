@@ -24,7 +24,9 @@ def extract_archive(name, tmp_path, monkeypatch):
     """Return `tmp_path` with the archive's content, and its ports replaced by free ones."""
     monkeypatch.setenv("PATH", "")
     with tarfile.open(Path(__file__).with_name(name)) as archive:
-        archive.extractall(tmp_path, filter="tar")
+        # Debian 12 has Python 3.11.2, whose extractall has no `filter` parameter.
+        archive.extraction_filter = lambda member, _: member
+        archive.extractall(tmp_path)
     old_ports = re.findall(
         r"port = (\d+)", "".join(path.read_text() for path in tmp_path.rglob("cluster.toml"))
     )
