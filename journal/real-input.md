@@ -41,12 +41,13 @@ No noise-free twin was run, so the estimate of 36% is unchecked.
 
 ## On one machine, with release 0.4.0
 
-One run on fae4206, with the same job and policy and 103 clients, on 32 cores and 128 GB. A client held 1.4 GB and its tokenizer 0.26 GB, so the clients ran with
-`MALLOC_MMAP_THRESHOLD_=1048576` and `MALLOC_ARENA_MAX=2`, which gave about 0.95 GB, beside 48 GB of compressed swap. Other work then took the memory, and the job was cancelled at version 7.
-Its export verified, and its held-out loss was 2.730, against 2.802.
+One run on b6a6190, with the same job and policy and 103 clients, on 32 cores and 128 GB. By default a client holds 1.4 GB and its tokenizer 0.26 GB, so the clients ran with
+`MALLOC_MMAP_THRESHOLD_=1048576` and `MALLOC_ARENA_MAX=2`, which gave about 1 GB, beside 48 GB of compressed swap. The job was cancelled at version 10, after 28 minutes.
+`verify --authority` replayed the export's ten patches, and its held-out loss was 2.652, against 2.802.
 
-A period was 58 to 76 s, with 13 real steps an update. With three clients per core, their speed changed all the time: 118 of 1,019 rounds were trained again without a charge, and 3 gave zeros. A round needs 100 of
-the 103, so most waited for an extension. Two of them released only 25% of their values.
+The planned period was 43 to 76 s when sampled, with 13 real steps an update, but a version took 165 s on average. A round needs 100 of the 103 clients. Those that would miss its deadline train the next round first,
+so most rounds waited for an extension. With three clients per core, their speed changed up to sixfold; from round 3 on each was limited to 0.28 cores.
+Of 1,185 trained rounds, 144 were discarded without a step, and 13 gave zeros. One version released only 75% of its values.
 
 ## Findings
 
