@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.manifest import Contribution
+from fedlap.protocol.statistics import ClientStatistics
 
 Sums = NDArray[Any]
 
@@ -41,6 +42,7 @@ class UpdateMetadata:
     train_loss: float | None = None
     """Infinity reports a round that diverged."""
     held_out_loss: float | None = None
+    statistics: ClientStatistics = field(default_factory=ClientStatistics)
 
 
 class UpdateEncoder(ABC):
