@@ -426,7 +426,7 @@ components:
       type: object
       properties:
         format_version:
-          enum: [1, 2, 3, 4]
+          enum: [1, 2, 3, 4, 5]
           default: 1
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
         spec: {$ref: '#/components/schemas/JobSpec'}

@@ -39,11 +39,11 @@ function hasValidParameters(masking) {
 export function findPolicyViolation(descriptor, privacy) {
   const { job_id: jobId, masking } = descriptor;
   if (!privacy) return "the profile has no [privacy] table";
+  if (descriptor.format_version !== 5) return `the job has format ${descriptor.format_version}, which no longer runs`;
   if (!masking) {
     const isAllowed = privacy.allow_plain_updates && getTotalEpsilon(privacy) === Infinity;
     return isAllowed ? null : "the policy does not allow plain updates";
   }
-  if (![3, 4].includes(descriptor.format_version)) return "the job has the masking of fedlap 0.2.0";
   if (!hasValidParameters(masking)) return "a masking parameter of the job is outside its range";
   const { public_key: publicKey, signature } = masking.envelope_key;
   const message = Buffer.from(`fedlap envelope key 1 ${jobId} ${publicKey}`);

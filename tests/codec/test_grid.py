@@ -57,7 +57,6 @@ def test_each_matrix_gets_its_own_quantum_and_vectors_and_zero_matrices_get_none
     matrix = draw_normal(1 << 20, 0.02).reshape(1024, -1)
     job = create_grid_job([matrix, matrix, matrix / 8, matrix[0], matrix[:2] * 0])
     assert job.quanta == ((QUANTUM, QUANTUM, QUANTUM / 8, 0, 0),) * 2
-    assert job.format_version == 2
     assert get_block_grid(job, 1) == (
         (0, 2 << 20, QUANTUM),
         (2 << 20, 3 << 20, QUANTUM / 8),
@@ -73,7 +72,7 @@ def test_small_steps_get_a_finer_grid_and_full_precision_gets_none():
         create_grid_job([matrix[0]]),
         create_grid_job([matrix / 2**16], "float16"),
     ):
-        assert (job.format_version, job.quanta, get_block_grid(job, 0)) == (1, (), ())
+        assert (job.quanta, get_block_grid(job, 0)) == ((), ())
 
 
 def test_rounding_is_to_the_nearest_even_multiple_without_negative_zero():

@@ -7,6 +7,8 @@ import pytest
 from fedlap.client import events
 from fedlap.model.provenance import verify_export
 from fedlap.operations.backup import create_backup, restore_backup
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.transport.config import load_access_profile
 from tests.support.clients import Device, run_devices
 from tests.support.cluster import reserve_port
@@ -22,7 +24,7 @@ def test_export_verifies(root):
     assert verify_export(root / "export").version == 3
 
 
-async def test_running_job_finishes_after_the_upgrade_steps_and_clients_keep_their_blocks(root):
+async def test_running_job_is_continued_after_the_upgrade_steps_and_clients_keep_their_blocks(root):
     profile_paths = [root / f"phone-{index}.toml" for index in range(2)]
     address = f"127.0.0.1:{reserve_port()}"
     run_command(
@@ -36,15 +38,20 @@ async def test_running_job_finishes_after_the_upgrade_steps_and_clients_keep_the
     )
     run_command("key-holder", "enrol", *profile_paths, "--directory", root / "cluster" / "key-holders")
     devices = [Device(load_access_profile(path), path.with_suffix("")) for path in profile_paths]
-    async with run_nodes(root) as operator, run_devices(*devices):
-        for device in devices:
-            await device.wait_for_event(events.JobCompleted)
-            assert device.list_events(events.JobOpened)[0].installed_version >= 3
-            assert {event.download.kind for event in device.list_events(events.DownloadEnded)} <= {
-                "patch",
-                "jump",
-            }
-        await check_jobs(root, operator, {"finished": "finished", "running": "finished"})
+    async with run_nodes(root) as operator:
+        await check_jobs(root, operator, {"finished": "finished", "running": "cancelled"})
+        status = await operator.get_job("running")
+        assert "--from running" in status.reason
+        spec = JobSpec(rounds=3, clients_per_round=2, local_steps=3, secure_aggregation=False)
+        origin = VersionReference("running", status.latest_version)
+        await operator.submit_job(JobSubmission("next", spec, origin=origin))
+        stored_digests = [{file.name for file in path.with_suffix("").rglob("*")} for path in profile_paths]
+        async with run_devices(*devices):
+            for device, digests in zip(devices, stored_digests, strict=True):
+                await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == "next")
+                assert device.list_events(events.JobOpened)[0].installed_version >= 3
+                downloads = [event.download for event in device.list_events(events.DownloadEnded)]
+                assert not digests.intersection(download.digest for download in downloads)
         create_backup(root / "cluster" / "nodes" / "coordinator-1", root / "backup")
 
 

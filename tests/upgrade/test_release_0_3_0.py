@@ -39,7 +39,7 @@ def test_exports_verify_with_their_statements(root):
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True])
-async def test_running_and_queued_jobs_finish_and_the_backup_is_updated(root, is_disk_lost):
+async def test_unended_jobs_are_cancelled_and_continue_and_the_backup_is_updated(root, is_disk_lost):
     groups = [
         sorted((root / "cluster").glob(f"**/nodes/{role}-*/data")) for role in ("coordinator", "key-holder")
     ]
@@ -48,11 +48,18 @@ async def test_running_and_queued_jobs_finish_and_the_backup_is_updated(root, is
         if is_disk_lost:
             shutil.rmtree(second)
     async with run_nodes(root) as operator:
-        await check_jobs(root, operator, {"finished": "finished", "running": "running", "queued": "queued"})
-        await finish_job(root, "queued")
-        for job_id, version in (("running", 12), ("queued", 3)):
-            await export_job(operator, job_id, root / f"final-{job_id}", include_history=True)
-            assert verify_export(root / f"final-{job_id}").version == version
+        await check_jobs(
+            root, operator, {"finished": "finished", "running": "cancelled", "queued": "cancelled"}
+        )
+        for job_id in ("running", "queued"):
+            status = await operator.get_job(job_id)
+            assert f"--from {job_id}" in status.reason
+            spec, next_id = JobSpec(rounds=3, clients_per_round=2, local_steps=3), f"after-{job_id}"
+            origin = VersionReference(job_id, status.latest_version)
+            await operator.submit_job(JobSubmission(next_id, spec, origin=origin))
+            await finish_job(root, next_id)
+            await export_job(operator, next_id, root / next_id, include_history=True)
+            assert verify_export(root / next_id).version == 3
         create_backup(root / "cluster" / "nodes" / "coordinator-3", root / "backup")
     for directories in groups:
         (lineage_id,) = {read_record(directory).lineage.id for directory in directories}

@@ -90,7 +90,7 @@ def add_masking(
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
             masking = replace(masking, operator_holds_keys=operator_holds_keys)
-            return replace(job, format_version=4, masking=masking, min_updates=min_updates)
+            return replace(job, masking=masking, min_updates=min_updates)
     raise InvalidInputError("the noise does not fit 32 bits: raise privacy_epsilon, or lower upload_bits")
 
 
@@ -148,7 +148,9 @@ def describe_privacy(job: JobDescriptor) -> str:
     if (guarantee := masking.guarantee) is None:
         noise = f"Noise multiplier {masking.noise_multiplier:.3g}" if masking.noise_multiplier else "No noise"
         sentences.append(f"{noise}, and no formal guarantee: a version can reveal a client's text.")
-    elif (origin := job.origin or job.layout.origin) and (job.is_retired or not guarantee.covers_origin):
+    elif (origin := job.origin or job.layout.origin) and (
+        job.has_unaccounted_masking or not guarantee.covers_origin
+    ):
         sentences.append(
             f"No formal guarantee for the model: it continues {origin}, whose training this job's noise "
             f"does not cover. Noise multiplier {masking.noise_multiplier:.3g}, which bounds only what the "
@@ -164,7 +166,7 @@ def describe_privacy(job: JobDescriptor) -> str:
         sentences.append(OPERATOR_KEYS_WARNING)
     elif masking.guarantee and masking.min_sum_size < DEFAULT_MIN_SUM_SIZE:
         sentences.append("The key holders know the noise, and a sum this small hides little from them.")
-    if job.is_retired:
+    if job.has_unaccounted_masking:
         sentences.append(UNRECORDED_KEYS_WARNING)
     else:
         sentences.append(

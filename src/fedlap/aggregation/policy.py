@@ -18,12 +18,12 @@ def find_policy_violation(
     job: JobDescriptor, policy: PrivacyPolicy, identity_keys: Iterable[str]
 ) -> str | None:
     """Return why `policy` forbids `job`. The epsilon holds only for a client that also keeps its budget."""
+    if job.is_retired:
+        return f"the job has format {job.format_version}: continue it with `fedlap job submit --from`"
     if (masking := job.masking) is None:
         if policy.allow_plain_updates and policy.total_epsilon == math.inf:
             return None
         return "the job has secure_aggregation = false, and the policy does not allow plain updates"
-    if job.is_retired:
-        return "the job has the masking of fedlap 0.2.0: continue it with `fedlap job submit --from`"
     if not is_envelope_key_certified(masking.envelope_key, job.job_id, identity_keys):
         return "the job's envelope key is not certified by the key holders that the profile names"
     if masking.min_sum_size < policy.min_sum_size:

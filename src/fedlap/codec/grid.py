@@ -87,7 +87,6 @@ def add_grid(job: JobDescriptor, read_block: Callable[[int], Bits]) -> JobDescri
         return job
     return replace(
         job,
-        format_version=max(job.format_version, 2),
         quanta=quanta,
         dithers=dithers if any(map(any, dithers)) else (),
     )

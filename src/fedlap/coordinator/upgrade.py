@@ -10,23 +10,32 @@ from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.encoding import compute_digest, encode_message
 
-_CONTROLLER = "the upgrade from 0.2.0; continue it with `fedlap job submit --from`"
+_CONTROLLER = (
+    "the upgrade, because a job of format {format_version} no longer runs; "
+    "continue it with `fedlap job submit --from {job_id}`"
+)
 
 
 async def upgrade_state(store: StateStore, blobs: LocalBlobs) -> None:
-    """Give the cluster its id, end the masked jobs of 0.2.0, and correct their privacy statements."""
+    """Give the cluster its id, cancel the jobs of earlier formats, and correct their privacy statements."""
     await store.update_state(lambda state: state)  # This logs the audit entry of a restore.
     cluster_id = store.state.cluster_id
     entries = await blobs.load_descriptors(
         job
         for job in store.state.jobs
-        if job.spec.secure_aggregation and (not cluster_id or may_omit_key_custody(job.privacy))
+        if not job.has_ended
+        or (job.spec.secure_aggregation and (not cluster_id or may_omit_key_custody(job.privacy)))
     )
 
     def apply_upgrade(state: ServiceState) -> ServiceState:
         for descriptor in (item for _, item in entries if item.is_retired):
-            job = replace(state.get_job(descriptor.job_id), privacy=describe_privacy(descriptor))
-            state = state.replace_job(job if job.has_ended else control_job(job, "cancel", None, _CONTROLLER))
+            job = state.get_job(descriptor.job_id)
+            if descriptor.has_unaccounted_masking:
+                job = replace(job, privacy=describe_privacy(descriptor))
+            controller = _CONTROLLER.format(format_version=descriptor.format_version, job_id=job.job_id)
+            state = state.replace_job(
+                job if job.has_ended else control_job(job, "cancel", controller=controller)
+            )
         return replace(state, cluster_id=cluster_id or _create_cluster_id(state))
 
     await store.update_state(apply_upgrade)

@@ -8,7 +8,7 @@ from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import UNRECORDED_KEYS_WARNING
 
 
-def _describe_retired_privacy(descriptor_bytes: bytes) -> str:
+def _describe_unaccounted_privacy(descriptor_bytes: bytes) -> str:
     """Return what release 0.2.0 wrote into the export of a masked job."""
     masking = json.loads(descriptor_bytes)["masking"]
     sums = f"Masked updates, in sums of at least {masking['min_sum_size']} clients."
@@ -31,10 +31,10 @@ def _describe_retired_privacy(descriptor_bytes: bytes) -> str:
 def verify_statement(chain: ManifestChain, statement: str, is_signed: bool) -> None:
     """Raise IntegrityError unless a release writes `statement` for the job of `chain`."""
     expected_statements = [describe_privacy(chain.descriptor)]
-    if chain.descriptor.is_retired:
+    if chain.descriptor.has_unaccounted_masking:
         # Release 0.3.0 wrote the present statement without its last sentence.
         expected_statements.append(expected_statements[0].removesuffix(f" {UNRECORDED_KEYS_WARNING}"))
-        expected_statements.append(_describe_retired_privacy(chain.descriptor_bytes))
+        expected_statements.append(_describe_unaccounted_privacy(chain.descriptor_bytes))
     if not is_signed:  # Release 0.1.0 wrote neither a signature nor a statement.
         expected_statements.append("")
     if statement not in expected_statements:

@@ -3,7 +3,7 @@
 import math
 import random
 import reprlib
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 
@@ -20,6 +20,8 @@ from fedlap.protocol.privacy import (
 
 UploadBits = Literal[2, 4, 8, 16]
 
+FORMAT_VERSION: Final = 5
+"""Of every job that runs, and of the messages and updates of its clients."""
 MAX_ROUNDS = 10_000
 MAX_CLIENTS_PER_ROUND = 50_000
 MAX_UPDATE_WEIGHT = 65_536
@@ -115,9 +117,8 @@ class WrittenJobSpec(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=T
 class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     """The immutable definition of a job. Its digest is the parent of version 0's manifest."""
 
-    format_version: Literal[1, 2, 3, 4] = 1
-    """2 adds the grid, 3 is a masked job, and 4 one whose clients all send histograms of their losses.
-    Clients of an older format must not take part."""
+    format_version: Literal[1, 2, 3, 4, 5] = 1
+    """FORMAT_VERSION in a new job. See is_retired for the others."""
     job_id: Identifier
     spec: JobSpec
     layout: ModelLayout
@@ -148,17 +149,22 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_retired(self) -> bool:
-        """A masked job of format 2 cannot run any more. Its versions can be exported and continued."""
+        """A job of an earlier format does not run. Its versions can be exported and continued."""
+        return self.format_version < FORMAT_VERSION
+
+    @property
+    def has_unaccounted_masking(self) -> bool:
+        """A masked job of format 2 trained whole blocks, and had no privacy budget."""
         return self.masking is not None and self.format_version < 3
 
     @property
     def guarantee(self) -> FormalGuarantee | None:
-        return self.masking.guarantee if self.masking and not self.is_retired else None
+        return self.masking.guarantee if self.masking and not self.has_unaccounted_masking else None
 
     @property
     def stripe_count(self) -> int:
         """The leading stripes of each block that the job trains. See codec/stripes.py."""
-        return self.masking.max_stripes if self.masking and not self.is_retired else STRIPE_COUNT
+        return self.masking.max_stripes if self.masking and not self.has_unaccounted_masking else STRIPE_COUNT
 
     @property
     def server_learning_rate(self) -> float:
@@ -233,6 +239,7 @@ def create_descriptor(
     )
     server_rate = spec.server_learning_rate or _choose_server_rate(spec, layout)
     return JobDescriptor(
+        format_version=FORMAT_VERSION,
         job_id=job_id,
         spec=msgspec.structs.replace(spec, server_learning_rate=server_rate),
         layout=layout,

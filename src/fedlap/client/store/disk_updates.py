@@ -4,20 +4,21 @@ import asyncio
 import contextlib
 import dataclasses
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.job import FORMAT_VERSION
 from fedlap.storage.blobs import BlobStore
 
 _COPY_BYTES = 4 * 2**20
 
 
 class _UpdateRecord(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: int
+    """An update of another format than FORMAT_VERSION is dropped: its job no longer runs."""
     job_id: str
     round: int
     block: int
@@ -56,6 +57,7 @@ class UpdateDirectory:
                 await asyncio.to_thread(writer.write, await payload.read(writer.size_bytes, _COPY_BYTES))
             path = self._payloads.get_path(await asyncio.to_thread(writer.finish, payload.digest))
         record = _UpdateRecord(
+            format_version=FORMAT_VERSION,
             job_id=update.job_id,
             round=update.round,
             block=update.block,
@@ -72,7 +74,7 @@ class UpdateDirectory:
             path = self._payloads.get_path(digest)
             with contextlib.suppress(FileNotFoundError, NotFoundError, IntegrityError):
                 record, _ = read_checked_file(path.with_suffix(".json"), _UpdateRecord)
-                if self._payloads.verify_blob(digest):
+                if record.format_version == FORMAT_VERSION and self._payloads.verify_blob(digest):
                     payload = _FilePayload(path, path.stat().st_size, digest)
                     terms = (record.job_id, record.round, record.block, record.ticket)
                     updates.append(PendingUpdate(*terms, payload, record.credential_digest))
