@@ -1,0 +1,73 @@
+"""Data that release 0.4.0 wrote opens whole. write_release_0_4_0.py made the archive.
+
+Job "running" has noise and continues "cancelled". coordinator-3 and key-holder-3 are several versions behind.
+replaced/ has the directories of three revoked machines, and separate/ a cluster with another party's grant.
+"""
+
+import shutil
+
+import pytest
+
+from fedlap.client import events
+from fedlap.operations import create_backup, export_job, restore_backup, verify_export
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.replication.state_files import read_record
+from fedlap.transport.config import load_access_profile
+from tests.support.clients import Device, run_devices
+from tests.upgrade.archives import check_jobs, extract_archive, run_nodes
+
+ENDED_PHASES = {"finished": "finished", "plain": "finished", "noisy": "finished", "cancelled": "cancelled"}
+UNENDED_PHASES = {"running": "running", "queued": "queued", "queued-masked": "queued"}
+CANCELLED_PHASES = dict.fromkeys(UNENDED_PHASES, "cancelled")
+
+
+@pytest.fixture
+def root(tmp_path, monkeypatch):
+    return extract_archive("release_0_4_0.tar.xz", tmp_path, monkeypatch)
+
+
+async def continue_job(root, operator, origin_id, **settings):
+    """Train with the archive's client directories and profiles, and return the verified export."""
+    origin = VersionReference(origin_id, (await operator.get_job(origin_id)).latest_version)
+    spec = JobSpec(rounds=3, clients_per_round=2, local_steps=3, **settings)
+    await operator.submit_job(JobSubmission("next", spec, origin=origin))
+    paths = [root / f"phone-{index}.toml" for index in range(2)]
+    devices = [Device(load_access_profile(path), path.with_suffix("")) for path in paths]
+    async with run_devices(*devices):
+        for device in devices:
+            await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == "next")
+    await export_job(operator, "next", root / "next", include_history=True)
+    return verify_export(root / "next")
+
+
+def test_exports_verify_with_their_statements(root):
+    authorities = (root / "cluster" / "authorities.pem").read_text()
+    assert verify_export(root / "export", authorities).version == 18
+    assert "epsilon 8" in verify_export(root / "private-export", authorities).privacy
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+async def test_noisy_job_continues_within_its_budget_and_the_backup_is_updated(root, is_disk_lost):
+    for role in ("coordinator", "key-holder"):
+        first, second, third = sorted((root / "cluster").glob(f"**/nodes/{role}-*/data"))
+        assert read_record(third).position < read_record(first).position
+        if is_disk_lost:
+            shutil.rmtree(second)
+    async with run_nodes(root) as operator:
+        await check_jobs(root, operator, ENDED_PHASES | UNENDED_PHASES)
+        for job_id in reversed(UNENDED_PHASES):
+            await operator.control_job(job_id, "cancel")
+        export = await continue_job(root, operator, "running", privacy_epsilon=8, fleet_size=2)
+        assert export.version == 3 and "epsilon 8" in export.privacy
+        create_backup(root / "cluster" / "nodes" / "coordinator-3", root / "backup")
+
+
+async def test_backup_restores_and_a_plain_job_continues(root):
+    node_directories = sorted((root / "cluster" / "nodes").glob("coordinator-*"))
+    for directory in node_directories:
+        shutil.rmtree(directory / "data")
+    restore_backup(root / "backup", node_directories[0])
+    async with run_nodes(root) as operator:
+        await check_jobs(root, operator, ENDED_PHASES | CANCELLED_PHASES)
+        assert (await continue_job(root, operator, "plain", secure_aggregation=False)).version == 3
