@@ -3,7 +3,7 @@
 VENV := .venv
 PYTHON := python3
 BIN := $(VENV)/bin
-DEMO_PACKAGES := python3-venv etcd-server iproute2 nftables
+DEMO_PACKAGES := python3-venv iproute2 nftables
 TEST_PACKAGES := $(DEMO_PACKAGES) nginx-light nodejs chromium
 PACKAGES := $(DEMO_PACKAGES)
 TORCH := torch==2.13.0

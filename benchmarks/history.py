@@ -183,7 +183,6 @@ def main() -> None:
     parser.add_argument("--revocations", type=int, default=100_000)
     parser.add_argument("--base-port", type=int, default=7400)
     options = parser.parse_args()
-    os.environ["PATH"] = ""  # Without etcd, elections need no lease, and idle CPU time is the replicas' own.
     with tempfile.TemporaryDirectory() as root:
         create_cluster(Path(root), "3", "1", options.base_port)
         directories = [get_node_directory(Path(root), f"coordinator-{number}") for number in (1, 2, 3)]

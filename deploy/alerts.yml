@@ -152,10 +152,3 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot obtain {{ $value }} blobs from its peers."
           runbook: docs/runbook.md#a-disk-is-corrupt
-      - alert: FedlapEtcdUnhealthy
-        expr: fedlap_replication_etcd_is_healthy == 0
-        for: 10m
-        labels: { severity: warning }
-        annotations:
-          summary: "The etcd member of {{ $labels.instance }} has no quorum."
-          runbook: docs/runbook.md#no-leader

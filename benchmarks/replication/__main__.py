@@ -1,4 +1,4 @@
-"""Commit latency, blob throughput, failover time and idle cost of real replica processes with etcd.
+"""Commit latency, blob throughput, failover time and idle cost of real replica processes.
 
 Run from the repository's root: python -m benchmarks.replication [MEASUREMENT ...]
 The partition measurement needs root: it creates a network namespace for its firewall rules.
@@ -37,7 +37,6 @@ async def wait_until_settled(cluster):
     await cluster.wait_for_states(lambda state: state.status.role != "recovering" and state.status.leader_id)
     if len(cluster.node_ids) > 1:
         await asyncio.sleep(1.0)
-        await cluster.wait_for_etcd()
 
 
 async def measure_commit(directory):
@@ -143,13 +142,11 @@ async def measure_idle(directory, seconds=20):
     async with run_replicas(directory, 3) as cluster:
         await wait_until_settled(cluster)
         replicas = [psutil.Process(process.pid) for process in cluster.processes.values()]
-        groups = {"replica": replicas, "etcd": [replica.children()[0] for replica in replicas]}
-        for process in groups["replica"] + groups["etcd"]:
+        for process in replicas:
             process.cpu_percent()
         await asyncio.sleep(seconds)
-        for name, processes in groups.items():
-            print_range(f"idle {name} CPU", [process.cpu_percent() for process in processes], "% of a core")
-            print_range(f"idle {name} RSS", [process.memory_info().rss / 1e6 for process in processes], "MB")
+        print_range("idle CPU", [process.cpu_percent() for process in replicas], "% of a core")
+        print_range("idle RSS", [process.memory_info().rss / 1e6 for process in replicas], "MB")
 
 
 MEASUREMENTS = {

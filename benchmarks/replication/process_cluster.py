@@ -1,4 +1,4 @@
-"""Replica processes on loopback, each with its real etcd member."""
+"""Replica processes on loopback."""
 
 import asyncio
 import contextlib
@@ -7,8 +7,6 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
-
-import psutil
 
 from benchmarks.replication.replica_process import APPEND_PATH, STATE_PATH, Append, AppendResult, ProcessState
 from fedlap.operations.addresses import DEFAULT_BASE_PORT
@@ -53,16 +51,12 @@ class ProcessCluster:
             )
 
     def signal_node(self, node_id, signal_number):
-        """Signal the replica and its etcd member."""
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.processes[node_id].pid, signal_number)
 
     def kill_node(self, node_id):
         self.signal_node(node_id, signal.SIGKILL)
         self.processes.pop(node_id).wait()
-
-    def list_etcd_processes(self, node_id):
-        return psutil.Process(self.processes[node_id].pid).children()
 
     def list_other_ids(self, node_id):
         return [other_id for other_id in self.node_ids if other_id != node_id]
@@ -81,9 +75,6 @@ class ProcessCluster:
             return all(state is not None and is_expected(state) for state in states) and states
 
         return await poll_until_true(are_all_expected)
-
-    async def wait_for_etcd(self):
-        await self.wait_for_states(lambda state: state.metrics["etcd_is_healthy"])
 
     async def find_leader_id(self, node_ids=None):
         async def list_leader_ids():

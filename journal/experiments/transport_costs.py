@@ -60,7 +60,7 @@ def run_server(directory: Path, variant: str, is_listening, held_count) -> None:
 async def measure_variant(directory: Path, variant: str) -> str:
     initialise_cluster(
         directory,
-        [PeerConfig("coordinator-1", "127.0.0.1", *range(17400, 17404))],
+        [PeerConfig("coordinator-1", "127.0.0.1", 17400, 17403)],
         [PeerConfig("aggregator-1", "127.0.0.1", 17430)],
     )
     config = load_node_config(get_node_directory(directory, "coordinator-1"))

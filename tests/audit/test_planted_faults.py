@@ -1,7 +1,5 @@
 """The audit can fail: each test plants one bug in the real servers or client, and runs a job."""
 
-import shutil
-
 import pytest
 from msgspec.structs import replace
 
@@ -113,7 +111,6 @@ async def test_version_altered_on_the_disk(tmp_path):
     assert_only_violation(tmp_path, "P1", "version 2 is lost")
 
 
-@pytest.mark.skipif(shutil.which("etcd") is None, reason="three coordinators need etcd")
 async def test_announcement_before_the_majority(tmp_path, monkeypatch):
     store_on_majority = Leadership._store_on_majority
 

@@ -76,7 +76,6 @@ async def test_ten_jobs_of_ten_thousand_rounds_cost_what_one_short_job_costs():
 
 @pytest.fixture
 def fast_maintenance(monkeypatch):
-    monkeypatch.setenv("PATH", "")
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(scrub, "INTERVAL_SECONDS", 0.02)
 

@@ -268,7 +268,7 @@ async def test_revocations_return_once_the_aggregator_s_file_is_readable(
 async def test_a_restore_keeps_later_revocations_if_no_ca_pem_has_the_cluster_s_authority(tmp_path):
     async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
         node_ids, company = ["coordinator-1", "aggregator-1"], create_certificate_authority()
-        certificate = issue_certificate(company, "company host", ["127.0.0.1"], is_client=True)
+        certificate = issue_certificate(company, "company host", ["127.0.0.1"])
         await wait_for_admission(cluster)
         directory = cluster.get_node_directory("coordinator-1")
         await asyncio.to_thread(create_backup, directory, tmp_path / "backup")

@@ -185,7 +185,7 @@ async def test_jobs_of_two_clusters_with_equal_ids_have_separate_budgets(tmp_pat
 
 def test_faults_of_servers_proxies_and_files(tmp_path):
     authority = create_certificate_authority()
-    node = issue_certificate(authority, "node", ["127.0.0.1"], is_client=False)
+    node = issue_certificate(authority, "node", ["127.0.0.1"])
     files = {
         "ca.pem": authority.public,
         "certificate.pem": node.public,
@@ -219,7 +219,6 @@ async def test_running_client_follows_a_stricter_policy(tmp_path):
     assert first.returncode == 1 and "at most 8" in str(status.client_refusals)
 
 
-@pytest.mark.skipif(shutil.which("etcd") is None, reason="needs etcd")
 async def test_command_finishes_a_job_after_losing_the_leader_and_an_aggregator(tmp_path):
     blobs = open_model_store(tmp_path)
     spec = JobSpec(rounds=60, clients_per_round=2, min_updates=2, local_steps=4)

@@ -185,8 +185,8 @@ def test_no_client_is_said_to_use_other_aggregators_if_none_is_left():
     assert "cluster drain" not in format_report(report)
 
 
-def test_a_single_coordinator_is_not_sent_to_etcd():
-    assert "etcd" not in format_report(diagnose_statuses(create_status(1, "follower")))
+def test_a_single_coordinator_is_not_told_to_check_ports():
+    assert "the ports" not in format_report(diagnose_statuses(create_status(1, "follower")))
 
 
 @pytest.mark.parametrize(("privacy", "halted_job_id"), [("", "job"), (PLAIN_PRIVACY, None)])

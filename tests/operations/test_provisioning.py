@@ -70,7 +70,7 @@ async def check_compatibility(sender_directory, receiver_directory):
 def test_local_cluster_listens_on_loopback_and_keeps_secrets_private(tmp_path, run_command):
     run_command("cluster", "init", "--coordinators", 3)
     assert [peer.ports for peer in load_topology(tmp_path).peers] == [
-        [7400, 7401, 7402, 7415], [7403, 7404, 7405, 7416], [7406, 7407, 7408, 7417], [7430], [7431]
+        [7400, 7415], [7403, 7416], [7406, 7417], [7430], [7431]
     ]  # fmt: skip
     assert load_config(tmp_path, "aggregator-2").listen_host == "127.0.0.1"
     for path in tmp_path.rglob("*.*"):
@@ -109,7 +109,7 @@ def test_multi_host_cluster_takes_names_and_addresses(tmp_path, run_command):
         ("1", "0", "at least one aggregator"),
         ("https://a.test", "1", "is not HOST"),
         ("a.test:65535", "1", "out of range"),
-        ("a.test:7400", "a.test:7401", "share port 7401"),
+        ("a.test:7400", "a.test:7415", "share port 7415"),
     ],
 )
 def test_invalid_topology_is_refused_before_any_file_is_written(
@@ -192,7 +192,7 @@ def read_tls_files(config):
 def test_operators_own_certificates_survive_every_change(tmp_path, run_command, keeps_cluster_authority):
     provision_cluster(tmp_path)
     config, company = load_config(tmp_path, "aggregator-1"), create_certificate_authority()
-    certificate = issue_certificate(company, "company host", ["127.0.0.1"], is_client=False)
+    certificate = issue_certificate(company, "company host", ["127.0.0.1"])
     first_authority = config.ca_path.read_text()
     config.ca_path.write_text("# Company\n" + company.public + first_authority * keeps_cluster_authority)
     config.certificate_path.write_text(certificate.public)
@@ -219,7 +219,7 @@ def test_external_authority_leaves_all_files_with_its_last_certificate(
     provision_cluster(tmp_path, aggregator_count=2)
     first, second = (load_config(tmp_path, f"aggregator-{number}") for number in (1, 2))
     company, cluster_authority = create_certificate_authority(), first.ca_path.read_text()
-    certificate = issue_certificate(company, "company host", ["127.0.0.1"], is_client=False)
+    certificate = issue_certificate(company, "company host", ["127.0.0.1"])
     first.ca_path.write_text(cluster_authority + company.public)
     first.certificate_path.write_text(certificate.public)
     run_command("cluster", "renew")
@@ -500,7 +500,7 @@ async def test_node_without_revocations_refuses_the_token_of_a_replaced_machine(
 
 def test_replacement_names_the_steps_for_a_stolen_key_of_the_operator_s_own(tmp_path):
     provision_cluster(tmp_path)
-    certificate = issue_certificate(create_certificate_authority(), "host", ["127.0.0.1"], is_client=False)
+    certificate = issue_certificate(create_certificate_authority(), "host", ["127.0.0.1"])
     load_config(tmp_path, "aggregator-1").certificate_path.write_text(certificate.public)
     assert "key.pem" in changes.replace_node(tmp_path, "aggregator-1")[-1]
     assert "key.pem" not in "".join(changes.replace_node(tmp_path, "coordinator-1"))

@@ -18,8 +18,7 @@ DAMAGES = {"flipped_bit": lambda path: flip_bit(path, 5), "read_error": make_unr
 
 
 @pytest.fixture
-async def leader(tmp_path, monkeypatch):
-    monkeypatch.setenv("PATH", "")
+async def leader(tmp_path):
     async with run_services(tmp_path, 3) as services:
         yield await find_leader(services)
 
@@ -46,7 +45,6 @@ async def test_leader_resigns_after_a_read_error_that_no_repair_removes(leader, 
 
 
 async def test_replica_recovers_beside_a_lost_blob_and_an_unreachable_peer(tmp_path, monkeypatch):
-    monkeypatch.setenv("PATH", "")
     download_blob = HttpNetwork.download_blob
     async with run_services(tmp_path, 5) as services:
         leader, leadership = await find_leader(services)

@@ -92,7 +92,7 @@ async def test_a_connection_from_before_the_revocation_gets_no_record(tmp_path):
 def install_certificate_without_id(directory, issuer):
     """Return the server context of the peer's new certificate, which has no OU."""
     config = load_node_config(get_node_directory(directory, PEER_ID))
-    certificate = certificates.issue_certificate(issuer, PEER_ID, ["127.0.0.1"], is_client=True)
+    certificate = certificates.issue_certificate(issuer, PEER_ID, ["127.0.0.1"])
     config.certificate_path.write_text(certificate.public)
     config.key_path.write_text(certificate.private)
     return load_server_context(directory)

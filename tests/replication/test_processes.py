@@ -1,26 +1,19 @@
-"""Real processes, sockets, disks and etcd members."""
+"""Real processes, sockets and disks."""
 
+import asyncio
 import resource
 import shutil
 import signal
 import socket
-import ssl
 
-import aiohttp
-import msgspec
 import psutil
 import pytest
 
 from benchmarks.replication.process_cluster import run_replicas
 from benchmarks.replication.replica_process import Append
-from fedlap.protocol.errors import UnavailableError
 from fedlap.replication import state_files
-from fedlap.replication.etcd.election import EtcdElection
-from fedlap.replication.etcd.settings import get_client_url
 from fedlap.storage.blobs import BlobStore
-from tests.support.cluster import reserve_base_port, wait_until
-
-pytestmark = pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not installed")
+from tests.support.cluster import reserve_base_port
 
 
 @pytest.fixture
@@ -63,10 +56,8 @@ async def test_failover_after_pause_kill_and_shutdown_keeps_every_commit(cluster
 
     for entry, signal_number in [("killed", signal.SIGKILL), ("stopped", signal.SIGTERM)]:
         leader_id = await cluster.find_leader_id()
-        etcd_process, *_ = await wait_until(lambda node_id=leader_id: cluster.list_etcd_processes(node_id))
         cluster.processes[leader_id].send_signal(signal_number)
         result = await cluster.append_entry(entry, cluster.list_other_ids(leader_id))
-        await wait_until(lambda process=etcd_process: not is_running(process))
         exit_status = cluster.processes.pop(leader_id).wait()
         assert exit_status == (0 if signal_number == signal.SIGTERM else -signal.SIGKILL)
         cluster.start_node(leader_id)
@@ -80,7 +71,7 @@ async def test_replica_with_empty_or_old_disk_waits_for_the_only_other_holder(cl
     holder_id = await cluster.find_leader_id()
     damaged_id, outdated_id = cluster.list_other_ids(holder_id)
     data_directory = cluster.configs[damaged_id].data_directory
-    shutil.copytree(data_directory, tmp_path / "old", ignore=shutil.ignore_patterns("etcd", ".*"))
+    shutil.copytree(data_directory, tmp_path / "old", ignore=shutil.ignore_patterns(".*"))
     (tmp_path / "empty").mkdir()
     cluster.kill_node(outdated_id)
     latest = await cluster.append_entry("latest")
@@ -91,8 +82,8 @@ async def test_replica_with_empty_or_old_disk_waits_for_the_only_other_holder(cl
 
     cluster.start_node(damaged_id)
     cluster.start_node(outdated_id)
-    # The two etcd members have a quorum, which must not be enough.
-    await cluster.wait_for_etcd()
+    await cluster.wait_for_states(lambda state: state.status.awaited_peer_ids == (holder_id,))
+    await asyncio.sleep(2.0)
     for state in await cluster.wait_for_states(lambda state: state.status.awaited_peer_ids == (holder_id,)):
         assert (state.status.role, state.status.leader_id) == ("recovering", None)
         assert await cluster.try_append(state.status.node_id, Append("early")) is None
@@ -131,54 +122,3 @@ async def test_leader_with_full_disk_resigns_and_catches_up_later(cluster):
 
     set_file_size_limit(cluster, leader_id, resource.RLIM_INFINITY)
     await cluster.wait_for_states(lambda state: state.entries == ["first", "second"])
-    await cluster.wait_for_etcd()
-
-
-async def test_etcd_heals_after_losing_its_quorum_and_data(cluster):
-    states = await cluster.wait_for_states(lambda state: state.metrics["etcd_is_healthy"])
-    start_counts = {state.status.node_id: state.metrics["etcd_starts_total"] for state in states}
-    for node_id in cluster.node_ids[:2]:
-        shutil.rmtree(cluster.configs[node_id].data_directory / "etcd")
-        cluster.list_etcd_processes(node_id)[0].kill()
-
-    assert (await cluster.append_entry("second")).entries == ["first", "second"]
-    await cluster.wait_for_states(
-        lambda state: (
-            state.metrics["etcd_starts_total"] > start_counts[state.status.node_id]
-            and state.metrics["etcd_is_healthy"]
-        )
-    )
-
-
-async def test_external_etcd_grants_one_lease_and_requires_a_client_certificate(cluster):
-    """The members of `cluster` act as the operator's etcd of another cluster, which has its own key."""
-    await cluster.wait_for_etcd()
-    config = cluster.configs["coordinator-1"]
-    other_config = msgspec.structs.replace(config, coordinators=config.coordinators[:1])
-    broken_url = cluster.configs["coordinator-2"].url  # Answers 404, so the client must move on.
-    first, second = (EtcdElection(other_config, [broken_url, get_client_url(config)]) for _ in range(2))
-
-    async def acquire_lease(election, epoch, superseded_epoch):
-        async def try_acquire():
-            try:
-                return [await election.acquire_lease(epoch, superseded_epoch)]
-            except UnavailableError:
-                return None
-
-        return (await wait_until(try_acquire))[0]
-
-    try:
-        assert await acquire_lease(first, 3, 0)
-        assert not await acquire_lease(second, 4, 0)
-        assert await acquire_lease(second, 7, 3)
-        await second.release_lease()
-        await wait_until(lambda: acquire_lease(first, 6, 3))
-    finally:
-        await first.close()
-        await second.close()
-
-    async with aiohttp.ClientSession() as session:
-        with pytest.raises((aiohttp.ClientError, ssl.SSLError)):
-            await session.get(
-                get_client_url(config) + "/version", ssl=ssl.create_default_context(cafile=config.ca_path)
-            )

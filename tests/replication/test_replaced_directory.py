@@ -29,7 +29,6 @@ from tests.support.cluster import provision_cluster, wait_until
 
 @pytest.fixture(autouse=True)
 def configure_environment(monkeypatch):
-    monkeypatch.setenv("PATH", "")
     for module in (garbage, scrub):
         monkeypatch.setattr(module, "INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(commit_file, "CHECK_INTERVAL_SECONDS", 0.02)

@@ -1,4 +1,4 @@
-"""ReplicationService in one process, on a real disk and real sockets, without etcd."""
+"""ReplicationService in one process, on a real disk and real sockets."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,6 @@ from tests.support.cluster import provision_cluster, wait_until
 
 @pytest.fixture(autouse=True)
 def configure_environment(monkeypatch):
-    monkeypatch.setenv("PATH", "")
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(scrub, "INTERVAL_SECONDS", 0.02)
     yield

@@ -151,7 +151,7 @@ async def wipe_a_promise_before_the_candidate_has_written(has_two_candidates=Fal
     cluster.blocked_links = {link for other in followers for link in [(leader, other), (other, leader)]}
     if not has_two_candidates:
         # With two candidates, the first promise may be for the epoch that loses.
-        followers[1].participant._acquire_lease = mock.AsyncMock(return_value=False)
+        followers[1].participant._wait_for_turn = lambda: asyncio.sleep(60.0)
     promised = asyncio.get_running_loop().create_future()
 
     def observe_reply(machine, request):

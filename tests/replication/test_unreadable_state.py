@@ -18,9 +18,8 @@ from tests.support.cluster import wait_until
 
 
 @pytest.fixture
-async def directories(tmp_path, monkeypatch):
+async def directories(tmp_path):
     """The data directories of three stopped replicas that have committed the payload `state`."""
-    monkeypatch.setenv("PATH", "")
     async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
         await leadership.write(b"state", [leader.blobs.write_blob(b"version")])

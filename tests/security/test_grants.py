@@ -173,7 +173,7 @@ def test_rotation_of_the_certificate_names_the_supplied_keys_that_it_keeps(tmp_p
     node_directory, authority = get_node_directory(tmp_path, node_id), create_certificate_authority()
     directory, steps = node_directory.parents[1], ("add", "activate", "retire")
     assert "key.pem" not in [changes.rotate_key(directory, "certificate", step) for step in steps][-1]
-    certificate = issue_certificate(authority, node_id, ["localhost"], is_client=False)
+    certificate = issue_certificate(authority, node_id, ["localhost"])
     (node_directory / "certificate.pem").write_text(certificate.public)
     (node_directory / "key.pem").write_text(certificate.private)
     messages = [changes.rotate_key(directory, "certificate", step) for step in steps]

@@ -22,9 +22,7 @@ def list_run_processes(directory):
     return [process for process in processes if str(directory) in " ".join(process.info["cmdline"] or ())]
 
 
-@pytest.mark.skipif(
-    not (shutil.which("etcd") and is_isolation_permitted()), reason="needs etcd and namespaces"
-)
+@pytest.mark.skipif(not is_isolation_permitted(), reason="needs namespaces")
 def test_faulty_scenario_passes_the_audit_on_shaped_links(tmp_path):
     faults = [
         (1, "upload", "kill", "aggregator"),

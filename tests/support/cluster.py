@@ -68,7 +68,7 @@ def provision_cluster(
 ) -> None:
     """Write a cluster directory on free ports. `settings` are NodeSettings fields for every node."""
     coordinators = [
-        PeerConfig(f"coordinator-{index + 1}", "127.0.0.1", *(reserve_port() for _ in range(4)))
+        PeerConfig(f"coordinator-{index + 1}", "127.0.0.1", reserve_port(), reserve_port())
         for index in range(coordinator_count)
     ]
     aggregators = [

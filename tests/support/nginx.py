@@ -48,7 +48,7 @@ async def run_nginx(
     text = re.sub(r"resolver [\d.]+;", f"resolver 127.0.0.1:{dns_port} ipv6=off;" if dns_port else "", text)
     text = text.replace("listen 443", f"listen 127.0.0.1:{port}").replace("processes auto", "processes 1")
     issuer = issuer or load_authority(cluster_directory).rings["certificate"].active_key
-    certificate = issue_certificate(issuer, "nginx", ["127.0.0.1"], is_client=False)
+    certificate = issue_certificate(issuer, "nginx", ["127.0.0.1"])
     directory.mkdir()
     (directory / file_name).write_text(text)
     (directory / "certificate.pem").write_text(certificate.public)

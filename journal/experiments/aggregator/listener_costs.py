@@ -81,7 +81,7 @@ def main():
         directory, processes = Path(name), {}
         initialise_cluster(
             directory,
-            [PeerConfig("coordinator-1", "127.0.0.1", *range(17400, 17404))],
+            [PeerConfig("coordinator-1", "127.0.0.1", 17400, 17403)],
             [PeerConfig(f"aggregator-{number}", "127.0.0.1", 17430 + number) for number in (1, 2)],
         )
         (directory / "file").write_bytes(100 * BODY)

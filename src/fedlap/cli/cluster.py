@@ -68,12 +68,9 @@ def print_nodes(directory: Path) -> None:
 @app.command("init")
 def initialise_cluster(
     coordinators: Annotated[
-        str | None,
-        typer.Option(
-            help="A number of local nodes (1, 3 or 5), or comma-separated HOST[:PORT] addresses. "
-            "Default: 3 if etcd is installed, else 1."
-        ),
-    ] = None,
+        str,
+        typer.Option(help="A number of local nodes (1, 3 or 5), or comma-separated HOST[:PORT] addresses."),
+    ] = "3",
     aggregators: Annotated[
         str, typer.Option(help="A number of local nodes, or comma-separated HOST[:PORT] addresses.")
     ] = "2",

@@ -13,7 +13,7 @@ from fedlap.security.roles import NodeRole
 
 DEFAULT_BASE_PORT = 7400
 _PORT_OFFSETS: dict[NodeRole, int] = {"coordinator": 0, "aggregator": 30, "key_holder": 20}
-_PORT_COUNTS: dict[NodeRole, int] = {"coordinator": 3, "aggregator": 1, "key_holder": 1}
+_PORT_STEPS: dict[NodeRole, int] = {"coordinator": 3, "aggregator": 1, "key_holder": 1}
 _REPLICATION_PORT_OFFSET = 15
 _ADDRESS_PATTERN = re.compile(
     r"(?:\[(?P<ipv6>[0-9A-Fa-f:.]+)\]|(?P<name>[A-Za-z0-9._-]+))(?::(?P<port>[0-9]+))?"
@@ -29,32 +29,31 @@ def create_peer(
 ) -> PeerConfig:
     """Parse `address`. Without a port, take the role's first one that no node of `peers` uses on that host.
 
-    A coordinator's etcd member uses the two ports after the coordinator's own. Its replication listener
-    takes the first free port from 15 above the lowest coordinator port of its host.
+    A coordinator's replication listener takes the first free port from 15 above the lowest coordinator port
+    of its host.
     """
     match = _ADDRESS_PATTERN.fullmatch(address)
     if match is None:
         raise InvalidInputError(f"address {address!r} is not HOST, HOST:PORT or [IPV6]:PORT")
     host = match["ipv6"] or match["name"]
-    port_count = _PORT_COUNTS[role]
     host_peers = [peer for peer in peers if _normalise_host(peer.host) == _normalise_host(host)]
     used_ports = {port for peer in host_peers for port in peer.ports}
     if match["port"]:
         port = int(match["port"])
     else:
         port = base_port + _PORT_OFFSETS[role]
-        while not used_ports.isdisjoint(range(port, port + port_count)):
-            port += port_count
-    ports = list(range(port, port + port_count))
-    if shared_ports := used_ports.intersection(ports):
-        raise InvalidInputError(f"two listeners share port {min(shared_ports)} on host {host}")
+        while port in used_ports:
+            port += _PORT_STEPS[role]
+    if port in used_ports:
+        raise InvalidInputError(f"two listeners share port {port} on host {host}")
+    replication_port = 0
     if role == "coordinator":
-        coordinator_ports = [peer.port for peer in host_peers if peer.etcd_peer_port]
+        coordinator_ports = [peer.port for peer in host_peers if peer.replication_port]
         candidates = itertools.count(min([port, *coordinator_ports]) + _REPLICATION_PORT_OFFSET)
-        ports.append(next(each for each in candidates if each not in used_ports and each not in ports))
-    if port <= 0 or max(ports) >= 2**16:
+        replication_port = next(each for each in candidates if each not in used_ports and each != port)
+    if port <= 0 or max(port, replication_port) >= 2**16:
         raise InvalidInputError(f"port {port} of address {address!r} is out of range")
-    return PeerConfig(node_id, host, *ports)
+    return PeerConfig(node_id, host, port, replication_port)
 
 
 def create_peers(

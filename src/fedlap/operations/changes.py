@@ -1,6 +1,5 @@
 """Changes to a cluster directory. They reach a node when its directory is copied and it restarts."""
 
-import shutil
 from pathlib import Path
 
 import msgspec
@@ -56,7 +55,7 @@ _KEY_HOLDER_ROTATION_STEPS = {
 
 def create_cluster(
     directory: Path,
-    coordinators: str | None = None,
+    coordinators: str = "3",
     aggregators: str = "2",
     base_port: int = DEFAULT_BASE_PORT,
     public_url: str | None = None,
@@ -68,7 +67,6 @@ def create_cluster(
 
     Off loopback it gets key holders only with `operator_holds_keys`.
     """
-    coordinators = coordinators or ("3" if shutil.which("etcd") else "1")
     coordinator_peers = parse_peers("coordinator", coordinators, base_port)
     topology = Topology(
         coordinators=tuple(coordinator_peers),
@@ -226,9 +224,7 @@ def _describe_authority_update(topology: Topology) -> str:
         holders = (
             "the load balancer, the users' profiles but not the clients' (which trust the public certificate)"
         )
-    return (
-        f"put the new ca.pem in {holders}, and in any cache, scraper and etcd of your own, and restart them"
-    )
+    return f"put the new ca.pem in {holders}, and in any cache and scraper, and restart them"
 
 
 def _describe_remaining_trust(directory: Path, kind: KeyKind) -> str:

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from fedlap.operations.os_errors import FileError
-from fedlap.operations.topology import TOPOLOGY_FILE_NAME, Topology
+from fedlap.operations.topology import TOPOLOGY_FILE_NAME, read_topology_file
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
@@ -16,7 +16,6 @@ from fedlap.security.authority import list_covered_entries
 from fedlap.security.tokens import TokenClaims
 from fedlap.storage.durable import SECRET_FILE_MODE
 from fedlap.storage.locks import wait_for_directory_lock
-from fedlap.storage.toml_files import load_toml_file
 
 _REGISTRY_FILE_NAME = "enrolled.sqlite"
 _LOCK_TIMEOUT_SECONDS = 60.0
@@ -114,7 +113,7 @@ def record_enrolments(
 def record_revocation(directory: Path, *entries: str) -> None:
     """Add `entries`, which the key holders have accepted, if `directory` is theirs."""
     path = directory / TOPOLOGY_FILE_NAME
-    if path.exists() and load_toml_file(path, Topology).key_holder_policy is not None:
+    if path.exists() and read_topology_file(path).key_holder_policy is not None:
         with _change_registry(directory) as connection:
             connection.executemany("INSERT OR IGNORE INTO revocations_v1 VALUES (?)", zip(entries))
 

@@ -66,7 +66,6 @@ def write_node_certificates(
             issuer,
             config.node_id,
             hosts,
-            is_client=config.role == "coordinator",
             token_id=authority.get_token_id(config.node_id),
         )
         write_file_durably(config.certificate_path, certificate.public.encode())

@@ -27,7 +27,7 @@ _LOG_TAIL_BYTES = 2000
 
 
 class NodeProcesses:
-    """Each node runs in its own process group, which includes its etcd member."""
+    """Each node runs in its own process group."""
 
     node_arguments: tuple[str, ...] = ("-m", "fedlap", "node")
 

@@ -23,7 +23,7 @@ from fedlap.operations.node_certificates import (
     write_node_certificates,
 )
 from fedlap.operations.os_errors import convert_os_errors
-from fedlap.operations.topology import TOPOLOGY_FILE_NAME, Topology
+from fedlap.operations.topology import TOPOLOGY_FILE_NAME, Topology, read_topology_file
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.config import (
@@ -205,7 +205,7 @@ def is_cluster_directory(directory: Path) -> bool:
 def load_topology(directory: Path) -> Topology:
     if not has_topology(directory):
         raise NotFoundError(f"{directory} is not a cluster directory; create one with `fedlap cluster init`")
-    return load_toml_file(directory / TOPOLOGY_FILE_NAME, Topology)
+    return read_topology_file(directory / TOPOLOGY_FILE_NAME)
 
 
 def has_authority(directory: Path) -> bool:

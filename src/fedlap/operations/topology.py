@@ -1,6 +1,7 @@
 """The nodes of a cluster directory and their addresses."""
 
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -9,8 +10,9 @@ from fedlap.operations.addresses import DEFAULT_BASE_PORT, is_loopback_host
 from fedlap.operations.demo_policy import DemoTerm, find_demo_terms
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.runtime.config import PeerConfig, PublicUrl
+from fedlap.runtime.config import PeerConfig, PublicUrl, remove_obsolete_keys
 from fedlap.security.roles import NodeRole
+from fedlap.storage.toml_files import convert_document, read_toml_file
 
 TOPOLOGY_FILE_NAME = "cluster.toml"
 
@@ -79,3 +81,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
                 return peer
         node_ids = ", ".join(peer.node_id for peer in self.peers)
         raise NotFoundError(f"the cluster has no node {node_id!r}; it has {node_ids}")
+
+
+def read_topology_file(path: Path) -> Topology:
+    return convert_document(remove_obsolete_keys(read_toml_file(path)), Topology, path)

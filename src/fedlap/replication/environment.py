@@ -88,19 +88,3 @@ class Network(Protocol):
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
         """Store the peer's blob durably. Raise NotFoundError, IntegrityError, or OSError of the disk."""
-
-
-class Election(Protocol):
-    """A lease that lets one candidate run at a time. It is a hint: safety rests on epochs alone."""
-
-    async def acquire_lease(self, epoch: int, superseded_epoch: int) -> bool:
-        """Take the lease for `epoch` unless an epoch above `superseded_epoch` holds it.
-
-        Raise UnavailableError if there is no answer within about a second.
-        """
-
-    async def renew_lease(self, epoch: int) -> None:
-        """Keep the lease until cancelled."""
-
-    async def release_lease(self) -> None:
-        """Give up the lease, or let it expire if that fails."""

@@ -7,7 +7,6 @@ from fedlap.replication.storage.blob_graph import Links
 
 # Version 1 had no index blobs, and version 2 no lineages. A replica that ignored either would lose data.
 REPLICA_PATH = "/node/v3/replica"  # POST Envelope -> ReplicaState
-ETCD_GENERATION_PATH = "/node/v1/etcd-generation"  # POST EtcdGeneration -> EtcdGeneration
 
 
 class Fork(Message, frozen=True):
@@ -161,7 +160,3 @@ class ReplicaState(Message, frozen=True):
     """The leader of `leader_epoch` has recently exceeded the replica's timeout."""
     has_damaged_state: bool = False
     """The replica has no record, and found a state file that is corrupt or unreadable."""
-
-
-class EtcdGeneration(Message, frozen=True):
-    generation: Count

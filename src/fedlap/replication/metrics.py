@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from fedlap.replication.etcd.member import EtcdMember
 from fedlap.replication.participant import Participant
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.replication.storage.garbage import GarbageCollector
@@ -19,7 +18,6 @@ class ReplicaCollector(Collector):
     participant: Participant
     disk: FileDisk
     garbage: GarbageCollector
-    etcd_member: EtcdMember | None
 
     def collect(self) -> Iterator[Metric]:
         status = self.participant.get_status()
@@ -38,11 +36,6 @@ class ReplicaCollector(Collector):
             ("corrupt_files", "Corrupt blobs and state files found.", self.disk.corrupt_file_count),
             ("collected_blobs", "Unreferenced blobs deleted.", self.garbage.deleted_count),
         ]
-        if self.etcd_member is not None:
-            gauges.append(
-                ("etcd_is_healthy", "1 while the member has a quorum.", self.etcd_member.is_healthy)
-            )
-            counters.append(("etcd_starts", "Starts of the etcd member.", self.etcd_member.start_count))
         for name, description, value in gauges:
             yield GaugeMetricFamily(PREFIX + name, description, float(value))
         for name, description, value in counters:

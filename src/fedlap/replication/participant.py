@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
-from fedlap.replication.environment import Election
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.messages import Query, ReplicaState, Resign
 from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
@@ -48,15 +47,10 @@ def create_fresh_epoch() -> int:
 
 
 class Participant:
-    """`election` is None where no lease exists: with one coordinator, or without an etcd executable."""
-
-    def __init__(
-        self, replica: Replica, election: Election | None, observe_commit: Callable[[float], None]
-    ) -> None:
+    def __init__(self, replica: Replica, observe_commit: Callable[[float], None]) -> None:
         self.replica = replica
         self.epoch_count = 0
         self._membership = replica.membership
-        self._election = election
         self._observe_commit = observe_commit
         self._leadership: Leadership | None = None
         self._broadcaster: Broadcaster | None = None
@@ -243,7 +237,7 @@ class Participant:
         return bool(self._membership.peer_ids) and self._get_recent_resignation() is not None
 
     async def _run_campaign(self, broadcaster: Broadcaster) -> bool:
-        """Start an epoch if a majority has no leader and the lease is free. Return whether one started."""
+        """Start an epoch if a majority has no leader. Return whether one started."""
 
         lineage, majority_count = self.replica.record.lineage, self._membership.majority_count
 
@@ -279,27 +273,17 @@ class Participant:
         epoch = self._membership.choose_epoch(
             max(highest_epoch, create_fresh_epoch()) if lineage.is_provisional else highest_epoch
         )
-        if self.replica.leader_epoch is not None or not await self._acquire_lease(epoch, highest_epoch):
+        if self.replica.leader_epoch is None:
+            await self._wait_for_turn()
+        if self.replica.leader_epoch is not None:
             return False
-        try:
-            if self.replica.leader_epoch is not None:
-                return False
-            await self._lead_epoch(broadcaster, epoch)
-            return True
-        finally:
-            if self._election is not None:
-                await self._election.release_lease()
+        await self._lead_epoch(broadcaster, epoch)
+        return True
 
-    async def _acquire_lease(self, epoch: int, superseded_epoch: int) -> bool:
-        if self._election is not None:
-            try:
-                return await self._election.acquire_lease(epoch, superseded_epoch)
-            except UnavailableError as error:
-                logger.warning("campaigning for epoch %d without a lease: %s", epoch, error)
-        # Candidates that start together waste an epoch, so they start in the order of the membership.
+    async def _wait_for_turn(self) -> None:
+        """Candidates that start together waste an epoch, so they start in the order of the membership."""
         if self.replica.successor_id != self._membership.own_id:
             await asyncio.sleep(self._membership.own_index * TICK_SECONDS)
-        return True
 
     async def _lead_epoch(self, broadcaster: Broadcaster, epoch: int) -> None:
         self.epoch_count += 1
@@ -307,9 +291,8 @@ class Participant:
         if self._get_recent_resignation() is None:
             self._resignation_counts.clear()
         self._leadership.resignation_counts = self._resignation_counts
-        renewals = [] if self._election is None else [self._election.renew_lease(epoch)]
         try:
-            await run_until_first_exit(self._leadership.run(), *renewals)
+            await self._leadership.run()
         finally:
             if self._leadership.resignation is not None:
                 self._resignation = self._leadership.resignation, asyncio.get_running_loop().time()

@@ -1,8 +1,7 @@
-"""The replica of a coordinator or a key holder: the protocol on a real disk, network and etcd."""
+"""The replica of a coordinator or a key holder: the protocol on a real disk and network."""
 
 import asyncio
 import logging
-import shutil
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -14,11 +13,8 @@ from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
 from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
 from fedlap.protocol.seal_messages import SENDER_TOKEN_HEADER
 from fedlap.replication.environment import Membership
-from fedlap.replication.etcd.election import EtcdElection
-from fedlap.replication.etcd.member import EtcdMember
-from fedlap.replication.etcd.settings import get_client_url
 from fedlap.replication.leadership import Leadership, LeadershipLostError
-from fedlap.replication.messages import ETCD_GENERATION_PATH, REPLICA_PATH, Envelope, EtcdGeneration
+from fedlap.replication.messages import REPLICA_PATH, Envelope
 from fedlap.replication.metrics import PREFIX, ReplicaCollector
 from fedlap.replication.network import HttpNetwork, serve_peers
 from fedlap.replication.participant import Participant
@@ -56,7 +52,6 @@ class ReplicationService:
         readers = [config.role] if is_published is None else [config.role, "aggregator"]
         self.routes = [
             web.post(REPLICA_PATH, self._handle_request, roles=[config.role]),
-            web.post(ETCD_GENERATION_PATH, self._merge_etcd_generation, roles=[config.role]),
             web.post(HANDOVER_PATH, self._hand_over, roles=[config.role, "coordinator"]),
             web.get(NODE_BLOB_PATH, self._send_blob, roles=readers),
         ]
@@ -69,23 +64,20 @@ class ReplicationService:
         self._garbage = GarbageCollector(self._replica, disk, self.blobs)
         self._scrubber = Scrubber(self._replica, disk, self.blobs)
         self._commit_file = CommitFile(self._replica, disk, config.data_directory)
-        self._election, self._etcd_member = _create_election(node)
         commit_seconds = Histogram(
             f"{PREFIX}commit_seconds",
             "From the start of a write until it is durable on a majority.",
             buckets=COMMIT_BUCKETS_SECONDS,
             registry=node.metrics,
         )
-        self._participant = Participant(self._replica, self._election, commit_seconds.observe)
-        node.metrics.register(ReplicaCollector(self._participant, disk, self._garbage, self._etcd_member))
+        self._participant = Participant(self._replica, commit_seconds.observe)
+        node.metrics.register(ReplicaCollector(self._participant, disk, self._garbage))
 
     async def run(self) -> None:
         """Run until cancelled. A leader hands over before this returns.
 
         Raise ConflictError if other data replaces the data directory or a record in it.
         """
-        # etcd stops last, so that a departing leader can release its lease.
-        member_tasks = [] if self._etcd_member is None else [asyncio.create_task(self._etcd_member.run())]
         try:
             async with serve_peers(self._node, self.routes):
                 replacement = await run_until_first_exit(
@@ -97,11 +89,6 @@ class ReplicationService:
                 )
         finally:
             self._network.partial_blobs.close()
-            for task in member_tasks:
-                task.cancel()
-                await asyncio.wait([task])
-            if self._election is not None:
-                await self._election.close()
         logger.error("%s, so the node exits once no more files arrive", replacement)
         await self._disk.own_directory.wait_for_copy_end()
         raise ConflictError(f"{replacement}, and is unchanged: start the node again")
@@ -181,10 +168,6 @@ class ReplicationService:
             )
         return create_response()
 
-    async def _merge_etcd_generation(self, request: web.Request) -> web.Response:
-        message = await read_message(request, EtcdGeneration)
-        return create_response(self._etcd_member.merge_generation(message) if self._etcd_member else message)
-
     async def _send_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]
         if (
@@ -200,16 +183,3 @@ class ReplicationService:
             if getattr(error.__cause__ or error, "errno", None) in CORRUPTION_ERRNOS:
                 await asyncio.shield(self._replica.verify_blob(digest))
             raise
-
-
-def _create_election(node: NodeContext) -> tuple[EtcdElection | None, EtcdMember | None]:
-    config = node.config
-    if len(config.coordinators) == 1 or config.role == "key_holder":
-        return None, None
-    if config.etcd_endpoints:
-        return EtcdElection(config, config.etcd_endpoints), None
-    if shutil.which("etcd") is None:
-        logger.error("etcd is not on PATH, so elections run without a lease: install etcd-server")
-        return None, None
-    election = EtcdElection(config, [get_client_url(config)])
-    return election, EtcdMember(node, election)

@@ -15,6 +15,7 @@ from fedlap.transport.config import HttpsUrl
 
 NODE_FILE_NAME = "node.toml"
 _FORMAT_1_RETAINED_JOB_COUNT = 10
+_OBSOLETE_KEYS = ("etcd_endpoints", "etcd_ca_file", "etcd_client_port", "etcd_peer_port")
 
 PublicUrl = Annotated[str, msgspec.Meta(pattern=r"^https://(?=\S*\{node\})[^\s?#]*[^/\s?#]\Z")]
 _Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
@@ -29,20 +30,17 @@ def format_public_url(public_url: str | None, node_id: str, private_url: str) ->
 
 
 class PeerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """The address of a node. Aggregators have no etcd ports."""
+    """The address of a node."""
 
     node_id: Identifier
     host: str
     port: _Port
-    etcd_client_port: _Port = 0
-    etcd_peer_port: _Port = 0
     replication_port: _Port = 0
     """A listener for the other replicas only, so that they never queue behind clients. 0: they use `port`."""
 
     @property
     def ports(self) -> list[int]:
-        ports = (self.port, self.etcd_client_port, self.etcd_peer_port, self.replication_port)
-        return [port for port in ports if port]
+        return [port for port in (self.port, self.replication_port) if port]
 
     @property
     def url(self) -> str:
@@ -67,10 +65,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """The address of every node for clients, at a load balancer. `{node}` stands for the node id."""
     data_path: str = "data"
     """Directory of all mutable state, absolute or relative to node.toml."""
-    etcd_endpoints: tuple[str, ...] = ()
-    """Client URLs of the operator's own etcd. Empty: each coordinator runs a member."""
-    etcd_ca_file: str = "ca.pem"
-    """The authorities that sign the certificates of `etcd_endpoints`, relative to node.toml."""
     download_urls: tuple[HttpsUrl, ...] = ()
     """Caches that clients prefer to the aggregators for downloads."""
     retained_job_count: Annotated[int, msgspec.Meta(ge=1)] | None = None
@@ -138,9 +132,19 @@ class NodeConfig(NodeSettings, frozen=True, kw_only=True):
         return self.directory / "credentials.toml"
 
 
+def remove_obsolete_keys(document: dict[str, Any]) -> dict[str, Any]:
+    """Delete the keys that only earlier releases used from a node.toml or cluster.toml, and return it."""
+    peers = [peer for value in document.values() if isinstance(value, list) for peer in value]
+    for table in (document, *peers):
+        if isinstance(table, dict):
+            for key in _OBSOLETE_KEYS:
+                table.pop(key, None)
+    return document
+
+
 def _read_node_file(path: Path) -> dict[str, Any]:
     """Format 1 wrote its default retained_job_count into every file, so that value is not the operator's."""
-    document = read_toml_file(path)
+    document = remove_obsolete_keys(read_toml_file(path))
     if document.get("format_version") == 1:
         document["format_version"] = 2
         if document.get("retained_job_count") == _FORMAT_1_RETAINED_JOB_COUNT:

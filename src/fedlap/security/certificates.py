@@ -50,9 +50,9 @@ def create_certificate_authority() -> KeyPair:
 
 
 def issue_certificate(
-    authority: KeyPair, name: str, hosts: Iterable[str], *, is_client: bool, token_id: str | None = None
+    authority: KeyPair, name: str, hosts: Iterable[str], *, token_id: str | None = None
 ) -> KeyPair:
-    """Return a server certificate for `hosts`. `is_client` also lets it authenticate to etcd.
+    """Return a server certificate for `hosts`.
 
     `token_id` becomes the subject's OU. Nodes refuse the certificate once that id is revoked.
     """
@@ -60,7 +60,7 @@ def issue_certificate(
     if token_id is not None:
         subject = x509.Name([*subject, x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, token_id)])
     key = ec.generate_private_key(ec.SECP256R1())
-    usages = [ExtendedKeyUsageOID.SERVER_AUTH, *([ExtendedKeyUsageOID.CLIENT_AUTH] if is_client else [])]
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH]
     builder = _start_certificate(subject, key, NODE_LIFETIME).add_extension(
         x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts))), critical=False
     )

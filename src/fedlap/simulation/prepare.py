@@ -110,8 +110,6 @@ def prepare_run(
 
 
 def _check_requirements(scenario: Scenario, hosts: Hosts | None, is_isolated: bool) -> None:
-    if scenario.cluster.coordinators > 1 and hosts is None and shutil.which("etcd") is None:
-        raise InvalidInputError("cluster.coordinators above 1 needs etcd; install it or set the key to 1")
     for key, path in (("train", scenario.data.train), ("eval", scenario.data.eval)):
         if path is not None and not os.path.isfile(path):
             raise InvalidInputError(f"data.{key} ({path}) is not a file")

@@ -11,12 +11,7 @@ from fedlap.replication.environment import Membership
 from fedlap.replication.leadership import LeadershipLostError
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
-from tests.replication.simulation.environment import (
-    DiskImage,
-    SimulatedDisk,
-    SimulatedNetwork,
-    UnreliableElection,
-)
+from tests.replication.simulation.environment import DiskImage, SimulatedDisk, SimulatedNetwork
 from tests.replication.simulation.virtual_loop import Process
 
 LOG_LENGTH = 5
@@ -46,11 +41,18 @@ class Machine:
         self.process = Process(asyncio.get_running_loop())
         disk = SimulatedDisk(self, self.process)
         replica = Replica(self.membership, disk, SimulatedNetwork(self, self.process, disk))
-        self.participant = Participant(replica, UnreliableElection(self.cluster), lambda seconds: None)
+        self.participant = Participant(replica, lambda seconds: None)
+        self.participant._wait_for_turn = self._wait_for_random_turn
         self.main_task = self.start_checked_task(self.participant.run())
         self.start_checked_task(self._write_forever(disk))
         self.start_checked_task(self._read_forever())
         self.start_checked_task(self._maintain_disk(replica))
+
+    async def _wait_for_random_turn(self):
+        """Without the order of the membership, any replica can win, and several candidates compete."""
+        while self.cluster.random.random() < 0.4:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(self.cluster.draw_delay(self.cluster.conditions.slow_message_fraction))
 
     def start_checked_task(self, coroutine):
         def check_result(task):

@@ -1,4 +1,4 @@
-"""Simulated implementations of Disk, Network and Election. They contain no protocol logic."""
+"""Simulated implementations of Disk and Network. They contain no protocol logic."""
 
 import asyncio
 import errno
@@ -181,23 +181,3 @@ class SimulatedNetwork:
         if isinstance(reply := await future, UnavailableError):
             raise reply
         return reply
-
-
-class UnreliableElection:
-    """Grants, refuses and fails at random, so several candidates hold the lease at once."""
-
-    def __init__(self, cluster):
-        self._cluster = cluster
-
-    async def acquire_lease(self, epoch, superseded_epoch):
-        await asyncio.sleep(self._cluster.draw_delay(self._cluster.conditions.slow_message_fraction))
-        outcome = self._cluster.random.random()
-        if outcome < 0.2:
-            raise UnavailableError("etcd has no quorum")
-        return outcome > 0.4
-
-    async def renew_lease(self, epoch):
-        await asyncio.Event().wait()
-
-    async def release_lease(self):
-        pass

@@ -223,7 +223,7 @@ def _explain_missing_leader(
             f"Repair the disk of {' and '.join(failed_ids)}, as described below.",
         )
     if recovered_count >= majority:
-        sources = f"the {wording.ports} and the logs" if majority > 1 else "the log"
+        sources = "the ports and the logs" if majority > 1 else "the log"
         return Problem(
             f"{wording.code_prefix}no_leader",
             None,

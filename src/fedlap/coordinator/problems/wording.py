@@ -12,7 +12,6 @@ class Wording:
     unreachable_code: str
     replace_command: str
     halt_message: str
-    ports: str
     lost_majority_fix: str
     lost_record_fix: str
     merge_advice: str
@@ -35,7 +34,6 @@ WORDINGS = {
         "coordinator_unreachable",
         "fedlap cluster replace",
         "Jobs are halted",
-        "etcd ports",
         "stop all coordinators, back this one up unless a backup is later, move every data directory away, "
         "and restore that backup",
         "stop all coordinators, move every data directory away, and restore the latest backup",
@@ -53,7 +51,6 @@ WORDINGS = {
         "key_holder_unreachable",
         "fedlap key-holder replace",
         "Masked jobs are halted",
-        "ports",
         _KEY_HOLDER_RESET,
         _KEY_HOLDER_RESET,
         " Either way, then run `fedlap key-holder merge` on every data directory of the dropped history, or "

@@ -1,7 +1,6 @@
 """A real fine-tuning job that fits two to four cores and about three minutes."""
 
 import os
-import shutil
 from pathlib import Path
 
 from fedlap.protocol.errors import FedlapError
@@ -27,15 +26,12 @@ def create_demo_scenario(model: str, rounds: int, output_directory: Path) -> Sce
         model=ModelTable(name=str(Path(model).absolute()) if Path(model).is_dir() else model),
         data=DataTable(train=str(data_directory / "train.jsonl"), eval=str(data_directory / "eval.jsonl")),
         job=_JOB_SETTINGS,
-        cluster=ClusterTable(coordinators=3 if shutil.which("etcd") else 1),
+        cluster=ClusterTable(coordinators=3),
         fleet=FleetTable(population=client_count, clients_per_round=client_count),
     )
 
 
 def describe_scenario(scenario: Scenario) -> str:
-    coordinators = (
-        "3 (etcd is installed)" if scenario.cluster.coordinators == 3 else "1 (etcd is not installed)"
-    )
     links = (
         "shaped with tc, so that one raw block takes as long to send as to train"
         if is_isolation_permitted()
@@ -44,7 +40,7 @@ def describe_scenario(scenario: Scenario) -> str:
     return (
         f"Fine-tuning {scenario.model.name} for {scenario.rounds} rounds "
         f"on {scenario.fleet.population} clients, each with one person's chats.\n"
-        f"Coordinators: {coordinators}. Aggregators: {scenario.cluster.aggregators}. "
+        f"Coordinators: {scenario.cluster.coordinators}. Aggregators: {scenario.cluster.aggregators}. "
         f"Key holders: {scenario.cluster.key_holder_count}.\nLinks: {links}."
     )
 

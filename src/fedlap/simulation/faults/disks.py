@@ -28,8 +28,7 @@ def copy_directory(source: Path, destination: Path) -> None:
     wipe_directory(destination)
     # A file that vanishes during the copy is missing from it, as from a backup of a live disk.
     with contextlib.suppress(shutil.Error):
-        # A coordinator discards its etcd directory at every start.
-        shutil.copytree(source, destination, dirs_exist_ok=True, ignore=shutil.ignore_patterns("etcd"))
+        shutil.copytree(source, destination, dirs_exist_ok=True)
 
 
 def corrupt_directory(directory: Path, generator: random.Random) -> None:

@@ -53,7 +53,7 @@ class _Receipt(msgspec.Struct, frozen=True):
 
 def create_collector_credentials(run: RunDirectory, address: str) -> None:
     authority_key = load_authority(run.cluster_directory).rings["certificate"].active_key
-    certificate = issue_certificate(authority_key, "collector", [address], is_client=False)
+    certificate = issue_certificate(authority_key, "collector", [address])
     files = {
         _get_key_path(run): certificate.private + certificate.public,
         _get_token_path(run): secrets.token_hex(),
