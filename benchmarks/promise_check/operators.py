@@ -55,7 +55,7 @@ class Operator:
     ) -> int:
         subject = secrets.token_hex(8)
         headers = {"Authorization": f"Bearer {self._issuer.create_profile('operator', subject, 3600).token}"}
-        path = {"get": f"/{job_id}", "submit": ""}.get(action, f"/{job_id}/{action}")
+        path = {"get": f"/{job_id}", "submit": ""}.get(action, f"/{job_id}/{action}?command_id={subject}")
         start_time = time.time()
         status, data = self._requester.send_request(
             "GET" if action == "get" else "POST",

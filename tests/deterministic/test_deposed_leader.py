@@ -61,11 +61,13 @@ async def ask_deposed_leader(cluster):
             await cluster.wait_for_version(2)
         min_version, spec = cluster.checker.get_announced_version(), JobSpec(rounds=1, clients_per_round=2)
         return min_version, await asyncio.gather(
-            call_leader("POST", api.JOB_ACTION_PATH.format(job_id=JOB_ID, action="pause")),
+            call_leader("POST", api.JOB_ACTION_PATH.format(job_id=JOB_ID, action="pause") + "?command_id=1"),
             call_leader("GET", api.JOB_PATH.format(job_id=JOB_ID)),
             call_leader("GET", api.JOB_PATH.format(job_id="unknown")),
             call_leader("GET", api.JOBS_PATH),
-            call_leader("POST", api.DRAIN_PATH, api.DrainRequest("aggregator-1", is_draining=False)),
+            call_leader(
+                "POST", api.DRAIN_PATH + "?command_id=2", api.DrainRequest("aggregator-1", is_draining=False)
+            ),
             call_leader(
                 "POST", api.JOBS_PATH, api.JobSubmission("next", spec, origin=api.VersionReference(JOB_ID, 2))
             ),

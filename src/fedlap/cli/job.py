@@ -58,6 +58,10 @@ def validate_job(
 def submit_job(
     job_file: JobFile,
     origin: OriginOption = None,
+    idempotency_key: Annotated[
+        str | None,
+        typer.Option(help="Your name for this submission. A repetition with it prints the first job's id."),
+    ] = None,
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
     as_json: JsonOption = False,
 ) -> None:
@@ -68,9 +72,13 @@ def submit_job(
     with open_progress_display() as display:
         status = run_operator_call(
             profile,
-            lambda client: submit_job_file(client, job_file, origin, display.show_stage, inspect_model),
+            lambda client: submit_job_file(
+                client, job_file, origin, display.show_stage, inspect_model, idempotency_key=idempotency_key
+            ),
         )
     typer.echo(f"Privacy: {escape_text(status.privacy)}", err=True)
+    if status.latest_version or status.phase not in ("queued", "running"):
+        typer.echo(f"This job was submitted earlier, and is {status.phase}. No job was added.", err=True)
     for job_id in status.expired_job_ids:
         typer.echo(f"Deleted job {job_id} and its versions, because of retained_job_count.", err=True)
     print_result(status, lambda status: status.job_id, as_json)

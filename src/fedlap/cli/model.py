@@ -24,11 +24,14 @@ if TYPE_CHECKING:
 
 def _format_verification(export: "Verification") -> str:
     from fedlap.cli.display import escape_text
+    from fedlap.model.provenance import describe_unfinished_version
 
     if export.replayed_patch_count is None:
         history = "Earlier versions' weights were not replayed; `job export --history` includes them."
     else:
         history = f"Replayed {export.replayed_patch_count} patches from version 0; every version matches."
+    if not export.is_finished:
+        history = f"{describe_unfinished_version(export.version, export.round_count)}\n{history}"
     if export.signer is None:
         origin = "unknown, because the export is unsigned"
     else:
@@ -153,10 +156,9 @@ def evaluate_models(
     as_json: JsonOption = False,
 ) -> None:
     """Compare models by their loss on local chats and their drift on general prompts, with sample replies."""
-    import tempfile
-
     from fedlap.cli.display import open_progress_display
     from fedlap.operations.jobs import fetch_models
+    from fedlap.storage.scratch import open_scratch_directory
 
     require_extra("train", "transformers")
     from fedlap.training.chats import read_chats
@@ -166,14 +168,14 @@ def evaluate_models(
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
     directories = {model: _locate_model(model, profile) for model in (*models, baseline) if model is not None}
     baseline = baseline or _choose_baseline(directories)
-    with tempfile.TemporaryDirectory(prefix="fedlap-eval-") as scratch, open_progress_display() as display:
+    with open_scratch_directory() as scratch, open_progress_display() as display:
         if baseline is not None:
             directories.setdefault(baseline, Path(baseline))
         if references := [model for model, directory in directories.items() if not directory.is_dir()]:
             if not profile.exists():
                 raise typer.BadParameter(f"{references[0]} is not a directory, and {profile} does not exist")
             directories |= run_operator_call(
-                profile, lambda client: fetch_models(client, references, Path(scratch), display.show_stage)
+                profile, lambda client: fetch_models(client, references, scratch, display.show_stage)
             )
         max_length = max_length or choose_max_length(directories.values())
         display.show_stage("Generating the baseline's replies")

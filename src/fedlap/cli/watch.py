@@ -12,6 +12,7 @@ from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.storage.blobs import BlobStore
+from fedlap.storage.scratch import open_scratch_directory
 
 if TYPE_CHECKING:
     from fedlap.training.monitor import VersionEvaluation, VersionMonitor
@@ -38,13 +39,15 @@ async def follow_job(
     The monitor evaluates version 0 and then always the latest version, so it skips versions if it is slow.
     """
     printed_position, evaluation = None, None
-    with tempfile.TemporaryDirectory(prefix="fedlap-watch-") as scratch, open_progress_display() as display:
-        cache = BlobStore(Path(scratch, "blobs"), is_durable=False)
+    with open_scratch_directory() as scratch, open_progress_display() as display:
+        cache = BlobStore(scratch / "blobs", is_durable=False)
 
         async def evaluate_version(monitor: "VersionMonitor", version: int) -> "VersionEvaluation":
             with tempfile.TemporaryDirectory(dir=scratch) as directory:
                 reference = f"{job_id}@{version}"
-                await jobs.export_job(client, reference, Path(directory), display.show_stage, cache=cache)
+                await jobs.download_version(
+                    client, reference, Path(directory), display.show_stage, cache=cache
+                )
                 display.show_stage(f"Evaluating version {version}")
                 result = await asyncio.to_thread(monitor.evaluate_version, version, Path(directory))
             _print_evaluation(result, as_json)

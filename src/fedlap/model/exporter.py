@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import math
 import shutil
-import tempfile
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
 from pathlib import Path
@@ -27,7 +26,7 @@ from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
-from fedlap.storage.locks import lock_directory
+from fedlap.storage.scratch import delete_orphaned_directories, open_scratch_directory
 
 _SCRATCH_PREFIX = ".fedlap-export-"
 
@@ -81,12 +80,12 @@ def _write_model(
 
 
 def _require_empty_directory(directory: Path) -> None:
-    """Delete what a killed export has left. A loaded model maps its weights, so nothing is overwritten."""
+    """A loaded model maps its weights, so nothing is overwritten."""
+    delete_orphaned_directories(directory, _SCRATCH_PREFIX)
     for path in directory.iterdir():
         if path.name.startswith(_SCRATCH_PREFIX):
-            with lock_directory(path, f"another export is writing to {directory}"):
-                shutil.rmtree(path)
-        elif path.name != "lost+found":
+            raise ConflictError(f"another export is writing to {directory}, in {path.name}")
+        if path.name != "lost+found":
             raise ConflictError(f"the output directory {directory} is not empty: it has {path.name}")
 
 
@@ -99,14 +98,12 @@ def stage_export(output_directory: Path) -> Iterator[Path]:
     """
     output_directory = output_directory.resolve()
     if is_existing := output_directory.exists():
+        delete_orphaned_directories(output_directory.parent, _SCRATCH_PREFIX)
         _require_empty_directory(output_directory)
     parent = output_directory if is_existing else output_directory.parent
     create_directory_durably(parent)
-    with (
-        tempfile.TemporaryDirectory(prefix=_SCRATCH_PREFIX, dir=parent) as scratch_directory,
-        lock_directory(Path(scratch_directory), f"another export is writing to {output_directory}"),
-    ):
-        directory = Path(scratch_directory, "model")
+    with open_scratch_directory(parent, _SCRATCH_PREFIX) as scratch_directory:
+        directory = scratch_directory / "model"
         directory.mkdir()
         yield directory
         sync_files([path for path in directory.rglob("*") if path.is_file()])

@@ -28,6 +28,8 @@ class _Provenance(msgspec.Struct, kw_only=True):
     format_version: Literal[1] = 1
     job_id: str
     version: int
+    is_finished: bool | None = None
+    """Whether `version` is that of the job's last round. Older exports lack it."""
     descriptor: str
     manifests: list[str]
     """Versions 0 to `version`. The UTF-8 bytes of these strings and of `descriptor` are what is hashed."""
@@ -41,11 +43,18 @@ class _Provenance(msgspec.Struct, kw_only=True):
 class VerifiedExport:
     job_id: str
     version: int
+    round_count: int
+    is_finished: bool
+    """`version` is that of the job's last round."""
     source: str
     manifest_digest: str
     """Commits to the whole export."""
     replayed_patch_count: int | None
     """None if the export has no history."""
+
+
+def describe_unfinished_version(version: int, round_count: int) -> str:
+    return f"This model is unfinished: it has {version} of its job's {round_count} rounds."
 
 
 def write_provenance(
@@ -54,6 +63,7 @@ def write_provenance(
     provenance = _Provenance(
         job_id=chain.descriptor.job_id,
         version=version,
+        is_finished=version == chain.descriptor.spec.rounds,
         descriptor=chain.descriptor_bytes.decode(),
         manifests=[chain.get_manifest_bytes(item).decode() for item in range(version + 1)],
         signature=signature,
@@ -95,6 +105,11 @@ def read_provenance(directory: Path) -> ManifestChain:
     if not chain.manifests or stated_version != (chain.descriptor.job_id, chain.latest_version):
         raise IntegrityError(
             f"the manifests in {directory} do not end at {provenance.job_id}@{provenance.version}"
+        )
+    if provenance.is_finished not in (None, provenance.version == chain.descriptor.spec.rounds):
+        raise IntegrityError(
+            f"`is_finished` in {PROVENANCE_FILE_NAME} has been changed: "
+            f"this is version {provenance.version} of a job of {chain.descriptor.spec.rounds} rounds"
         )
     return chain
 
@@ -160,5 +175,11 @@ def verify_export(directory: Path) -> VerifiedExport:
     if has_history := history_directory.is_dir():
         verify_history(chain, version, lambda digest: (history_directory / digest).read_bytes())
     return VerifiedExport(
-        chain.descriptor.job_id, version, layout.source, chain.head_digest, version if has_history else None
+        job_id=chain.descriptor.job_id,
+        version=version,
+        round_count=chain.descriptor.spec.rounds,
+        is_finished=version == chain.descriptor.spec.rounds,
+        source=layout.source,
+        manifest_digest=chain.head_digest,
+        replayed_patch_count=version if has_history else None,
     )

@@ -15,8 +15,10 @@ from .diagnosis import diagnose_cluster as diagnose_cluster
 from .drain import drain_aggregator as drain_aggregator
 from .job_file import validate_job_file as validate_job_file
 from .jobs import ExportedVersion as ExportedVersion
+from .jobs import JobNotFinishedError as JobNotFinishedError
 from .jobs import export_job as export_job
 from .jobs import submit_job_file as submit_job_file
+from .jobs import wait_for_job as wait_for_job
 from .jobs import watch_job as watch_job
 from .key_holders import PolicyOptions as PolicyOptions
 from .operator_client import OperatorClient as OperatorClient

@@ -1,8 +1,9 @@
 """Submission, observation and export of jobs through the operator API."""
 
 import asyncio
+import logging
 import secrets
-import tempfile
+import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,7 @@ from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.importer import InspectModel
+from fedlap.model.provenance import describe_unfinished_version
 from fedlap.model.tensor_file import Chunk
 from fedlap.operations.job_file import (
     UNSUBMITTED_JOB_ID,
@@ -23,17 +25,42 @@ from fedlap.operations.job_file import (
 )
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import InvalidInputError, NotFoundError
+from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.operator_messages import JobStatus, JobSubmission, VersionReference
+from fedlap.protocol.operator_messages import (
+    JobStatus,
+    JobSubmission,
+    VersionReference,
+    validate_idempotency_key,
+)
 from fedlap.storage.blobs import BlobStore
+from fedlap.storage.scratch import open_scratch_directory
 
 ReportProgress = Callable[[str, int, int | None], None]
 """Receives a stage's name, its completed count, and its total count if that is known."""
 
 _POLL_INTERVAL_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class JobNotFinishedError(FedlapError):
+    """The job is paused or cancelled, or has not ended within the caller's timeout."""
+
+    code = "job_not_finished"
+
+    def __init__(self, status: JobStatus) -> None:
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        status = self.status
+        return (
+            f"job {status.job_id} has not finished: it is {status.phase} "
+            f"at version {status.latest_version} of {status.spec.rounds}. {status.reason}"
+        )
 
 
 @dataclass(frozen=True)
@@ -43,6 +70,9 @@ class ExportedVersion:
     manifest_digest: str
     directory: str
     is_signed: bool
+    round_count: int
+    is_finished: bool
+    """`version` is that of the job's last round."""
 
 
 def _ignore_progress(stage: str, completed_count: int, total_count: int | None) -> None:
@@ -68,8 +98,8 @@ async def validate_continuation(client: OperatorClient, path: Path, origin: str)
     """Return the job in `path` as it would run if it were submitted with `origin`."""
     status, version = await _resolve_version(client, origin)
     jobs = []
-    with tempfile.TemporaryDirectory(prefix="fedlap-origin-") as directory:
-        store = BlobStore(Path(directory), is_durable=False)
+    with open_scratch_directory() as directory:
+        store = BlobStore(directory, is_durable=False)
         for item in (await client.list_jobs()).jobs:
             try:
                 await client.download_blob(item.descriptor_digest, store)
@@ -92,22 +122,25 @@ async def submit_job_file(
     origin: str | None = None,
     report_progress: ReportProgress = _ignore_progress,
     inspect_model: InspectModel | None = None,
+    *,
+    idempotency_key: str | None = None,
 ) -> JobStatus:
     """Submit the job in `path`. It starts from the version `origin` if given, else from the file's model.
 
     For the shipped trainer, pass fedlap.training.inspection.inspect_model as `inspect_model`.
+    A repetition with the same `idempotency_key` returns the status of the first job, and creates none.
     """
+    validate_idempotency_key(idempotency_key)
     spec, model = load_job_file(path)
     job_id = f"job-{secrets.token_hex(4)}"
     if origin is not None:
         status, version = await _resolve_version(client, origin)
-        return await client.submit_job(
-            JobSubmission(job_id, spec, origin=VersionReference(status.job_id, version))
-        )
+        reference = VersionReference(status.job_id, version)
+        return await client.submit_job(JobSubmission(job_id, spec, None, reference, idempotency_key))
     require_model(path, model)
     await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
-    with tempfile.TemporaryDirectory(prefix="fedlap-import-") as directory:
-        store = BlobStore(Path(directory), is_durable=False)
+    with open_scratch_directory() as directory:
+        store = BlobStore(directory, is_durable=False)
         digests: list[str] = []
 
         def write_blob(chunks: Iterable[Chunk]) -> str:
@@ -120,7 +153,8 @@ async def submit_job_file(
             return store.get_path(digest)
 
         imported_model = await asyncio.to_thread(import_job_model, path, write_blob, inspect_model)
-        return await client.submit_job(JobSubmission(job_id, spec, model=imported_model), get_blob_path)
+        submission = JobSubmission(job_id, spec, imported_model, None, idempotency_key)
+        return await client.submit_job(submission, get_blob_path)
 
 
 async def watch_job(client: OperatorClient, job_id: str) -> AsyncIterator[JobStatus]:
@@ -133,7 +167,37 @@ async def watch_job(client: OperatorClient, job_id: str) -> AsyncIterator[JobSta
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
+async def wait_for_job(
+    client: OperatorClient, job_id: str, timeout_seconds: float | None = None
+) -> JobStatus:
+    """Return the status of the finished job. Raise JobNotFinishedError if it stops or times out first."""
+    start_time = time.monotonic()
+    async for status in watch_job(client, job_id):
+        if status.phase == "finished":
+            return status
+        if timeout_seconds is not None and time.monotonic() - start_time >= timeout_seconds:
+            break
+    raise JobNotFinishedError(status)
+
+
 async def export_job(
+    client: OperatorClient,
+    reference: str,
+    output_directory: Path,
+    report_progress: ReportProgress = _ignore_progress,
+    *,
+    include_history: bool = False,
+) -> ExportedVersion:
+    """Download, verify and export `reference`, which is JOB or JOB@VERSION. Warn if it is unfinished."""
+    export = await download_version(
+        client, reference, output_directory, report_progress, include_history=include_history
+    )
+    if not export.is_finished:
+        logger.warning(describe_unfinished_version(export.version, export.round_count))
+    return export
+
+
+async def download_version(
     client: OperatorClient,
     reference: str,
     output_directory: Path,
@@ -142,7 +206,7 @@ async def export_job(
     include_history: bool = False,
     cache: BlobStore | None = None,
 ) -> ExportedVersion:
-    """Download, verify and export the version `reference`, which is JOB or JOB@VERSION.
+    """Write an export of the version `reference`.
 
     Blobs in `cache` are not downloaded again. Afterwards it holds only the blobs of this export.
     """
@@ -181,7 +245,13 @@ async def export_job(
             privacy=describe_privacy(chain.descriptor),
         )
     return ExportedVersion(
-        status.job_id, version, chain.head_digest, str(output_directory), signature is not None
+        job_id=status.job_id,
+        version=version,
+        manifest_digest=chain.head_digest,
+        directory=str(output_directory),
+        is_signed=signature is not None,
+        round_count=status.spec.rounds,
+        is_finished=version == status.spec.rounds,
     )
 
 
@@ -192,5 +262,5 @@ async def fetch_models(
     directories = {reference: parent_directory / str(index) for index, reference in enumerate(references)}
     cache = BlobStore(parent_directory / "blobs", is_durable=False)
     for reference, directory in directories.items():
-        await export_job(client, reference, directory, report_progress, cache=cache)
+        await download_version(client, reference, directory, report_progress, cache=cache)
     return directories

@@ -22,6 +22,7 @@ from fedlap.protocol.accountability import (
 )
 from fedlap.protocol.errors import (
     ConflictError,
+    FencedError,
     NotFoundError,
     TokenRefusedError,
     UnauthenticatedError,
@@ -100,7 +101,7 @@ class OperatorClient:
 
     async def control_job(self, job_id: str, action: Literal["pause", "resume", "cancel"]) -> api.JobStatus:
         path = api.JOB_ACTION_PATH.format(job_id=quote(job_id, safe=""), action=action)
-        return await self._call_leader("POST", _add_command_id(path), None, api.JobStatus)
+        return await self._send_command(path, None, api.JobStatus)
 
     async def add_revocation(self, entry: str) -> None:
         """Add token:ID or subject:NAME to the revocation list, and wait until it is in force.
@@ -183,9 +184,7 @@ class OperatorClient:
         await self._call_leader("POST", key_api.END_PATH, key_api.EndRequest(keys))
 
     async def drain_aggregator(self, node_id: str, is_draining: bool = True) -> None:
-        await self._call_leader(
-            "POST", _add_command_id(api.DRAIN_PATH), api.DrainRequest(node_id, is_draining)
-        )
+        await self._send_command(api.DRAIN_PATH, api.DrainRequest(node_id, is_draining))
 
     async def get_signature(self, job_id: str, version: int) -> str | None:
         """Return the cluster's signature of a version's manifest, or None if it has no signing key."""
@@ -236,6 +235,19 @@ class OperatorClient:
         if refusals and all(isinstance(status, UnavailableError) for status in statuses):
             raise UnauthenticatedError(str(refusals[0]))
         return dict(zip(self._urls, statuses, strict=True))
+
+    async def _send_command(
+        self, path: str, message: object, reply_type: type[ResultT] | Any = None
+    ) -> ResultT:
+        """No copy of the request takes effect after a later command, even if this call fails first."""
+        command_id = secrets.token_hex(8)
+        while True:
+            reply: api.CommandCount = await self._call_leader(
+                "GET", api.COMMANDS_PATH, None, api.CommandCount
+            )
+            query = urlencode({"command_id": command_id, "command_count": reply.command_count})
+            with contextlib.suppress(FencedError):  # A concurrent command came first.
+                return await self._call_leader("POST", f"{path}?{query}", message, reply_type)
 
     async def _stage_blob(self, url: str, path: Path) -> None:
         with contextlib.suppress(NotFoundError):
@@ -288,10 +300,6 @@ class OperatorClient:
         self, operation: Callable[[str], Awaitable[ResultT]], get_progress: Callable[[], int] = int
     ) -> ResultT:
         return await self._leader_finder.run_on_leader(operation, self._retry_seconds, get_progress)
-
-
-def _add_command_id(path: str) -> str:
-    return f"{path}?{api.COMMAND_ID_PARAMETER}={secrets.token_hex(8)}"
 
 
 def open_operator_client(profile_path: Path | str) -> OperatorClient:

@@ -1,10 +1,12 @@
 """Messages of the operator API, served by the leader."""
 
+import reprlib
 from typing import Annotated, Literal
 
 import msgspec
 
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.layout import ModelLayout
 from fedlap.protocol.losses import LossDetail
@@ -19,8 +21,7 @@ POLICY_PATH = "/operator/v1/policy"  # GET [?account=ID] -> the key holders' Pol
 REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty, once it is in force
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
 NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers
-COMMAND_ID_PARAMETER = "command_id"
-"""In the query of a job action or a drain: text that is new for each command, but not for its retries."""
+COMMANDS_PATH = "/operator/v1/commands"  # GET -> CommandCount
 HEALTH_FALLBACK_QUERY = {"fallback": "health"}
 """For status and metrics: a node that cannot confirm its revocations reports its health, and not 503."""
 
@@ -31,6 +32,7 @@ MAX_CLOCK_SKEW_SECONDS = 300.0
 MAX_BLOB_SIZE_BYTES = 16 * 2**30
 MAX_SEGMENT_SIZE_BYTES = 8 * 2**20
 MAX_SUBMISSION_SIZE_BYTES = 16 * 2**20
+MAX_IDEMPOTENCY_KEY_LENGTH = 255
 # An upload slower than this counts as stalled.
 _MIN_STAGING_BYTES_PER_SECOND = 100_000
 _MIN_STAGING_TIMEOUT_SECONDS = 30.0
@@ -79,6 +81,35 @@ class JobSubmission(Message, frozen=True):
     spec: JobSpec
     model: ImportedModel | None = None
     origin: VersionReference | None = None
+    idempotency_key: str | None = None
+    """If it is set, the leader derives the job's id from it, and does not use `job_id`."""
+
+
+class ReceivedSubmission(JobSubmission, frozen=True, kw_only=True):
+    """A request with an `idempotency_key` needs no `job_id`."""
+
+    job_id: Identifier = ""
+
+
+def validate_idempotency_key(key: str | None) -> None:
+    if key is not None and not (0 < len(key) <= MAX_IDEMPOTENCY_KEY_LENGTH and key.isprintable()):
+        raise InvalidInputError(
+            f"idempotency_key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters; "
+            f"got {reprlib.repr(key)}"
+        )
+
+
+class CommandQuery(Message, frozen=True):
+    """The query of JOB_ACTION_PATH and DRAIN_PATH."""
+
+    command_id: str
+    """New for each command, and the same in its retries."""
+    command_count: Count | None = None
+    """From COMMANDS_PATH. The command is refused as `fenced` if another one has been recorded since."""
+
+
+class CommandCount(Message, frozen=True):
+    command_count: Count
 
 
 class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):

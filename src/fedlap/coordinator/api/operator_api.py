@@ -19,6 +19,7 @@ from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import AUDIT_LOG_PATH, SIGNATURE_PATH, Actor, AuditLogPage, SignatureReply
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
 from fedlap.protocol.log import LogSet
 from fedlap.replication.revocations import ReplicaRevocations
@@ -57,6 +58,7 @@ class OperatorApi:
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
             web.get(api.OPERATOR_BLOB_PATH, self._send_blob, roles=USER_ROLES),
             web.get(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
+            web.get(api.COMMANDS_PATH, self._count_commands, roles=USER_ROLES),
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
             web.post(api.JOBS_PATH, self._submit_job, roles=_JOB_ROLES),
@@ -76,13 +78,13 @@ class OperatorApi:
 
     async def _check_submission(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
-        message = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
+        message = await _read_submission(request, leader)
         await Submission(message, leader, self._space).check_job()
         return create_response()
 
     async def _submit_job(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
-        message = await read_message(request, api.JobSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
+        message = await _read_submission(request, leader)
         actor = _get_actor(request)
         with self._release_blobs_on_refusal(message, actor.subject):
             submission = Submission(message, leader, self._space)
@@ -110,6 +112,9 @@ class OperatorApi:
         leader = await self._confirm_leader()
         return create_response(leader.describe_job(leader.store.state.get_job(request.match_info["job_id"])))
 
+    async def _count_commands(self, request: web.Request) -> web.Response:
+        return create_response(api.CommandCount(len((await self._confirm_leader()).store.state.commands)))
+
     async def _control_job(self, request: web.Request) -> web.Response:
         job_id, action = request.match_info["job_id"], request.match_info["action"]
         leader = await self._confirm_leader()
@@ -121,9 +126,7 @@ class OperatorApi:
                 raise ForbiddenError(f"{actor.subject} did not submit job {job_id}, and is not an operator")
             return state.replace_job(control_job(job, action, controller=actor.subject))
 
-        await apply_command(
-            leader.store, apply_action, actor, request.query.get(api.COMMAND_ID_PARAMETER), request.path
-        )
+        await apply_command(leader.store, apply_action, actor, request.query, request.path)
         return create_response(leader.describe_job(leader.store.state.get_job(job_id)))
 
     async def _stage_blob(self, request: web.Request) -> web.Response:
@@ -202,8 +205,7 @@ class OperatorApi:
                 draining_node_ids=tuple(sorted(node_ids | ({drain.node_id} if drain.is_draining else set()))),
             )
 
-        command_id = request.query.get(api.COMMAND_ID_PARAMETER)
-        await apply_command(leader.store, set_draining, _get_actor(request), command_id, drain)
+        await apply_command(leader.store, set_draining, _get_actor(request), request.query, drain)
         return create_response()
 
     async def _sign_version(self, request: web.Request) -> web.Response:
@@ -218,6 +220,18 @@ class OperatorApi:
         start = _parse_index("start", request.query.get("start", "0"))
         log = (await self._confirm_leader()).store.state.audit_log
         return create_response(AuditLogPage(log[start : start + _AUDIT_PAGE_LENGTH], len(log)))
+
+
+async def _read_submission(request: web.Request, leader: Leader) -> api.JobSubmission:
+    """The id that a key stands for is never used again, and names the job's budget also after a restore."""
+    message = await read_message(request, api.ReceivedSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
+    api.validate_idempotency_key(message.idempotency_key)
+    if message.idempotency_key is not None:
+        digest = compute_digest(encode_message((leader.store.state.cluster_id, message.idempotency_key)))
+        return replace(message, job_id=f"job-{digest[:16]}")
+    if not message.job_id:
+        raise InvalidInputError("a submission needs a job_id or an idempotency_key")
+    return message
 
 
 def _get_actor(request: web.Request) -> Actor:

@@ -109,12 +109,19 @@ class Submission:
             return False
         recorded = await self._blobs.load_descriptor(existing)
         manifest = decode_message(await self._blobs.read_blob(existing.manifest_digests[0]), Manifest)
+        # The layout's sensitivities are measured at each import, and vary with the processor.
+        recorded_blobs = list_blob_sizes(ImportedModel(recorded.layout, manifest.blocks))
         if (
             recorded.origin != self._origin_name
-            or message.model not in (None, ImportedModel(recorded.layout, manifest.blocks))
+            or (message.model is not None and list_blob_sizes(message.model) != recorded_blobs)
             or recorded.spec != create_descriptor(message.job_id, message.spec, recorded.layout).spec
         ):
-            raise ConflictError(f"another job already has the id {message.job_id!r}")
+            if message.idempotency_key is None:
+                raise ConflictError(f"another job already has the id {message.job_id!r}")
+            raise ConflictError(
+                f"idempotency_key {message.idempotency_key!r} belongs to job {message.job_id}, "
+                "which has other settings, another model or another origin; use a new key for a new job"
+            )
         return True
 
     async def _plan_job(self, descriptor: JobDescriptor) -> JobDescriptor:

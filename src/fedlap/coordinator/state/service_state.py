@@ -48,6 +48,7 @@ class TimingHints(msgspec.Struct, frozen=True):
 class CommandOutcome(msgspec.Struct, frozen=True, array_like=True):
     key: str
     refusal: str | None
+    is_target_missing: bool = False
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -143,7 +144,7 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """The aggregators that could not read a list at that time, and still cannot."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
-    """The commands that came with an id."""
+    """Every pause, resume, cancel and drain that an operator has requested."""
     unlogged_entry_count: int = 0
     """The last entries of `audit_log` that a restore has added, until a leader has logged them."""
 
