@@ -14,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.grid import Grid, Segment, round_to_revision
@@ -125,7 +126,7 @@ def measure_client(count: int) -> None:
     print(f"client at {count} parameters; a block is {2 * count / 1e6:.0f} MB")
     delta = draw_normal(count, UPDATE_DEVIATION, seed=3)
     header = UpdateHeader(4, count, BASE_DIGEST, 20, 20)
-    report_cost("  encode and hash a 4-bit update", lambda: hashlib.sha256(encode_update(delta, header, 0)))
+    report_cost("  encode and hash a 4-bit update", lambda: hash_update(encode_update(delta, header, 0)))
     grid = (Segment(0, count, QUANTUM),)
     old, new = create_revisions(count, grid, (1, 1))[1:]
     checksum = hashlib.sha256(new).digest()

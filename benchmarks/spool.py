@@ -4,7 +4,6 @@ Usage: python benchmarks/spool.py [--parameters N] [--updates N] [--directory PA
 """
 
 import argparse
-import hashlib
 import time
 from pathlib import Path
 
@@ -12,6 +11,7 @@ import numpy as np
 
 from fedlap.aggregation.plain import PlainScheme
 from fedlap.aggregation.scheme import UpdateTerms
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.aggregator.upload.accumulator import create_segments
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload
 from fedlap.codec.update import UpdateHeader, encode_update
@@ -28,7 +28,7 @@ def measure_round(
     scheme: PlainScheme, spool: Spool, payload: bytearray, count: int, sum_count: int
 ) -> np.ndarray:
     """Return the CPU milliseconds per update of the three steps."""
-    digest, terms = hashlib.sha256(payload).hexdigest(), UpdateTerms(round=1, base_digest=BASE_DIGEST)
+    digest, terms = hash_update(payload).digest, UpdateTerms(round=1, base_digest=BASE_DIGEST)
     uploads = [
         SpooledUpload(spool, str(index), digest, len(payload), scheme.create_validator(terms, len(payload)))
         for index in range(count)

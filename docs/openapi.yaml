@@ -75,7 +75,7 @@ paths:
         schema: {type: string}
     put:
       operationId: sendUpdate
-      summary: Send a range of the masked or plain update whose SHA-256 is `digest`
+      summary: Send a range of the masked or plain update whose tree hash is `digest`
       parameters:
         - name: Upload-Length
           in: header
@@ -109,7 +109,7 @@ components:
       name: digest
       in: path
       required: true
-      description: A SHA-256.
+      description: A SHA-256, or the BLAKE3 tree hash of an update.
       schema: {type: string, pattern: "^[0-9a-f]{64}$"}
     Range:
       name: Range
@@ -627,7 +627,6 @@ components:
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
         statistics_share: {type: number, minimum: 0.001, maximum: 0.5, default: 0.5}
         held_out_share: {type: number, minimum: 0.5, maximum: 0.8}
-        sum_group_size: {enum: [4]}
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         inherited_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}

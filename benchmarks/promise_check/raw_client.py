@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload, record_errors
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobDescriptor
@@ -159,7 +160,7 @@ class RawClient:
         order = get_upload_order(job.count_parameters(number), job.masking and job.stripe_count)
         delta = np.random.default_rng().normal(0, SYNTHETIC_UPDATE_RMS, order.value_count).astype(np.float32)
         data = self._archive.encode_update(order, scheme, metadata, secrets.token_bytes(32), delta)
-        payload = MemoryPayload(data, compute_digest(data))
+        payload = MemoryPayload(data, hash_update(data).digest)
         record = describe_update(
             self._requester.client_id, metadata, payload, self._archive.pop_encoding(payload)
         )

@@ -12,9 +12,9 @@ from fedlap.aggregation.envelope import certify_envelope_key, open_envelope, sea
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
-    COMMITMENT_LENGTH,
     HEADER_SIZE_BYTES,
     PREFIX_SIZE_BYTES,
+    TAG_TABLE_SIZE_BYTES,
     MaskedHeader,
 )
 from fedlap.aggregation.noise import generate_noise
@@ -22,9 +22,9 @@ from fedlap.aggregation.planning import add_masking
 from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
 from fedlap.aggregation.range_check import RangeSampler, sample_mask
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.ring import get_word_dtype, pack_words
 from fedlap.key_holder.mask_sums import Mask, add_masks
-from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.privacy import DEMO_POLICY
 
 _DIGEST = "0" * 64
@@ -61,7 +61,8 @@ def encode_unchecked_words(header, content, words, public_key, descriptor_digest
     masks = generate_words(seed, 0, BLINDING_WORD_COUNT + header.sum_count, dtype)
     packed, tag_table = pack_words(masks + words.astype(dtype), header.ring_bits), b""
     if header.commitment:
-        header = dataclasses.replace(header, commitment=compute_digest(packed)[:COMMITMENT_LENGTH])
+        commitment = hash_update(bytes(PREFIX_SIZE_BYTES) + packed + bytes(TAG_TABLE_SIZE_BYTES)).commitment
+        header = dataclasses.replace(header, commitment=commitment)
         tag_table = compute_tag_table(seed, compute_candidate_sums(header, packed, masks)[0])
     envelope = seal_envelope(content, public_key, descriptor_digest, header.encode())
     return header.encode() + envelope + packed + tag_table
@@ -95,7 +96,7 @@ class Parties:
         terms = UpdateTerms(round=round_number, base_digest=_DIGEST)
         validator = self.scheme.create_validator(terms, len(payload))
         validator.feed(payload)
-        return validator.create_contribution("client", _DIGEST)
+        return validator.create_contribution("client", hash_update(payload))
 
     def release_mean(self, round_number, payloads, client_count):
         """Return the mean of the trained values of `client_count` clients, which share `payloads` evenly."""

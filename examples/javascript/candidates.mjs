@@ -3,6 +3,7 @@
 import { createCipheriv, createHash, createHmac, hkdfSync } from "node:crypto";
 
 export const SUM_COUNT = 32;
+export const GROUP_SIZE = 4;
 const CANDIDATE_COUNT = 32;
 const SAMPLE_COUNT = 21845;
 const FIRST_STATISTICS_WORD = 96;
@@ -38,11 +39,11 @@ export function computeCandidateSums(header, wordArrays) {
 }
 
 /** Return the largest RMS that a selection gives the single sums, and the groups' normalised totals. */
-export function computeWorstRms(sums, groupSize) {
+export function computeWorstRms(sums) {
   return [(group) => addValues(group.map((sum) => sum * sum)), (group) => addValues(group) ** 2].map((computeSquare) => {
     const squares = new Float64Array(SUM_COUNT);
-    for (let start = 0; start < sums.length; start += groupSize) {
-      const square = computeSquare(sums.subarray(start, start + groupSize));
+    for (let start = 0; start < sums.length; start += GROUP_SIZE) {
+      const square = computeSquare(sums.subarray(start, start + GROUP_SIZE));
       squares[start % SUM_COUNT] = Math.max(squares[start % SUM_COUNT], square);
     }
     return Math.sqrt(addValues(squares) / SUM_COUNT);

@@ -1,18 +1,19 @@
 // The encoder of masked updates (docs/formats.md, "Masked update").
 
-import { createHash, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 
-import { addValues, computeCandidateSums, computeTagTable, computeWorstRms, generateKeystream, SUM_COUNT } from "./candidates.mjs";
+import { addValues, computeCandidateSums, computeTagTable, computeWorstRms, generateKeystream, GROUP_SIZE, SUM_COUNT } from "./candidates.mjs";
 import { sealEnvelope } from "./envelope.mjs";
+import { hashUpdate, PREFIX_BYTES, TAG_TABLE_BYTES } from "./hash.mjs";
 import { encodeLosses } from "./losses.mjs";
 import { arrangeForUpload, listTrainedIndices } from "./stripes.mjs";
 
-const HEADER_BYTES = 64;
+const HEADER_BYTES = 88;
+const FULL_NORM_FACTOR = 65536;
 const CHECK_WORDS = 64;
 const SUM_DEVIATION = Math.sqrt((1024 * 2) / 3);
 
 const computeBlindingFactor = (masking) => Math.max(1.5, 3 * masking.noise_multiplier);
-const getGroupSize = (masking) => masking.guarantee?.sum_group_size ?? 1;
 const computeNorm = (values) => Math.sqrt(values.reduce((sum, value) => sum + value * value, 0));
 
 /** Return numbers in (0, 1) that no server can predict. */
@@ -41,36 +42,33 @@ function drawNormals(count) {
 
 /** Return the blinding words for SUM_COUNT standard `normals`. */
 export function computeBlinding(masking, normals) {
-  const [deviation, size] = [computeBlindingFactor(masking) * SUM_DEVIATION * masking.clip_level, getGroupSize(masking)];
+  const deviation = computeBlindingFactor(masking) * SUM_DEVIATION * masking.clip_level;
   return normals.map((normal, index) => {
-    const start = index - (index % size);
-    const mean = addValues(normals.slice(start, start + size)) / size;
-    return Math.round(deviation * (size > 1 ? 2 * (normal - mean) + Math.sqrt(8 / 26) * mean : normal));
+    const start = index - (index % GROUP_SIZE);
+    const mean = addValues(normals.slice(start, start + GROUP_SIZE)) / GROUP_SIZE;
+    return Math.round(deviation * (masking.guarantee ? 2 * (normal - mean) + Math.sqrt(8 / 26) * mean : normal));
   });
 }
 
 /** Return the limits on the two results of computeWorstRms. */
 export function computeRmsLimits(masking) {
   const factor = computeBlindingFactor(masking);
-  const ungroupedLimit = Math.max(Math.sqrt(2.88 * (factor ** 2 + 1)), 1.25 * factor + 2.4);
-  const limits = getGroupSize(masking) > 1 ? [2.75 * factor + 1.15, factor + 2.3] : [ungroupedLimit, ungroupedLimit];
-  return limits.map((limit) => limit * SUM_DEVIATION * masking.clip_level);
+  return [2.75 * factor + 1.15, factor + 2.3].map((limit) => limit * SUM_DEVIATION * masking.clip_level);
 }
 
 function passesEverySelection(sums, masking) {
   const limits = computeRmsLimits(masking);
-  return computeWorstRms(sums, getGroupSize(masking)).every((rms, index) => rms <= limits[index]);
+  return computeWorstRms(sums).every((rms, index) => rms <= limits[index]);
 }
 
-function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }, commitment) {
+function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }, commitment = "") {
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
-  header.set([commitment ? 4 : 3, ringBits], 4);
+  header.set([5, ringBits], 4);
   header.writeUInt16LE(stripeCount, 6);
-  [parameterCount, timeShare, round].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
+  [parameterCount, timeShare, round, FULL_NORM_FACTOR].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
   header.write(baseDigest, 24, "hex");
-  commitment?.copy(header, 20, 0, 4);
-  commitment?.copy(header, 56, 4, 12);
+  header.write(commitment, 56, "hex");
   return header;
 }
 
@@ -100,7 +98,8 @@ export function encodeWords(fields, { blinding, statistics, levels }, maskSeed, 
   const maskedWords = maskWords(words, fields.ringBits, maskSeed);
   const packed = packWords(maskedWords, fields.ringBits);
   if (!isCommitted) return { header: encodeHeader(fields), body: packed };
-  const header = encodeHeader(fields, createHash("sha256").update(packed).digest());
+  const { commitment } = hashUpdate(Buffer.concat([Buffer.alloc(PREFIX_BYTES), packed, Buffer.alloc(TAG_TABLE_BYTES)]));
+  const header = encodeHeader(fields, commitment);
   const [sums, maskedSums] = computeCandidateSums(header, [words, maskedWords]);
   const body = Buffer.concat([packed, computeTagTable(maskedSums, fields.ringBits, maskSeed)]);
   return { header, body, sums };

@@ -30,8 +30,7 @@ function hasValidParameters(masking) {
     typeof account === "string" &&
     isWithin(correlation, 0, 0.99) &&
     isWithin(share, 1e-3, 0.5) &&
-    isWithin(masking.guarantee?.held_out_share ?? 0.5, 0.5, 0.8) &&
-    [undefined, 4].includes(masking.guarantee?.sum_group_size)
+    isWithin(masking.guarantee?.held_out_share ?? 0.5, 0.5, 0.8)
   );
 }
 

@@ -1,6 +1,7 @@
 // One update's delivery (docs/protocol.md, "Uploads").
 
 import { computeDigest } from "./chain.mjs";
+import { hashUpdate } from "./hash.mjs";
 import { RequestError } from "./transport.mjs";
 
 export class Upload {
@@ -13,7 +14,7 @@ export class Upload {
     this.credential = credential;
     this.assignment = assignment;
     this.payload = payload;
-    this.digest = computeDigest(payload);
+    this.digest = hashUpdate(payload).digest;
   }
 
   /** Make one attempt, and return the answer with the aggregator's `nodeId`. Each gets two, unless it stalls. */

@@ -23,9 +23,9 @@ from fedlap.aggregation.range_check import (
     passes_every_selection,
     sample_mask,
 )
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.update import InvalidUpdateError
-from fedlap.protocol.encoding import encode_message
-from tests.support.masking import MaskedJob, create_range_query, remove_sum_groups
+from tests.support.masking import MaskedJob, create_range_query
 
 PARAMETER_COUNT = 3000
 DELTA = np.random.default_rng(1).standard_normal(PARAMETER_COUNT).astype(np.float32)
@@ -47,7 +47,7 @@ def validate_payload(job, payload):
     for start in range(0, len(payload), 333):
         validator.feed(payload[start : start + 333])
         assert validator.validated_sum_count <= job.scheme.count_sums(PARAMETER_COUNT)
-    return validator.create_contribution("client", "0" * 64)
+    return validator.create_contribution("client", hash_update(payload))
 
 
 @pytest.mark.parametrize("ring_bits", [12, 16, 20, 24, 32])
@@ -63,18 +63,13 @@ def test_key_holders_see_the_candidates_that_the_client_has_checked(ring_bits):
         assert sample.is_in_range(query, job.masking)
 
 
-def create_private_job(is_grouped, **settings):
-    job = MaskedJob(PARAMETER_COUNT, **{"privacy_epsilon": 8} | settings)
-    if not is_grouped:
-        job.set_descriptor(replace(job.descriptor, masking=remove_sum_groups(job.masking)))
-    return job
+def create_private_job(**settings):
+    return MaskedJob(PARAMETER_COUNT, privacy_epsilon=8, **settings)
 
 
-@pytest.mark.parametrize(
-    ("is_grouped", "normals"), [(False, [1.7] * 4), (True, [1.7] * 4), (True, [1.7, -1.7] * 2)]
-)
-def test_blinding_that_would_fail_a_selection_is_drawn_again(monkeypatch, is_grouped, normals):
-    job, generate_normals = create_private_job(is_grouped), masked_encoder.generate_normals
+@pytest.mark.parametrize("normals", [[1.7] * 4, [1.7, -1.7] * 2])
+def test_blinding_that_would_fail_a_selection_is_drawn_again(monkeypatch, normals):
+    job, generate_normals = create_private_job(), masked_encoder.generate_normals
     first_normals = np.tile(normals, BLINDING_WORD_COUNT // 4)
 
     def generate_large_first_blinding(seed, start, count):
@@ -100,14 +95,6 @@ def test_worst_rms_is_that_of_the_worst_selection():
     assert (candidates == candidates[:, :1]).all() and np.unique(candidates).size > 1
 
 
-def test_guarantee_without_sum_group_size_keeps_its_encoding_and_accepts_its_updates():
-    job = create_private_job(is_grouped=False)
-    assert b"sum_group_size" not in encode_message(job.descriptor)
-    for _ in range(20):
-        query, sample = query_payload(job, job.encode_update(DELTA)[0])
-        assert sample.is_in_range(query, job.masking)
-
-
 def measure_accepted_share(job, level_count, update_count):
     """Return the share that passes of constant updates without blinding, each with its own commitment."""
     payload, _ = job.encode_update(DELTA)
@@ -127,7 +114,7 @@ def measure_accepted_share(job, level_count, update_count):
 @pytest.mark.parametrize("fleet_size", [99, 990])
 def test_update_at_the_limit_of_release_0_3_0_is_mostly_refused(fleet_size):
     """That release accepted half of them. Five such clients of 99 ruin the job of harmful_updates.py."""
-    job = create_private_job(True, clients_per_round=99, rounds=40, fleet_size=fleet_size)
+    job = create_private_job(clients_per_round=99, rounds=40, fleet_size=fleet_size)
     old_limit = (2.88 * (1 + (3 * job.masking.noise_multiplier) ** 2)) ** 0.5
     assert measure_accepted_share(job, old_limit, 200) < 0.3
 
@@ -137,7 +124,7 @@ def test_words_that_differ_from_the_commitment_are_refused():
     job = MaskedJob(PARAMETER_COUNT, privacy_epsilon=8)
     payload, _ = job.encode_update(DELTA)
     validate_payload(job, payload)
-    for offset in (20, 63, PREFIX_SIZE_BYTES, MaskedHeader.parse(payload).tag_table_offset - 1):
+    for offset in (56, 87, PREFIX_SIZE_BYTES, MaskedHeader.parse(payload).tag_table_offset - 1):
         with pytest.raises(InvalidUpdateError, match="commitment"):
             validate_payload(job, payload[:offset] + bytes([payload[offset] ^ 1]) + payload[offset + 1 :])
 
@@ -156,18 +143,27 @@ def test_no_commitment_makes_the_sample_counts_of_most_sums_even():
 
 
 @pytest.mark.parametrize("epsilon", ["inf", 8])
-def test_commitment_needs_a_guarantee_and_an_update_of_release_0_3_0_needs_none(epsilon):
-    job = MaskedJob(PARAMETER_COUNT, privacy_epsilon=epsilon)
-    payload, _ = job.encode_update(DELTA, width=job.scheme.widths[-1])
-    header = dataclasses.replace(
-        MaskedHeader.parse(payload), commitment="00" * 12 if epsilon == "inf" else ""
-    )
+def test_update_has_a_commitment_and_tags_if_and_only_if_its_job_has_noise(epsilon):
+    job = MaskedJob(2**21, privacy_epsilon=epsilon)
+    payload, _ = job.encode_update(np.zeros(2**21, np.float32), width=job.scheme.widths[1])
+    header = dataclasses.replace(MaskedHeader.parse(payload), commitment="1" * 64 if epsilon == "inf" else "")
     words, key = np.zeros(BLINDING_WORD_COUNT + header.sum_count), job.masking.envelope_key.public_key
     payload = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
-    if epsilon == "inf":
-        with pytest.raises(InvalidUpdateError, match="only for a job with a guarantee"):
-            header.check_limits(job.descriptor, 1)
-    else:
+    with pytest.raises(InvalidUpdateError, match="must have a commitment if and only if"):
         validate_payload(job, payload)
-        query, sample = query_payload(job, payload)
-        assert sample.is_in_range(query, job.masking)
+
+
+def test_update_without_its_tags_is_refused():
+    job = MaskedJob(2**21, privacy_epsilon=8)
+    payload, _ = job.encode_update(np.zeros(2**21, np.float32))
+    with pytest.raises(InvalidUpdateError, match=f"not {len(payload)}"):
+        validate_payload(job, payload[: MaskedHeader.parse(payload).tag_table_offset])
+
+
+@pytest.mark.parametrize("norm_factor", [0, 2**16 - 1, 2**16 + 1, 2**32 - 1])
+def test_only_the_full_norm_is_accepted(norm_factor):
+    job = create_private_job()
+    payload, _ = job.encode_update(DELTA)
+    header = dataclasses.replace(MaskedHeader.parse(payload), norm_factor=norm_factor).encode()
+    with pytest.raises(InvalidUpdateError, match=f"norm_factor is {norm_factor},"):
+        validate_payload(job, header + payload[len(header) :])

@@ -16,7 +16,7 @@ from fedlap.codec.ring import centre_words
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.losses import MeasuredLoss
 from tests.aggregation.test_masked import PRODUCTION, release_round
-from tests.support.masking import MaskedJob, remove_sum_groups
+from tests.support.masking import MaskedJob
 
 PRIVATE_JOB = MaskedJob(10**8, **PRODUCTION)
 
@@ -226,17 +226,3 @@ def test_forged_digits_give_no_loss():
     levels = sum_words(masking, [(2.3,)] * 40)
     levels[21] += 1
     assert decode_losses(masking, levels, 40, 1)[0] == MeasuredLoss()
-
-
-@pytest.mark.parametrize("job", [MaskedJob(clients_per_round=2000), PRIVATE_JOB], ids=["exact", "noisy"])
-@pytest.mark.parametrize("old_count", [1, 30, 1000, 2000])
-def test_words_of_release_0_3_0_are_never_misread(job, old_count):
-    masking = remove_sum_groups(job.masking)
-    levels = sum_words(masking, [(2.0, 2.0)] * (2000 - old_count))
-    for old_loss in (0.0, 0.7, 2.0, 2.5, 9.0, math.inf):
-        angle = 2 * math.atan(old_loss / 2.5)
-        point = np.rint(16 * (masking.max_level - 1.5) * np.array([math.cos(angle), math.sin(angle)] * 2))
-        old_words = ((point.astype(int)[:, None] + np.arange(16)) // 16).reshape(-1)
-        for result in decode_with_noise(masking, levels + old_count * old_words, 2000, 2, 10):
-            assert result.value is None or result.value == pytest.approx(2.0, abs=4 * result.detail.error)
-            assert not result.detail.has_diverged

@@ -12,14 +12,15 @@ from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_STATISTICS_SUM,
     FIRST_VALUE_SUM,
+    HEADER_SIZE_BYTES,
     PREFIX_SIZE_BYTES,
     MaskedHeader,
 )
 from fedlap.aggregation.noise import compute_max_norm, generate_noise
 from fedlap.aggregation.range_check import RangeSampler, sample_mask
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.ring import centre_words, gather_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
-from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.support.masking import UPDATE_RMS, MaskedJob, create_range_query
@@ -172,7 +173,7 @@ def test_envelope_opens_only_with_its_header_and_job():
     assert job.open_envelope(payload).credential == "c"
     with pytest.raises(InvalidInputError):
         MaskedJob(seed=2).open_envelope(payload)
-    for offset in range(64):
+    for offset in range(HEADER_SIZE_BYTES):
         with pytest.raises(InvalidInputError):
             job.open_envelope(payload[:offset] + bytes([payload[offset] ^ 1]) + payload[offset + 1 :])
 
@@ -184,10 +185,10 @@ def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
         for count, loss in ((3, None), (17, 2.0))
     )
     # The commitment is a digest of masked words.
-    assert first[:20] + first[24:56] == second[:20] + second[24:56]
+    assert first[:56] == second[:56]
     for payload in (first, second):
         header = MaskedHeader.parse(payload)
-        assert header.commitment == compute_digest(payload[PREFIX_SIZE_BYTES : header.tag_table_offset])[:24]
+        assert header.commitment == hash_update(payload).commitment
     assert replace(job.open_envelope(first), mask_seed="") == replace(job.open_envelope(second), mask_seed="")
 
 
@@ -195,7 +196,7 @@ def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
     ("offset", "value", "reason"),
     [
         *[(0, 0, "format"), (5, 32, "format"), (6, 3, "size"), (7, 1, "size"), (8, 0, "size")],
-        *[(12, 0, "weight"), (12, 17, "weight"), (16, 2, "base"), (20, 1, "format"), (30, 0, "base")],
+        *[(12, 0, "weight"), (12, 17, "weight"), (16, 2, "base"), (20, 1, "weight"), (30, 0, "base")],
     ],
 )
 def test_validator_names_the_reason(offset, value, reason):

@@ -23,9 +23,9 @@ from fedlap.aggregation.range_check import (
     correlate_blinding,
 )
 from fedlap.aggregation.statistics import dither_losses, encode_losses
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_trained_values
-from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 
@@ -76,17 +76,14 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
     if header.commitment:
         packed, seed = payload[PREFIX_SIZE_BYTES : header.tag_table_offset], bytes.fromhex(content.mask_seed)
         masked_sums, sums = compute_candidate_sums(header, packed, mask)
-        assert compute_digest(packed).startswith(header.commitment)
+        assert hash_update(payload).commitment == header.commitment
         assert compute_tag_table(seed, masked_sums) == payload[header.tag_table_offset :]
-        assert np.sqrt(np.mean(np.abs(sums).max(axis=0) ** 2.0)) == pytest.approx(vector["worst_rms"])
-        assert compute_worst_rms(sums, 1) == pytest.approx([vector["worst_rms"]] * 2)
-        assert compute_worst_rms(sums, 4) == pytest.approx(vector["worst_group_rms"])
+        assert compute_worst_rms(sums, 4) == pytest.approx(vector["worst_rms"])
 
 
 @pytest.mark.parametrize("vector", VECTORS["range_checks"])
 def test_blinding_and_limits(vector: dict) -> None:
-    guarantee = SimpleNamespace(sum_group_size=vector["guarantee"].get("sum_group_size"))
-    masking = SimpleNamespace(**vector | {"guarantee": guarantee})
+    masking = SimpleNamespace(**vector)
     blinding = correlate_blinding(masking, (7 * np.arange(32) % 11 - 5) / 3)
     assert np.rint(compute_blinding_deviation(masking) * blinding).tolist() == vector["blinding"]
     assert compute_rms_limits(masking) == pytest.approx(vector["limits"], abs=1e-3)

@@ -107,9 +107,9 @@ async def test_late_upload_does_not_abort_a_slow_seal_that_advances(leader, monk
 @pytest.mark.parametrize("round_number", [1, 2])
 async def test_abandoned_freeze_does_not_keep_space_from_the_oldest_round(leader, monkeypatch, round_number):
     monkeypatch.setattr("fedlap.aggregator.upload.rounds._SEAL_PROTECTION_SECONDS", 0.0)
-    payload = leader.create_payload(1, 0)
 
     async def start_upload(client_id, number=1):
+        payload = leader.create_payload(number, 0)
         with contextlib.suppress(UnavailableError):
             return (await leader.send_upload(client_id, number, payload, body=payload[:100])).offset == 100
 

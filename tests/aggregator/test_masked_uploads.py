@@ -217,11 +217,13 @@ async def test_a_damaged_update_is_dropped_and_accepted_again(leader, offset):
 
     seal = await seal_both_updates()
     flip_bit(find_spool_file(leader.directory, payloads[0]), offset)
-    with pytest.raises(UnavailableError, match="damaged"):
-        await leader.reduce_sums(seal)
-    assert await list_offered_ids(leader) == ["client-1"]
-    with pytest.raises(UnavailableError, match="disk damaged the upload"):
-        await leader.send_upload("client-0", 1, payloads[0])
-    sums = await leader.reduce_sums(await seal_both_updates())
+    if offset >= get_sum_offset(0, 16):  # The header is read from memory, so its damage has no effect.
+        with pytest.raises(UnavailableError, match="damaged"):
+            await leader.reduce_sums(seal)
+        assert await list_offered_ids(leader) == ["client-1"]
+        with pytest.raises(UnavailableError, match="disk damaged the upload"):
+            await leader.send_upload("client-0", 1, payloads[0])
+        seal = await seal_both_updates()
+    sums = await leader.reduce_sums(seal)
     leader.scheme.fold_updates(expected := np.zeros_like(sums), 0, payloads)
     np.testing.assert_array_equal(sums, expected)

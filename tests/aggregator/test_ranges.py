@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.scheme import UpdateTerms
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.aggregator.upload.spool import MAX_HELD_RANGES, Spool, SpooledUpload
-from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from tests.support.aggregators import start_stalled_upload
 
@@ -50,7 +50,9 @@ async def test_concurrent_overlapping_writes_store_the_payload_and_their_number_
     def create_upload():
         terms = UpdateTerms(round=1, base_digest=leader.get_base_digest(1))
         validator = leader.scheme.create_validator(terms, len(payload))
-        return SpooledUpload(Spool(tmp_path, 0), "client", compute_digest(payload), len(payload), validator)
+        return SpooledUpload(
+            Spool(tmp_path, 0), "client", hash_update(payload).digest, len(payload), validator
+        )
 
     for _ in range(20):
         upload, starts = (

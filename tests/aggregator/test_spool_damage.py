@@ -3,14 +3,14 @@
 import errno
 import os
 import random
-import zlib
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from fedlap.aggregation.update_hash import UpdateHasher
 from fedlap.aggregator.upload.accumulator import Segment
-from fedlap.aggregator.upload.checksums import PrefixChecksums
+from fedlap.aggregator.upload.checksums import read_verified_leaves, select_covering_leaves
 from fedlap.protocol.errors import FencedError, UnavailableError
 from tests.support.aggregators import find_spool_file, run_aggregators
 from tests.support.cluster import wait_until
@@ -131,14 +131,16 @@ async def test_damaged_range_beyond_the_prefix_is_not_blamed_on_the_client(leade
     await assert_round_counts(leader, [payload])
 
 
-def test_every_range_of_a_growing_prefix_has_a_checksum():
-    generator, checksums, data = random.Random(1), PrefixChecksums(), b""
-    for size_bytes in (1, 2**17 - 1, 2**17, 5, 2**19, 0, 2**17 - 5, 77):
-        checksums.extend_prefix(memoryview(piece := generator.randbytes(size_bytes)))
-        data += piece
-        for stop in (len(data), generator.randint(1, len(data))):
-            item = checksums.get_covering_range(start := generator.randrange(stop), stop)
-            assert start - 2**17 < item.start <= start and stop <= item.stop < stop + 2**17
-            assert zlib.crc32(data[item.start : item.stop], item.initial_checksum) == item.checksum
+def test_every_range_of_a_growing_prefix_has_a_checksum(tmp_path):
+    generator, hasher, data = random.Random(1), UpdateHasher(2**20), b""
+    with (tmp_path / "spool").open("w+b", buffering=0) as file:
+        for size_bytes in (1, 2**17 - 1, 2**17, 5, 2**19, 0, 2**17 - 5, 77):
+            hasher.feed(piece := generator.randbytes(size_bytes))
+            file.write(piece)
+            data += piece
+            for stop in (len(data), generator.randint(1, len(data))):
+                leaves = select_covering_leaves(hasher.leaves, start := generator.randrange(stop), stop)
+                assert start - 2**17 < leaves[0].start <= start and stop <= leaves[-1].stop < stop + 2**17
+                assert read_verified_leaves(file.fileno(), leaves) == data[leaves[0].start : leaves[-1].stop]
     with pytest.raises(ValueError, match="not within the prefix"):
-        checksums.get_covering_range(0, len(data) + 1)
+        select_covering_leaves(hasher.leaves, 0, len(data) + 1)

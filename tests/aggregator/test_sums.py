@@ -1,4 +1,3 @@
-import hashlib
 import random
 
 import numpy as np
@@ -6,6 +5,7 @@ import pytest
 
 from fedlap.aggregation.partial_sums import add_encoded_sums, encode_sums
 from fedlap.aggregation.scheme import UpdateTerms
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.aggregator.upload.accumulator import FOLD_BATCH_SIZE, create_segments, plan_fold
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload
 from fedlap.codec.fold import fold_updates, get_fraction_bits
@@ -49,7 +49,7 @@ async def test_sum_depends_only_on_the_selection(leader, tmp_path):
         validator = leader.scheme.create_validator(
             UpdateTerms(round=1, base_digest=leader.get_base_digest(1)), len(payload)
         )
-        digest = hashlib.sha256(payload).hexdigest()
+        digest = hash_update(payload).digest
         payloads[SpooledUpload(Spool(tmp_path, 0), f"client-{seed}", digest, len(payload), validator)] = (
             payload
         )

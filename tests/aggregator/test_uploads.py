@@ -189,11 +189,12 @@ async def test_ticket_of_another_member_of_the_cohort_is_refused(leader):
     assert [item.client_id for item in (await leader.freeze_round(1)).contributions] == ["client"]
 
 
-async def test_ticket_that_was_stored_by_release_0_3_0_is_accepted(leader):
+@pytest.mark.parametrize("prefix", ["3", "4/client"])
+async def test_ticket_of_an_earlier_format_is_refused(leader, prefix):
     await leader.assign_clients(["client"], leader.urls[0])
-    headers = {TICKET_HEADER: f"3/{leader.job.job_id}/1"}
-    reply = await leader.send_upload("client", 1, leader.create_payload(1, 0), headers=headers)
-    assert reply.status == "received"
+    headers = {TICKET_HEADER: f"{prefix}/{leader.job.job_id}/1"}
+    with pytest.raises(ForbiddenError, match="not issued by this service"):
+        await leader.send_upload("client", 1, leader.create_payload(1, 0), headers=headers)
 
 
 async def test_plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base(leader):
@@ -205,35 +206,10 @@ async def test_plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base(
     assert (reply.status, reply.reason) == ("invalid", "base")
 
 
-async def test_plain_update_with_round_0_in_its_header_is_received_in_only_one_round(leader):
-    terms = UpdateTerms(round=0, base_digest=leader.get_base_digest(2))
-    encoder = leader.scheme.create_encoder(UpdateMetadata(terms=terms, width=4, step_count=1, weight=1), b"s")
-    payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 1e-4, np.float32)))
-    statuses = [(await leader.send_upload("client", number, payload)).status for number in (1, 2)]
-    assert statuses == ["received", "invalid"]
-    await leader.seal_round(1)
-    assert (await leader.send_upload("client", 2, payload)).reason == "base"
-    other_payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 2e-4, np.float32)))
-    assert (await leader.send_upload("client", 2, other_payload)).status == "received"
-
-
-async def test_ticket_of_release_0_3_0_serves_only_one_client(leader):
-    await leader.assign_clients(["client", "other"], leader.urls[0])
-    payload, headers = leader.create_payload(1, 0), {TICKET_HEADER: f"3/{leader.job.job_id}/1"}
-    for client_id in ("client", "other"):
-        with contextlib.suppress(ForbiddenError):
-            await leader.send_upload(client_id, 1, payload, headers=headers)
-    assert [item.client_id for item in (await leader.freeze_round(1)).contributions] == ["client"]
-
-
-async def test_update_of_round_1_is_refused_for_another_client_in_round_2_under_a_0_3_0_ticket(leader):
-    await leader.assign_clients(["client", "other"], leader.urls[0])
-    terms = UpdateTerms(round=0, base_digest=leader.get_base_digest(2))
-    encoder = leader.scheme.create_encoder(UpdateMetadata(terms=terms, width=4, step_count=1, weight=1), b"s")
-    payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 1e-4, np.float32)))
-    assert (await leader.send_upload("client", 1, payload)).status == "received"
-    with pytest.raises(ForbiddenError, match="another client has sent"):
-        await leader.send_upload("other", 2, payload, headers={TICKET_HEADER: f"3/{leader.job.job_id}/2"})
+@pytest.mark.parametrize("round_number", [1, 2])
+async def test_plain_update_with_round_0_in_its_header_is_invalid(leader, round_number):
+    reply = await leader.send_upload("client", round_number, leader.create_payload(round_number, 0, round=0))
+    assert (reply.status, reply.reason) == ("invalid", "base")
 
 
 @pytest.mark.parametrize("offset", ["-1", "x", "9" * 30])

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.interfaces import (
     UNKNOWN_COST,
@@ -48,9 +49,9 @@ async def test_restart_keeps_intact_updates_and_drops_damaged_ones(tmp_path: Pat
     with DiskStore(tmp_path) as store:
         for round_number, data in enumerate((b"intact", b"damaged")):
             await store.save_update(
-                PendingUpdate("job", round_number, 0, "t", MemoryPayload(data, compute_digest(data)))
+                PendingUpdate("job", round_number, 0, "t", MemoryPayload(data, hash_update(data).digest))
             )
-    (tmp_path / "updates" / compute_digest(b"damaged")).write_bytes(b"dam")
+    (tmp_path / "updates" / hash_update(b"damaged").digest).write_bytes(b"dam")
     with DiskStore(tmp_path) as store:
         (update,) = await store.load_updates()
         assert (update.round, await update.payload.read(2, 100)) == (0, b"tact")
@@ -100,7 +101,7 @@ async def test_no_flipped_bit_changes_the_unfinished_download(tmp_path: Path) ->
 
 
 async def test_unreadable_files_count_as_damaged(tmp_path: Path, monkeypatch) -> None:
-    chain, payload = create_chain(0), MemoryPayload(b"update", compute_digest(b"update"))
+    chain, payload = create_chain(0), MemoryPayload(b"update", hash_update(b"update").digest)
     with DiskStore(tmp_path) as store:
         digest, _ = store.add_blob([BITS]), store.add_blob([chain.descriptor_bytes])
         await store.save_job(StoredJob(chain, 0))

@@ -4,13 +4,13 @@ import dataclasses
 
 import pytest
 
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.client import events
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.trainer import RoundResult
 from fedlap.client.upload.request import UploadRequest
 from fedlap.protocol.device_messages import UploadReply
-from fedlap.protocol.encoding import compute_digest
 from fedlap.transport.http_client import HttpClient, create_client_context
 from tests.client.job import TinyJob
 from tests.support.clients import Device, run_devices
@@ -131,7 +131,7 @@ async def test_failure_case_11_stale_update_forces_a_full_resync_before_two_more
         counted = (await device.wait_for_event(events.UpdateEncoded, lambda e: e.update.round == 1)).update
         assert (await send_in_background(device, counted)).status == "counted"
         data = bytes(counted.payload.size_bytes)
-        late = dataclasses.replace(counted, payload=MemoryPayload(data, compute_digest(data)))
+        late = dataclasses.replace(counted, payload=MemoryPayload(data, hash_update(data).digest))
         assert (await send_in_background(device, late)).status == "stale"
         assert (await device.wait_for_event(events.ResyncFinished)).blocks == (late.block,)
         peer.release_update(4)

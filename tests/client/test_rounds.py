@@ -12,13 +12,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import failpoints
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.client import ModelLoadError, events
 from fedlap.client.availability import PolledAvailability
 from fedlap.client.compute import learner
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.update import UpdateHeader, encode_update
-from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
@@ -293,12 +293,12 @@ async def test_learner_that_ignores_the_scheme_sends_nothing_in_a_masked_job(
         data = encode_update(
             result.delta, UpdateHeader(4, result.delta.size, result.plan.base_digest, 1, 1), 0
         )
-        return learner.MemoryPayload(data, compute_digest(data))
+        return learner.MemoryPayload(data, hash_update(data).digest)
 
     monkeypatch.setattr(learner._TrainedRound, "encode_update", encode_plain_update)
     await job.submit_job(rounds=1)
     devices = job.create_devices()
-    with pytest.raises(InvalidInputError, match="format 3"):
+    with pytest.raises(InvalidInputError, match="masked update of format 5"):
         async with run_devices(*devices):
             await job.verify_completion(*devices)
     assert not any(device.list_events(events.UploadStarted) for device in devices)

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from hypothesis import given, strategies
 
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.grid import Segment, round_to_revision
@@ -60,7 +61,7 @@ def test_update_vector(vector):
     validator.feed(payload)
     assert validator.finish() == header
     assert encode_header(header) == payload[:HEADER_SIZE_BYTES]
-    assert compute_digest(payload) == vector["digest"]
+    assert hash_update(payload).digest == vector["digest"]
     values = codec_reference.decode_update(payload)
     assert values[:4] == vector["first_values"]
     assert compute_digest(np.float32(values).tobytes()) == vector["values_sha256"]

@@ -90,25 +90,11 @@ def test_a_plain_round_of_exactly_min_updates_exposes_no_update():
         select_contributions(PLAIN_JOB, replies)
 
 
-def test_an_update_that_counted_in_the_round_with_the_same_base_is_omitted():
-    first, second, third = map(create_contribution, "abc")
-    counted = [first, create_contribution("b", 3)]
-    assert select_contributions(PLAIN_JOB, [create_reply(first, second, third)], counted) == [second, third]
-
-
-@pytest.mark.parametrize(("anonymous_ids", "expected_ids"), [("", "abcde"), ("b", "acde"), ("ab", "bcde")])
-def test_equal_bytes_count_for_two_clients_only_if_their_tickets_name_them(anonymous_ids, expected_ids):
+def test_equal_bytes_count_for_two_clients():
     first, *others = map(create_contribution, "acde")
     replies = [
         create_reply(first, others[0]),
         create_reply(replace(first, client_id="b"), others[1]),
         create_reply(others[2]),
     ]
-    replies = [replace(reply, anonymous_ids=frozenset(anonymous_ids)) for reply in replies]
-    assert "".join(item.client_id for item in select_contributions(PLAIN_JOB, replies)) == expected_ids
-
-
-def test_an_update_that_counted_for_another_client_in_the_round_with_the_same_base_is_omitted():
-    first, second, third = map(create_contribution, "abc")
-    counted = [replace(first, client_id="d")]
-    assert select_contributions(PLAIN_JOB, [create_reply(first, second, third)], counted) == [second, third]
+    assert "".join(item.client_id for item in select_contributions(PLAIN_JOB, replies)) == "abcde"

@@ -1,7 +1,6 @@
 """The parts of an emulated phone."""
 
 import gzip
-import hashlib
 import random
 
 import numpy as np
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masked_format import MaskedHeader
 from fedlap.aggregation.range_check import sample_mask
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.client.interfaces import Download
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
@@ -65,7 +65,7 @@ async def test_regenerated_payload_is_the_same_from_any_offset(is_masked, width)
     job = MaskedJob(PARAMETER_COUNT, upload_bits=16)
     payload, _, _ = create_payload(job, is_masked, False, width)
     expected = b"".join([part async for part in iterate_payload(payload)])
-    assert (payload.size_bytes, payload.digest) == (len(expected), hashlib.sha256(expected).hexdigest())
+    assert (payload.size_bytes, payload.digest) == (len(expected), hash_update(expected).digest)
     for offset in (0, 63, 64, 33_857, len(expected) - 1):
         for length in (1, 100_000):
             data = await payload.read(offset, length)
@@ -79,7 +79,9 @@ async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again
     job = MaskedJob(PARAMETER_COUNT, update_rms=1e-4, **{"upload_bits": 16} if width else {})
     payload, _, _ = create_payload(job, is_masked, width=width)
     for _ in range(2):
-        assert compute_digest(b"".join([part async for part in iterate_payload(payload)])) == payload.digest
+        assert (
+            hash_update(b"".join([part async for part in iterate_payload(payload)])).digest == payload.digest
+        )
         assert len(payload._held_bytes) < 2000
 
 
@@ -95,7 +97,7 @@ async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defec
     original, scheme, terms = create_payload(job, is_masked, width=width)
     payload = await create_defective_payload(original, defect, is_masked)
     data = b"".join([bytes(part) async for part in iterate_payload(payload)])
-    assert compute_digest(data) == payload.digest
+    assert hash_update(data).digest == payload.digest
     if defect == "envelope":
         with pytest.raises(InvalidInputError, match="does not open"):
             job.open_envelope(data)

@@ -13,6 +13,7 @@ import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mj
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
 import { decodeBlock, decodeFloat, encodeFloat, roundHalfToEven } from "../../examples/javascript/floats.mjs";
 import { encodeLosses } from "../../examples/javascript/losses.mjs";
+import { hashUpdate } from "../../examples/javascript/hash.mjs";
 import { computeBlinding, computeRmsLimits, encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
@@ -55,6 +56,11 @@ for (const dtype of ["bfloat16", "float16"]) {
   });
 }
 
+test("tree hash", () => {
+  for (const { size_bytes: length, ...expected } of readVectors("update").hashes)
+    assert.deepEqual(hashUpdate(Buffer.from(Uint8Array.from({ length }, (_, index) => index % 251))), expected);
+});
+
 const masked = readVectors("masked");
 function encodeVector({ losses, max_level, has_guarantee, held_out_share, uniforms }) {
   const masking = { max_level, guarantee: has_guarantee && { held_out_share } };
@@ -76,10 +82,8 @@ for (const vector of masked.updates) {
       levels: arrangeForUpload(levels, fields.stripeCount),
     };
     const { header, body, sums } = encodeWords(fields, words, parseHex(vector.content.mask_seed), "commitment" in fields);
-    if (vector.worst_rms) {
-      const expected = [vector.worst_rms, vector.worst_rms, ...vector.worst_group_rms];
-      assert.deepEqual(formatNumbers([1, 4].flatMap((size) => computeWorstRms(sums, size))), formatNumbers(expected));
-    } else assert.equal(sums, undefined);
+    if (vector.worst_rms) assert.deepEqual(formatNumbers(computeWorstRms(sums)), formatNumbers(vector.worst_rms));
+    else assert.equal(sums, undefined);
     const key = Buffer.concat([parseHex("302e020100300506032b656e04220420"), parseHex(vector.ephemeral_private_key)]);
     const envelope = sealEnvelope(
       vector.content,
@@ -137,7 +141,7 @@ test("policy: a parameter outside its range is refused", () => {
   for (const changes of [{ ring_bits: 40 }, { ring_bits: "16" }, { max_level: 0.5 }, { scale: -1 }]) {
     assert.match(findViolation(changes) ?? "", /outside its range/);
   }
-  for (const changes of [{ statistics_share: 1e30 }, { held_out_share: 9 }, { sum_group_size: 2 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
+  for (const changes of [{ statistics_share: 1e30 }, { held_out_share: 9 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
     assert.match(findViolation({}, changes) ?? "", /outside its range/);
   }
 });
@@ -174,7 +178,7 @@ for (const vector of updates) {
   test(`update: ${vector.name}`, () => {
     const payload = parseHex(vector.payload);
     const values = decodeValues(payload);
-    assert.equal(computeDigest(payload), vector.digest);
+    assert.equal(hashUpdate(payload).digest, vector.digest);
     assert.equal(computeDigest(values), vector.values_sha256);
     const header = { ...vector, stepCount: vector.step_count, baseDigest: vector.base_digest };
     const encoded = encodeUpdate(values, header, () => 0.5);

@@ -18,6 +18,7 @@ from fedlap.aggregation import create_scheme
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.partial_sums import add_encoded_sums, generate_pad
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.aggregator.server import run_aggregator
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
@@ -274,7 +275,9 @@ class ScriptedLeader:
                 2.7e-4
             )
         defaults = {"bits": 4, "base_digest": self.get_base_digest(round_number), "weight": 1 + seed % 20}
-        header = UpdateHeader(parameter_count=parameter_count, step_count=1, **defaults | fields)
+        header = UpdateHeader(
+            parameter_count=parameter_count, step_count=1, **defaults | {"round": round_number} | fields
+        )
         return bytes(encode_update(delta, header, seed))
 
     def create_masked_payload(self, client_id: str, round_number: int, delta, **fields: object) -> bytes:
@@ -336,7 +339,7 @@ class ScriptedLeader:
         headers: dict[str, str] | None = None,
     ) -> UploadReply:
         """Send `payload` from `offset`, or `body` in its place."""
-        url = self.urls[aggregator_index] + UPLOAD_PATH.format(digest=digest or compute_digest(payload))
+        url = self.urls[aggregator_index] + UPLOAD_PATH.format(digest=digest or hash_update(payload).digest)
         headers = {UPLOAD_LENGTH_HEADER: str(len(payload)), UPLOAD_OFFSET_HEADER: str(offset)} | (
             headers or {}
         )

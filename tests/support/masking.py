@@ -3,8 +3,6 @@
 import secrets
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import UNSET
-from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
@@ -12,6 +10,7 @@ from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTE
 from fedlap.aggregation.planning import add_masking
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -29,11 +28,6 @@ def create_range_query(payload, update_digest):
     sampler = RangeSampler(secrets.token_bytes(32))
     sampler.feed(payload)
     return sampler.create_query(update_digest)
-
-
-def remove_sum_groups(masking):
-    """Return `masking` with the range check of a job that an earlier release planned."""
-    return replace(masking, guarantee=masking.guarantee and replace(masking.guarantee, sum_group_size=UNSET))
 
 
 class MaskedJob:
@@ -86,7 +80,7 @@ class MaskedJob:
         payload = encoder.encode_update(self.trained.gather(delta))
         validator = self.scheme.create_validator(metadata.terms, len(payload))
         validator.feed(payload)
-        return payload, validator.create_contribution(f"client-{index}", compute_digest(payload))
+        return payload, validator.create_contribution(f"client-{index}", hash_update(payload))
 
     def open_envelope(self, payload):
         header, envelope = payload[:HEADER_SIZE_BYTES], payload[HEADER_SIZE_BYTES:PREFIX_SIZE_BYTES]

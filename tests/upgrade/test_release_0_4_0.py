@@ -18,8 +18,7 @@ from tests.support.clients import Device, run_devices
 from tests.upgrade.archives import check_jobs, extract_archive, run_nodes
 
 ENDED_PHASES = {"finished": "finished", "plain": "finished", "noisy": "finished", "cancelled": "cancelled"}
-UNENDED_PHASES = {"running": "running", "queued": "queued", "queued-masked": "queued"}
-CANCELLED_PHASES = dict.fromkeys(UNENDED_PHASES, "cancelled")
+CANCELLED_PHASES = dict.fromkeys(("running", "queued", "queued-masked"), "cancelled")
 
 
 @pytest.fixture
@@ -55,9 +54,7 @@ async def test_noisy_job_continues_within_its_budget_and_the_backup_is_updated(r
         if is_disk_lost:
             shutil.rmtree(second)
     async with run_nodes(root) as operator:
-        await check_jobs(root, operator, ENDED_PHASES | UNENDED_PHASES)
-        for job_id in reversed(UNENDED_PHASES):
-            await operator.control_job(job_id, "cancel")
+        await check_jobs(root, operator, ENDED_PHASES | CANCELLED_PHASES)
         export = await continue_job(root, operator, "running", privacy_epsilon=8, fleet_size=2)
         assert export.version == 3 and "epsilon 8" in export.privacy
         create_backup(root / "cluster" / "nodes" / "coordinator-3", root / "backup")

@@ -51,8 +51,7 @@ class _LossDecoder:
         self.bin_deviation = encoding.compute_statistics_deviation(masking) / client_norm
         self._word_deviation = encoding.compute_statistics_deviation(masking) / self._amplitude
         self._forged_weight = compute_max_statistics_norm(masking) / client_norm
-        is_grouped = masking.guarantee is not None and masking.guarantee.sum_group_size
-        self._max_forged_weight = self._forged_weight * (_GROUPED_WEIGHT_FACTOR if is_grouped else 1)
+        self._max_forged_weight = self._forged_weight * (_GROUPED_WEIGHT_FACTOR if masking.guarantee else 1)
 
     def decode_levels(self, levels: NDArray[np.int64], update_count: int) -> MeasuredLoss:
         levels, index = self._remove_half_rings(levels, update_count), self._index

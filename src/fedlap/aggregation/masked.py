@@ -1,6 +1,5 @@
 """The masked scheme: clipped integer updates under one-time masks, of which only sums are ever unmasked."""
 
-import hashlib
 import math
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
@@ -14,7 +13,8 @@ from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, ge
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.aggregation.statistics import count_losses
-from fedlap.codec.kernels import Buffer, Floats, Sliceable, view_bytes
+from fedlap.aggregation.update_hash import UpdateHash
+from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.ring import add_words, centre_words, get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError
@@ -54,7 +54,6 @@ class _MaskedValidator:
         self._received_bytes = 0
         self._prefix = bytearray()
         self._header: MaskedHeader | None = None
-        self._words_hash = hashlib.sha256()
 
     @property
     def validated_sum_count(self) -> int:
@@ -72,22 +71,16 @@ class _MaskedValidator:
                 self._header = self._check_header(MaskedHeader.parse(self._prefix))
         if self._received_bytes + len(data) > self._size_bytes:
             raise InvalidUpdateError("size", f"update exceeds its declared {self._size_bytes} bytes")
-        if self._header is not None and self._header.commitment:
-            start, stop = (
-                max(offset - self._received_bytes, 0)
-                for offset in (PREFIX_SIZE_BYTES, self._header.tag_table_offset)
-            )
-            self._words_hash.update(view_bytes(data)[start:stop].data)
         self._received_bytes += len(data)
 
-    def create_contribution(self, client_id: str, digest: str) -> Contribution:
+    def create_contribution(self, client_id: str, update_hash: UpdateHash) -> Contribution:
         if (header := self._header) is None or self._received_bytes < self._size_bytes:
             raise InvalidUpdateError("size", f"update ends before its declared {self._size_bytes} bytes")
-        if not self._words_hash.hexdigest().startswith(header.commitment):
+        if header.commitment and header.commitment != update_hash.commitment:
             raise InvalidUpdateError("values", "the words do not match the header's commitment")
         return Contribution(
             client_id=client_id,
-            digest=digest,
+            digest=update_hash.digest,
             weight=1,
             step_count=header.count_allowed_steps(self._job),
             bits=header.ring_bits,
@@ -136,8 +129,7 @@ class MaskedScheme:
     def create_validator(self, terms: UpdateTerms, size_bytes: int) -> _MaskedValidator:
         parameter_count = self._job.count_parameters(terms.round)
         smallest, largest = (self.compute_update_size(parameter_count, self.widths[end]) for end in (-1, 0))
-        # An update that a client of release 0.3.0 has stored has no tags.
-        if not smallest - self._tag_table_size_bytes <= size_bytes <= largest:
+        if not smallest <= size_bytes <= largest:
             raise InvalidUpdateError("size", f"no update of {parameter_count} values has {size_bytes} bytes")
         return _MaskedValidator(self._job, terms, size_bytes, self.count_sums(parameter_count))
 

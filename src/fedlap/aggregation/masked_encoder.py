@@ -17,17 +17,18 @@ from fedlap.aggregation.range_check import (
 )
 from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.aggregation.statistics import count_losses, dither_losses, encode_losses
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.kernels import Floats, view_read_only
 from fedlap.codec.ring import Words, add_rounded_levels, get_word_dtype, pack_words
 from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
-from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 
 # Unbiased rounding adds at most this to the mean square of the levels.
 _ROUNDING_VARIANCE = 0.25
 _RETRY_SHRINKAGE = 0.98
+_PENDING_COMMITMENT = "0" * 64
 # In a job that the policy permits, an attempt fails less than once in 100, whatever the update.
 _MAX_BLINDING_ATTEMPTS = 32
 # An infinite factor would turn zeros into NaN, whose squares as integers wrap the norm.
@@ -57,7 +58,7 @@ class MaskedEncoder(UpdateEncoder):
             time_share=max(round(layout.FULL_TIME_SHARE * step_share), 1),
             round=terms.round,
             base_digest=terms.base_digest,
-            commitment="0" * layout.COMMITMENT_LENGTH if masking.guarantee else "",
+            commitment=_PENDING_COMMITMENT if masking.guarantee else "",
         )
         header.check_limits(job, terms.round)
         self._max_norm = compute_max_norm(masking, header.parameter_count, header.stripe_count)
@@ -130,8 +131,7 @@ class MaskedEncoder(UpdateEncoder):
         for attempt in range(_MAX_BLINDING_ATTEMPTS):
             leading_words = self._encode_leading_words(attempt)
             packed_words[: len(leading_words)] = leading_words
-            commitment = compute_digest(packed_words)[: layout.COMMITMENT_LENGTH]
-            self.header = dataclasses.replace(self.header, commitment=commitment)
+            self.header = dataclasses.replace(self.header, commitment=hash_update(payload).commitment)
             masked_sums, sums = compute_candidate_sums(self.header, packed_words, masks)
             if passes_every_selection(sums, self._masking):
                 self.prefix = self._seal_header() + leading_words

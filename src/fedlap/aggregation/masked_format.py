@@ -18,13 +18,11 @@ from fedlap.codec.ring import Words
 from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import FORMAT_VERSION, JobDescriptor
 from fedlap.protocol.privacy import STRIPE_COUNT
 
 _MAGIC = b"FLUP"
-_FORMAT_VERSION = 3
-_COMMITTED_FORMAT_VERSION = 4
-_HEADER = struct.Struct("<4sBBHIII4s32s8s")
+_HEADER = struct.Struct("<4sBBHIIII32s32s")
 HEADER_SIZE_BYTES = _HEADER.size
 PREFIX_SIZE_BYTES = HEADER_SIZE_BYTES + ENVELOPE_SIZE_BYTES
 BLINDING_WORD_COUNT = 32
@@ -32,8 +30,7 @@ FIRST_STATISTICS_SUM = 64
 FIRST_VALUE_SUM = 128
 FIRST_VALUE_WORD = BLINDING_WORD_COUNT + FIRST_VALUE_SUM
 FULL_TIME_SHARE = 16
-COMMITMENT_LENGTH = 24
-"""In hexadecimal digits."""
+FULL_NORM_FACTOR = 2**16
 CANDIDATE_COUNT = 32
 TAG_SIZE_BYTES = 4
 TAG_TABLE_SIZE_BYTES = CANDIDATE_COUNT * BLINDING_WORD_COUNT * TAG_SIZE_BYTES
@@ -64,7 +61,9 @@ class MaskedHeader:
     round: int
     base_digest: str
     commitment: str = ""
-    """The first COMMITMENT_LENGTH digits of the packed words' digest. Empty in format 3."""
+    """UpdateHash.commitment. Empty, and encoded as zeros, in a job without a guarantee."""
+    norm_factor: int = FULL_NORM_FACTOR
+    """The limit on the levels' L2 norm, in units of 1 / FULL_NORM_FACTOR of the job's norm."""
 
     @property
     def sum_count(self) -> int:
@@ -89,11 +88,16 @@ class MaskedHeader:
         return max(round(job.spec.local_steps * self.time_share / FULL_TIME_SHARE), 1)
 
     def encode(self) -> bytes:
-        commitment = bytes.fromhex(self.commitment)
-        version = _COMMITTED_FORMAT_VERSION if commitment else _FORMAT_VERSION
         return _HEADER.pack(
-            *(_MAGIC, version, self.ring_bits, self.stripe_count, self.parameter_count),
-            *(self.time_share, self.round, commitment[:4], bytes.fromhex(self.base_digest), commitment[4:]),
+            *(
+                _MAGIC,
+                FORMAT_VERSION,
+                self.ring_bits,
+                self.stripe_count,
+                self.parameter_count,
+                self.time_share,
+            ),
+            *(self.round, self.norm_factor, bytes.fromhex(self.base_digest), bytes.fromhex(self.commitment)),
         )
 
     @classmethod
@@ -101,13 +105,13 @@ class MaskedHeader:
         header = bytes(payload[:HEADER_SIZE_BYTES])
         if len(header) < HEADER_SIZE_BYTES:
             raise InvalidUpdateError("size", f"update has {len(header)} bytes, fewer than its header")
-        magic, version, *fields, commitment_start, base, commitment_end = _HEADER.unpack(header)
-        commitment = commitment_start + commitment_end
-        if (magic, version) == (_MAGIC, _COMMITTED_FORMAT_VERSION):
-            return cls(*(*fields, base.hex(), commitment.hex()))
-        if (magic, version) != (_MAGIC, _FORMAT_VERSION) or any(commitment):
-            raise InvalidUpdateError("format", "header is not that of update format 3 or 4")
-        return cls(*(*fields, base.hex()))
+        magic, version, *fields, norm_factor, base, commitment = _HEADER.unpack(header)
+        if (magic, version) != (_MAGIC, FORMAT_VERSION):
+            raise InvalidUpdateError(
+                "format", f"header is not that of a masked update of format {FORMAT_VERSION}"
+            )
+        fields += [base.hex(), commitment.hex() if any(commitment) else "", norm_factor]
+        return cls(*fields)
 
     def check_limits(self, job: JobDescriptor, round_number: int) -> None:
         """Raise InvalidUpdateError unless the header fits round `round_number` of `job`."""
@@ -116,8 +120,10 @@ class MaskedHeader:
             raise InvalidUpdateError("base", f"round is {self.round}, expected {round_number}")
         if self.ring_bits != masking.ring_bits:
             raise InvalidUpdateError("format", f"ring_bits is {self.ring_bits}, expected {masking.ring_bits}")
-        if self.commitment and masking.guarantee is None:
-            raise InvalidUpdateError("format", "update format 4 is only for a job with a guarantee")
+        if bool(self.commitment) != (masking.guarantee is not None):
+            raise InvalidUpdateError(
+                "format", "an update must have a commitment if and only if its job has noise"
+            )
         if not masking.min_stripes <= self.stripe_count <= masking.max_stripes:
             limits = f"{masking.min_stripes} to {masking.max_stripes}"
             raise InvalidUpdateError("size", f"stripe_count is {self.stripe_count}, expected {limits}")
@@ -126,3 +132,7 @@ class MaskedHeader:
         if not 1 <= self.time_share <= FULL_TIME_SHARE:
             message = f"time_share is {self.time_share}, expected 1 to {FULL_TIME_SHARE}"
             raise InvalidUpdateError("weight", message)
+        if self.norm_factor != FULL_NORM_FACTOR:
+            raise InvalidUpdateError(
+                "weight", f"norm_factor is {self.norm_factor}, expected {FULL_NORM_FACTOR}"
+            )

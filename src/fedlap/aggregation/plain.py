@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedlap.aggregation.scheme import Sums, UpdateEncoder, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.update_hash import UpdateHash
 from fedlap.codec import fold, update
 from fedlap.codec.kernels import Floats, Sliceable
 from fedlap.protocol.job import JobDescriptor
@@ -30,11 +31,11 @@ class _PlainValidator(update.UpdateValidator):
     def validated_sum_count(self) -> int:
         return self._parameter_count - self._remaining_parameters
 
-    def create_contribution(self, client_id: str, digest: str) -> Contribution:
+    def create_contribution(self, client_id: str, update_hash: UpdateHash) -> Contribution:
         header = self.finish()
         return Contribution(
             client_id=client_id,
-            digest=digest,
+            digest=update_hash.digest,
             weight=header.weight,
             step_count=header.step_count,
             bits=header.bits,

@@ -19,7 +19,6 @@ from fedlap.protocol.privacy import (
     PLAIN_PRIVACY,
     PRIVACY_DELTA,
     STRIPE_COUNT,
-    SUM_GROUP_SIZE,
     UNRECORDED_KEYS_WARNING,
     EnvelopeKey,
     FormalGuarantee,
@@ -85,7 +84,7 @@ def add_masking(
         round_cost = guarantee.mean_round_cost * (noise / policy.min_noise) ** 2
         guarantee, noise = replace(guarantee, mean_round_cost=round_cost), policy.min_noise
     if guarantee:
-        guarantee = replace(tuning.set_held_out_share(job, guarantee), sum_group_size=SUM_GROUP_SIZE)
+        guarantee = tuning.set_held_out_share(job, guarantee)
     for ring_bits in _MIN_CLIP_LEVELS:
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)

@@ -5,7 +5,7 @@ holders compute the same sums of the mask, and judge the differences. The client
 with noise, so that they tell the key holders next to nothing. See journal/range-check.md. Under a
 guarantee, range_candidates.py keeps the verdict from telling the aggregator anything.
 
-A harmful client omits the blinding and spends its allowance on values. So with a `sum_group_size` the total
+A harmful client omits the blinding and spends its allowance on values. So under a guarantee the total
 of each group has little blinding and a tight limit, and the differences within a group have more blinding,
 which keeps the key holders' information the same. See journal/bugs/E3-harmful-clients.md.
 """
@@ -40,7 +40,7 @@ from fedlap.codec.kernels import Buffer, Integers, view_bytes
 from fedlap.codec.ring import Words, centre_words, get_word_dtype
 from fedlap.codec.sampling import SKIP_BIT, UnsignedWords, add_samples, gather_word_parts, locate_samples
 from fedlap.protocol.key_holder_messages import RangeQuery, UploadHint
-from fedlap.protocol.privacy import MaskingParameters
+from fedlap.protocol.privacy import SUM_GROUP_SIZE, MaskingParameters
 
 _WINDOW_SAMPLES = 2048
 _LEADING_INDICES = np.arange(FIRST_VALUE_WORD)
@@ -51,10 +51,6 @@ _MIN_BLINDING_FACTOR = 1.5
 _BLINDING_PER_NOISE_MULTIPLIER = 3
 # The quantile of chi-squared with 32 degrees of freedom, over 32, that an honest update exceeds once in 1e7.
 _TOLERANCE = 2.88
-# The RMS of a committed update's worst selection exceeds this multiple of the blinding's deviation plus this
-# multiple of a sum's in few attempts. Only a job without sum_group_size has this limit.
-_WORST_BLINDING_DEVIATIONS = 1.25
-_WORST_SUM_DEVIATIONS = 2.4
 # In a tighter ring, the sums of random bytes look like honest ones.
 _MIN_HALF_RING_DEVIATIONS = 5.44
 # A client can search for a commitment whose candidates are small.
@@ -78,26 +74,20 @@ def _compute_blinded_deviation(masking: MaskingParameters) -> float:
     return math.hypot(_SUM_DEVIATION * masking.clip_level, compute_blinding_deviation(masking))
 
 
-def _get_group_size(masking: MaskingParameters) -> int:
-    return (masking.guarantee and masking.guarantee.sum_group_size) or 1
-
-
 def correlate_blinding(masking: MaskingParameters, normals: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return the blinding for independent standard `normals`, in units of compute_blinding_deviation."""
-    if (group_size := _get_group_size(masking)) == 1:
+    if masking.guarantee is None:
         return normals
-    means = normals.reshape(-1, group_size).mean(axis=1).repeat(group_size)
+    means = normals.reshape(-1, SUM_GROUP_SIZE).mean(axis=1).repeat(SUM_GROUP_SIZE)
     return np.asarray(_DIFFERENCE_BLINDING_FACTOR * (normals - means) + _TOTAL_BLINDING_FACTOR * means)
 
 
 def compute_rms_limits(masking: MaskingParameters) -> tuple[float, float]:
     """Return the limits on the two results of compute_worst_rms."""
     deviations = (compute_blinding_deviation(masking), _SUM_DEVIATION * masking.clip_level)
-    if _get_group_size(masking) > 1:
+    if masking.guarantee:
         return float(np.dot(_GROUP_SUM_LIMIT, deviations)), float(np.dot(_GROUP_TOTAL_LIMIT, deviations))
     limit = math.sqrt(_TOLERANCE) * _compute_blinded_deviation(masking)
-    if masking.guarantee:
-        limit = max(limit, _WORST_BLINDING_DEVIATIONS * deviations[0] + _WORST_SUM_DEVIATIONS * deviations[1])
     return limit, limit
 
 
@@ -128,7 +118,7 @@ def compute_worst_rms(sums: Words, group_size: int) -> tuple[float, float]:
 
 def passes_every_selection(sums: Words, masking: MaskingParameters) -> bool:
     """`sums` has the unmasked, blinded sums, with one row per candidate."""
-    worst_rms = compute_worst_rms(sums, _get_group_size(masking))
+    worst_rms = compute_worst_rms(sums, SUM_GROUP_SIZE if masking.guarantee else 1)
     return bool(np.less_equal(worst_rms, compute_rms_limits(masking)).all())
 
 

@@ -11,6 +11,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from fedlap.aggregation.update_hash import UpdateHash
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.manifest import Contribution
@@ -79,7 +80,7 @@ class PayloadValidator(Protocol):
 
     def feed(self, data: Buffer) -> None: ...
 
-    def create_contribution(self, client_id: str, digest: str) -> Contribution:
+    def create_contribution(self, client_id: str, update_hash: UpdateHash) -> Contribution:
         """Describe the complete payload."""
 
 

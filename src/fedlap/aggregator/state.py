@@ -188,10 +188,6 @@ class AggregatorState:
             open_round = self.rounds[number] = OpenRound(
                 catalog.chain, number, self.spool, self._executor, self._key_holders.sample_key
             )
-            for other in self.rounds.values():
-                if other is not open_round and other.base_digest == open_round.base_digest:
-                    other.same_base_contributions = open_round.contributions
-                    open_round.same_base_contributions = other.contributions
             is_frozen = functools.partial(self.fence.is_frozen, catalog.job.job_id, number)
             self._round_tasks[number] = asyncio.create_task(
                 run_until_first_exit(

@@ -45,8 +45,8 @@ class UpdateHeader:
     """Digest of the base version's manifest."""
     weight: int
     step_count: int
-    round: int = 0
-    """Distinguishes rounds 1 and 2, which may share a base. Clients before release 0.4.0 send 0."""
+    round: int = 1
+    """Distinguishes rounds 1 and 2, which may share a base."""
 
 
 def compute_chunk_size(parameter_count: int, bits: int) -> int:
@@ -150,7 +150,7 @@ class UpdateValidator:
         parameter_count: int,
         base_digest: str,
         size_bytes: int,
-        round_number: int = 0,
+        round_number: int = 1,
     ) -> None:
         if all(size_bytes != compute_update_size(parameter_count, bits) for bits in SUPPORTED_BITS):
             raise InvalidUpdateError("size", f"no update of {parameter_count} values has {size_bytes} bytes")
@@ -213,7 +213,7 @@ class UpdateValidator:
     def _check_header(self, header: UpdateHeader) -> UpdateHeader:
         if header.base_digest != self._base_digest:
             raise InvalidUpdateError("base", f"base is {header.base_digest}, expected {self._base_digest}")
-        if header.round not in (0, self._round_number):
+        if header.round != self._round_number:
             raise InvalidUpdateError("base", f"round is {header.round}, expected {self._round_number}")
         expected_size = compute_update_size(self._parameter_count, header.bits)
         if (header.parameter_count, self._size_bytes) != (self._parameter_count, expected_size):

@@ -8,6 +8,7 @@ import msgspec
 
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds
 from fedlap.protocol.errors import ForbiddenError
+from fedlap.protocol.job import FORMAT_VERSION
 from fedlap.protocol.privacy import BudgetReport
 
 CHECK_IN_PATH = "/v1/check-in"
@@ -213,21 +214,19 @@ class Ticket(Message, frozen=True):
     client_id: Identifier
     base_digest: str = ""
     """From the announcement. Unknown once the round has closed."""
-    is_anonymous: bool = False
-    """The request's ticket named no client, like those that clients stored before release 0.4.0."""
 
     def encode(self) -> str:
         """Return Assignment.ticket, which is opaque to clients."""
-        return f"4/{self.client_id}/{self.job_id}/{self.round}"
+        return f"{FORMAT_VERSION}/{self.client_id}/{self.job_id}/{self.round}"
 
     @classmethod
     def decode(cls, text: str, client_id: str) -> "Ticket":
-        pattern = r"(?:3|4/(.+))/([\w.-]{1,64})/([1-9][0-9]{0,8})"
+        pattern = rf"{FORMAT_VERSION}/(.+)/([\w.-]{{1,64}})/([1-9][0-9]{{0,8}})"
         if (match := re.fullmatch(pattern, text, re.ASCII)) is None:
             raise ForbiddenError("the ticket is missing or was not issued by this service")
-        if match[1] not in (None, client_id):
+        if match[1] != client_id:
             raise ForbiddenError(f"the ticket was issued to another client than {client_id}")
-        return cls(match[2], int(match[3]), client_id, is_anonymous=match[1] is None)
+        return cls(match[2], int(match[3]), client_id)
 
 
 UploadStatus = Literal["counted", "stale", "round_closed", "invalid", "received", "partial"]

@@ -202,7 +202,7 @@ class RoundReference(Message, frozen=True):
     round: Count
 
 
-_Prefix = Annotated[bytes, msgspec.Meta(min_length=832, max_length=832)]
+_Prefix = Annotated[bytes, msgspec.Meta(min_length=856, max_length=856)]
 """An update's header and envelope. Their digest is the envelope digest."""
 _Seed = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 

@@ -106,8 +106,6 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     """The part of an update's cost that pays for its losses."""
     held_out_share: Annotated[float, msgspec.Meta(ge=0.5, le=0.8)] | msgspec.UnsetType = msgspec.UNSET
     """The held-out loss's part of that in an evaluation round. Unset is half, and is not encoded."""
-    sum_group_size: Literal[4] | msgspec.UnsetType = msgspec.UNSET
-    """The range check is tight on the total of each group of this many sums. Unset is 1, and not encoded."""
     fleet_size: Count = 0
     inherited_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0

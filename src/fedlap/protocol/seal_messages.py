@@ -38,8 +38,6 @@ class FreezeReply(Message, frozen=True):
     contributions: tuple[Contribution, ...]
     credential_tags: dict[str, str] = msgspec.field(default_factory=dict)
     """For masked updates: the key holders' tag by update digest."""
-    anonymous_ids: frozenset[str] = frozenset()
-    """The clients whose ticket named no client."""
     merged_ids: frozenset[str] = frozenset()
     """The clients whose update this aggregator cannot subtract from its sums."""
 

@@ -83,7 +83,7 @@ class CheckInService:
         await self._exchanged.wait_until(is_decidable, VIEW_WAIT_SECONDS)
         if self._replies is not None and self._replies.has_round(ticket.job_id, ticket.round):
             if assigned_ticket := self._replies.find_ticket(client_id, ticket.round):
-                return replace(assigned_ticket, is_anonymous=ticket.is_anonymous)
+                return assigned_ticket
             if self._confirmation_count < confirmation_count:
                 message = f"this aggregator cannot confirm the cohort of round {ticket.round} with a leader"
                 raise UnavailableError(message, _RETRY_AFTER_SECONDS)

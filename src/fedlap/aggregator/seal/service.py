@@ -82,11 +82,9 @@ class SealService:
         state.changed.notify()
         self._metrics.seals.inc()
         contributions = tuple(open_round.contributions[client_id] for client_id in candidates)
-        anonymous_ids, merged_ids = candidates & open_round.anonymous_ids, candidates & open_round.merged_ids
+        merged_ids = candidates & open_round.merged_ids
         return create_response(
-            api.FreezeReply(
-                state.incarnation, contributions, open_round.credential_tags, anonymous_ids, merged_ids
-            )
+            api.FreezeReply(state.incarnation, contributions, open_round.credential_tags, merged_ids)
         )
 
     async def _handle_select(self, request: web.Request) -> web.Response:

@@ -3,11 +3,10 @@
 import asyncio
 import collections
 import contextlib
-import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Executor
 
 import numpy as np
@@ -20,8 +19,7 @@ from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, MergedUploadError, Spool, SpooledUpload
 from fedlap.codec.update import InvalidUpdateError
-from fedlap.protocol.device_messages import Ticket
-from fedlap.protocol.errors import ForbiddenError, UnavailableError
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import CheckResult, RoundReference
 from fedlap.protocol.manifest import Contribution, ManifestChain
 from fedlap.protocol.node_messages import RoundProgress
@@ -70,10 +68,6 @@ class OpenRound:
         """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
         self.merged_ids: set[str] = set()
         """The clients whose update only the sums hold. They are the first of `contributions`."""
-        self.same_base_contributions: Mapping[str, Contribution] = {}
-        """The `contributions` of the other round with this base, also after that has closed."""
-        self.anonymous_ids: set[str] = set()
-        """The clients whose upload came with a ticket that names no client."""
         self.credential_tags: dict[str, str] = {}
         """By update digest."""
         self.transfers: dict[str, dict[asyncio.Transport, range]] = {}
@@ -126,11 +120,10 @@ class OpenRound:
         )
 
     def start_upload(
-        self, ticket: Ticket, digest: str, size_bytes: int, require_capacity: Callable[[], None]
+        self, client_id: str, digest: str, size_bytes: int, require_capacity: Callable[[], None]
     ) -> SpooledUpload:
         """Replace the client's incomplete upload, if any, with an empty one."""
-        self._refuse_reused_update(ticket, digest)
-        client_id, terms = ticket.client_id, UpdateTerms(round=self.number, base_digest=self.base_digest)
+        terms = UpdateTerms(round=self.number, base_digest=self.base_digest)
         validator = self._scheme.create_validator(terms, size_bytes)
         if client_id in self.uploads:
             self._discard_upload(self.uploads[client_id])
@@ -141,9 +134,6 @@ class OpenRound:
         sampler = None if self.job.masking is None else RangeSampler(self._sample_key)
         upload = SpooledUpload(self._spool, client_id, digest, size_bytes, validator, sampler)
         self.uploads[client_id] = upload
-        self.anonymous_ids.discard(client_id)
-        if ticket.is_anonymous:
-            self.anonymous_ids.add(client_id)
         return upload
 
     @contextlib.contextmanager
@@ -319,20 +309,6 @@ class OpenRound:
         self.unchecked.clear()
         self._verdicts_recorded.notify()
         self._delete_uploads(uploads)
-
-    def _refuse_reused_update(self, ticket: Ticket, digest: str) -> None:
-        """Before release 0.4.0, a plain header named no round and a ticket no client.
-
-        This tells the client. The leader's selection also covers copies at different aggregators.
-        """
-        if (other := self.same_base_contributions.get(ticket.client_id)) and other.digest == digest:
-            raise InvalidUpdateError(
-                "base",
-                f"this update was sent for another round than {self.number}; name the round in its header",
-            )
-        others = itertools.chain(self.contributions.values(), self.same_base_contributions.values())
-        if ticket.is_anonymous and any(item.digest == digest for item in others):
-            raise ForbiddenError("another client has sent this update, and the ticket names no client")
 
     def _drop_damaged_uploads(self) -> None:
         damaged = [item for item in self.uploads.values() if isinstance(item.error, SpoolCorruptionError)]

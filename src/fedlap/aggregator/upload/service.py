@@ -195,7 +195,7 @@ class UploadService:
             require_capacity, self._state, self._check_ins.announcement, open_round, size_bytes
         )
         try:
-            return open_round.start_upload(ticket, digest, size_bytes, check_capacity)
+            return open_round.start_upload(ticket.client_id, digest, size_bytes, check_capacity)
         except UnavailableError:
             self._count_refusal("overloaded")
             raise

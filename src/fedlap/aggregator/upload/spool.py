@@ -3,20 +3,26 @@
 import collections
 import contextlib
 import errno
-import hashlib
 import os
 import tempfile
 import threading
 import time
-import zlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
+from blake3 import blake3
+
+from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import PayloadValidator
-from fedlap.aggregator.upload.checksums import ChecksummedRange, PrefixChecksums, SpoolCorruptionError
-from fedlap.codec.update import HEADER_SIZE_BYTES, InvalidUpdateError
+from fedlap.aggregation.update_hash import Leaf, UpdateHasher
+from fedlap.aggregator.upload.checksums import (
+    SpoolCorruptionError,
+    read_verified_leaves,
+    select_covering_leaves,
+)
+from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.errors import InvalidInputError, UnavailableError
 from fedlap.protocol.manifest import Contribution
 
@@ -136,10 +142,9 @@ class SpooledUpload:
         """Only a masked upload has one."""
         self._spool = spool
         self._validator = validator
-        self._hash = hashlib.sha256()
-        self._checksums = PrefixChecksums()
+        self._hasher = UpdateHasher(size_bytes)
         self._header = b""
-        self._held_writes: collections.deque[ChecksummedRange] = collections.deque()
+        self._held_writes: collections.deque[Leaf] = collections.deque()
         """The latest writes beyond the prefix. They tell a damaged file from an invalid payload."""
         self._file: BinaryIO | None = None
         self._lock = threading.Lock()
@@ -162,17 +167,17 @@ class SpooledUpload:
                 raise UnavailableError("an update was deleted while it was being read")
             if stop <= len(self._header):
                 return self._header[start:stop]
-            covering_range = self._checksums.get_covering_range(start, stop)
+            leaves = select_covering_leaves(self._hasher.leaves, start, stop)
             descriptor = os.dup(self._file.fileno())
         try:
-            data = covering_range.read_verified(descriptor)
+            data = read_verified_leaves(descriptor, leaves)
         except SpoolCorruptionError as error:
             # The traceback of the raised error would keep the bytes alive.
             self.error = self.error or SpoolCorruptionError(*error.args)
             raise
         finally:
             os.close(descriptor)
-        return data[start - covering_range.start : stop - covering_range.start]
+        return data[start - leaves[0].start : stop - leaves[0].start]
 
     def write(self, offset: int, data: memoryview) -> None:
         """Store `data`, which starts at `offset`. Bytes of the prefix are skipped."""
@@ -209,7 +214,7 @@ class SpooledUpload:
             written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
         if offset > self.received_bytes:
             self._hold_range(offset, stop)
-            self._held_writes.append(ChecksummedRange(offset, stop, 0, zlib.crc32(data)))
+            self._held_writes.append(Leaf(offset, stop, blake3(data).digest()))
             return
         self._extend_prefix(data)
         while self.held_ranges and self.held_ranges[0][0] <= self.received_bytes:
@@ -224,7 +229,7 @@ class SpooledUpload:
         try:
             for item in self._held_writes:
                 assert self._file is not None
-                item.read_verified(self._file.fileno())
+                read_verified_leaves(self._file.fileno(), [item])
         except SpoolCorruptionError as error:
             return error
         return None
@@ -241,16 +246,17 @@ class SpooledUpload:
         self.held_ranges = tuple(sorted([*ranges, (start, stop)]))
 
     def _extend_prefix(self, data: memoryview) -> None:
-        self._checksums.extend_prefix(data)
         self._header += data[: HEADER_SIZE_BYTES - len(self._header)]
         self._validator.feed(data)
-        self._hash.update(data)
+        self._hasher.feed(data)
         if self.sampler is not None:
             self.sampler.feed(data)
         self.validated_sum_count = self._validator.validated_sum_count
         if self.received_bytes + len(data) == self.size_bytes:
-            if (digest := self._hash.hexdigest()) != self.digest:
-                raise InvalidUpdateError("digest", f"the payload has digest {digest}, not {self.digest}")
-            self.contribution = self._validator.create_contribution(self.client_id, self.digest)
+            if (update_hash := self._hasher.finish()).digest != self.digest:
+                raise InvalidUpdateError(
+                    "digest", f"the payload has digest {update_hash.digest}, not {self.digest}"
+                )
+            self.contribution = self._validator.create_contribution(self.client_id, update_hash)
         # Assigned last, so that a reader that sees a whole payload also sees `contribution`.
         self.received_bytes += len(data)

@@ -5,8 +5,8 @@ import secrets
 from dataclasses import dataclass
 
 from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.kernels import Floats
-from fedlap.protocol.encoding import compute_digest
 
 
 @dataclass(frozen=True)
@@ -28,6 +28,6 @@ async def encode_payload(scheme: AggregationScheme, metadata: UpdateMetadata, de
     def create_payload() -> MemoryPayload:
         # A secret that the service cannot derive keeps it from removing the mask or the rounding noise.
         data = scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(delta)
-        return MemoryPayload(data, compute_digest(data))
+        return MemoryPayload(data, hash_update(data).digest)
 
     return await asyncio.to_thread(create_payload)

@@ -7,11 +7,13 @@ from pathlib import Path
 
 import msgspec
 
-from fedlap.client.interfaces import PendingUpdate
+from fedlap.aggregation.update_hash import UpdateHasher
+from fedlap.client.interfaces import PendingUpdate, UpdatePayload
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
-from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import FORMAT_VERSION
 from fedlap.storage.blobs import BlobStore
+from fedlap.storage.durable import create_private_file
 
 _COPY_BYTES = 4 * 2**20
 
@@ -44,18 +46,35 @@ class _FilePayload:
         return data
 
 
+async def _write_payload(payload: UpdatePayload, path: Path) -> None:
+    path.unlink(missing_ok=True)
+    with create_private_file(path) as file:
+        while (offset := file.tell()) < payload.size_bytes:
+            await asyncio.to_thread(file.write, await payload.read(offset, _COPY_BYTES))
+
+
+def _compute_file_digest(path: Path) -> str:
+    hasher = UpdateHasher(path.stat().st_size)
+    with path.open("rb") as file:
+        while data := file.read(_COPY_BYTES):
+            hasher.feed(data)
+    return hasher.finish().digest
+
+
 class UpdateDirectory:
-    """Holds each payload as a blob, with its ticket in DIGEST.json."""
+    """Holds each payload in the file DIGEST, with its ticket in DIGEST.json."""
 
     def __init__(self, directory: Path) -> None:
         self._payloads = BlobStore(directory, is_durable=False)
 
     async def save_update(self, update: PendingUpdate) -> PendingUpdate:
         payload = update.payload
-        with self._payloads.open_writer() as writer:
-            while writer.size_bytes < payload.size_bytes:
-                await asyncio.to_thread(writer.write, await payload.read(writer.size_bytes, _COPY_BYTES))
-            path = self._payloads.get_path(await asyncio.to_thread(writer.finish, payload.digest))
+        path = self._payloads.get_path(payload.digest)
+        try:
+            await _write_payload(payload, path)
+        except BaseException:
+            path.unlink(missing_ok=True)
+            raise
         record = _UpdateRecord(
             format_version=FORMAT_VERSION,
             job_id=update.job_id,
@@ -72,9 +91,9 @@ class UpdateDirectory:
         updates = []
         for digest in self._payloads.list_digests():
             path = self._payloads.get_path(digest)
-            with contextlib.suppress(FileNotFoundError, NotFoundError, IntegrityError):
+            with contextlib.suppress(FileNotFoundError, IntegrityError):
                 record, _ = read_checked_file(path.with_suffix(".json"), _UpdateRecord)
-                if record.format_version == FORMAT_VERSION and self._payloads.verify_blob(digest):
+                if record.format_version == FORMAT_VERSION and _compute_file_digest(path) == digest:
                     payload = _FilePayload(path, path.stat().st_size, digest)
                     terms = (record.job_id, record.round, record.block, record.ticket)
                     updates.append(PendingUpdate(*terms, payload, record.credential_digest))

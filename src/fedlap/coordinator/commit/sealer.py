@@ -122,17 +122,10 @@ class Sealer:
         self, chain: ManifestChain, attempt: SealAttempt
     ) -> tuple[list[Contribution], bytes]:
         """Return the selection, and its encoded contributor list."""
-        job = chain.descriptor
-        counted: Sequence[Contribution] = ()
-        # Rounds 1 and 2 may share a base, and a plain header from before release 0.4.0 names no round.
-        if job.masking is None and job.spec.overlap and chain.latest_version == 1:
-            change = chain.manifests[1].change
-            assert change is not None
-            counted = await self._read_contributions(change.contributors)
         replies = await attempt.freeze_round()
         await reach_step("seal.frozen")
         try:
-            selection = select_contributions(job, replies.values(), counted)
+            selection = select_contributions(chain.descriptor, replies.values())
         except ExposureError as error:
             await attempt.redirect_clients(self._plan_redirections(chain, replies, error.uncounted_ids))
             raise

@@ -27,24 +27,17 @@ class ExposureError(SelectionError):
         )
 
 
-def select_contributions(
-    job: JobDescriptor, replies: Collection[FreezeReply], counted: Collection[Contribution] = ()
-) -> list[Contribution]:
+def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -> list[Contribution]:
     """Return one update per client and credential, sorted by client_id, whichever aggregator holds it.
 
-    `counted` are those of an earlier round with the same base. Raises SelectionError if they do not suffice.
+    Raises SelectionError if they do not suffice.
     """
     offered = [contribution for reply in replies for contribution in reply.contributions]
-    counted_digests = {item.digest for item in counted}
-    selection = _keep_best(
-        (item for item in offered if item.digest not in counted_digests), lambda item: item.client_id
-    )
+    selection = _keep_best(offered, lambda item: item.client_id)
     if job.masking is not None:
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
         selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
         selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
-    else:
-        selection = _omit_copies(selection, replies)
     uncounted_ids = {item.client_id for item in offered} - {item.client_id for item in selection}
     if len(selection) < job.min_updates:
         raise SelectionError(
@@ -74,18 +67,6 @@ def assign_contributions(
     for contribution in selection:
         parts[source_aggregator_ids[contribution]].append(contribution.client_id)
     return parts
-
-
-def _omit_copies(selection: list[Contribution], replies: Collection[FreezeReply]) -> list[Contribution]:
-    """Equal bytes of two clients are two updates only if the tickets named those clients."""
-    anonymous = {
-        item for reply in replies for item in reply.contributions if item.client_id in reply.anonymous_ids
-    }
-    named = [item for item in selection if item not in anonymous]
-    named_digests = {item.digest for item in named}
-    return named + _keep_best(
-        (item for item in selection if item.digest not in named_digests), lambda item: item.digest
-    )
 
 
 def _omit_exposed_updates(

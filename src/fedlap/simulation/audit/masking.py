@@ -15,7 +15,7 @@ from fedlap.simulation.audit.documents import JobDocument, MaskingDocument
 from fedlap.simulation.audit.sampling import UploadOrder
 from fedlap.simulation.history import UpdateCreated
 
-PREFIX_SIZE_BYTES = 832
+PREFIX_SIZE_BYTES = 856
 CHECK_SUM_COUNT, FIRST_VALUE_SUM = 64, 128
 """The sums between these two are the statistics."""
 _BLINDING_WORD_COUNT = 32

@@ -4,12 +4,13 @@ A synthetic update is generated again: the audit rounds a masked one itself, and
 the digest that was sent. A real update is read from its stored payload.
 """
 
-import hashlib
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from fedlap.simulation.audit import arithmetic, masking
@@ -141,7 +142,7 @@ class _RoundAdder:
         header = arithmetic.Header(
             update.width, source.parameter_count, update.step_count, update.weight, update.base_digest
         )
-        has_digest = source.is_sampled or hashlib.sha256(payload).hexdigest() == update.digest
+        has_digest = source.is_sampled or _compute_update_digest(payload) == update.digest
         if not has_digest or arithmetic.read_header(payload) != header:
             self.result.findings.append(
                 Violation("P2", f"{_describe_payload(update)} differs from its record")
@@ -167,4 +168,12 @@ def _describe_payload(update: UpdateCreated) -> str:
 def _read_payload(source: RoundInput, update: UpdateCreated) -> bytes | None:
     path = source.payload_directory / update.digest
     payload = path.read_bytes() if path.exists() else b""
-    return payload if hashlib.sha256(payload).hexdigest() == update.digest else None
+    return payload if _compute_update_digest(payload) == update.digest else None
+
+
+def _compute_update_digest(payload: bytes | bytearray) -> str:
+    """Return the tree hash of docs/formats.md."""
+    view, size = memoryview(payload), len(payload)
+    offsets = {masking.PREFIX_SIZE_BYTES, size - 4096, size, *range(0, size, 2**17)}
+    ranges = itertools.pairwise(sorted(offset for offset in offsets if 0 <= offset <= size))
+    return blake3(b"".join(blake3(view[start:stop]).digest() for start, stop in ranges)).hexdigest()

@@ -6,9 +6,9 @@ from pathlib import Path
 from fedlap.aggregation.masked_encoder import MaskedEncoder
 from fedlap.aggregation.masked_format import get_sum_offset
 from fedlap.aggregation.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata
+from fedlap.aggregation.update_hash import hash_update
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.codec.kernels import Buffer, Floats
-from fedlap.protocol.encoding import compute_digest
 from fedlap.simulation.audit.privacy import SAMPLE_STOP, compute_chi_squared
 from fedlap.simulation.audit.sampling import UploadOrder
 from fedlap.simulation.history import UpdateCreated, UpdateMasking, get_payload_directory, get_sample_path
@@ -51,7 +51,7 @@ class PayloadArchive:
     ) -> bytearray:
         encoder = scheme.create_encoder(metadata, secret)
         data = encoder.encode_update(delta)
-        (path := self._directory / compute_digest(data)).write_bytes(data)
+        (path := self._directory / hash_update(data).digest).write_bytes(data)
         delta[order.find_positions(order.list_value_indices(order.error_chunks))].tofile(
             get_sample_path(path)
         )

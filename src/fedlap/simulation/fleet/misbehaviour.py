@@ -2,12 +2,12 @@
 
 import asyncio
 import dataclasses
-import hashlib
 import math
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from fedlap.aggregation.masked_format import FIRST_VALUE_SUM, PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
+from fedlap.aggregation.update_hash import UpdateHasher
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.codec.update import HEADER_SIZE_BYTES, encode_header, parse_header
 from fedlap.simulation.history import Defect
@@ -96,10 +96,10 @@ async def create_defective_payload(
     """Return a copy of `payload` with `defect` and with a matching digest."""
     prefix = await (_create_masked_prefix if is_masked else _create_plain_prefix)(payload, defect)
     result = DefectivePayload(payload, prefix, payload.size_bytes - (defect == "length"))
-    checksum = hashlib.sha256()
+    hasher = UpdateHasher(result.size_bytes)
     async for data in iterate_payload(result):
-        checksum.update(data)
-    result.digest = checksum.hexdigest()
+        hasher.feed(data)
+    result.digest = hasher.finish().digest
     return result
 
 

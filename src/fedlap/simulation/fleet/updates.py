@@ -11,6 +11,7 @@ import numpy as np
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masked_encoder import MaskedEncoder
 from fedlap.aggregation.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.update_hash import UpdateHasher
 from fedlap.codec.kernels import Floats, Integers
 from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues, get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
@@ -102,24 +103,25 @@ class SyntheticPayload:
             rms = _RMS_MARGIN * SYNTHETIC_UPDATE_RMS * recipe.step_share
             self._encoder.set_norm(rms * math.sqrt(self._word_count))
         self._chunk_count = -(-self._word_count // UPDATE_CHUNK_PARAMETERS)
+        hasher = UpdateHasher(self.size_bytes)
         if delta is not None:
             leading_bytes = self._encoder.encode_update(delta)
-            checksum = hashlib.sha256(leading_bytes)
+            hasher.feed(leading_bytes)
         elif isinstance(self._encoder, MaskedEncoder) and self._encoder.header.commitment:
             leading_bytes = bytearray(self._encoder.prefix)
             for chunk in range(self._chunk_count):
                 leading_bytes += self._encode_chunk(chunk)
             leading_bytes += bytes(self.size_bytes - len(leading_bytes))
             self._encoder.commit_payload(leading_bytes)
-            checksum = hashlib.sha256(leading_bytes)
+            hasher.feed(leading_bytes)
         else:
             leading_bytes = bytearray(self._encoder.prefix + self._encode_chunk(0))
-            checksum = hashlib.sha256(leading_bytes)
+            hasher.feed(leading_bytes)
             for chunk in range(1, self._chunk_count):
-                checksum.update(self._encode_chunk(chunk))
+                hasher.feed(self._encode_chunk(chunk))
         self._held_bytes: bytes | bytearray = leading_bytes if delta is not None else self._encoder.prefix
         self._unread_size_bytes = self.size_bytes
-        self.digest = checksum.hexdigest()
+        self.digest = hasher.finish().digest
         self.encoding = Encoding(self._encoder, secret, leading_bytes, recipe.seed)
 
     async def read(self, offset: int, length: int) -> memoryview:
