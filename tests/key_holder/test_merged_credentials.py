@@ -40,9 +40,9 @@ def create_grant_profile(deployment):
 
 async def test_revoked_grant_of_former_key_holders_matches_no_grant_of_new_ones(deployment, tmp_path):
     create_separate_key_holders(tmp_path / "former", "1", PolicyOptions())
-    token_id = write_grant(tmp_path / "former", tmp_path / "grant.toml", replaces_earlier=True)
+    entry = write_grant(tmp_path / "former", tmp_path / "grant.toml", replaces_earlier=True)
     profile = create_grant_profile(deployment)
-    await deployment.run_command("merge", await save_revocation(tmp_path / "data", f"token:{token_id}"))
+    await deployment.run_command("merge", await save_revocation(tmp_path / "data", entry))
     await deployment.run_command("merge", await save_revocation(tmp_path / "upgraded", "token:grant.0"))
     assert await is_profile_accepted(profile)
 
@@ -52,15 +52,9 @@ async def test_merge_revokes_the_replaced_grants_of_the_same_authority(deploymen
     for _ in range(2):
         output = await deployment.run_command("grant", str(tmp_path / "grant.toml"), "--replace")
         profiles.append(create_grant_profile(deployment))
-    entry = re.search(r"token:grant[^`]+", output)[0]
+    entry = re.search(r"before:grant[^`]+", output)[0]
     await deployment.run_command("merge", await save_revocation(tmp_path / "data", entry))
     assert [await is_profile_accepted(profile) for profile in profiles] == [False, False, True]
-
-
-async def test_revoke_command_accepts_a_grant_id_without_its_suffix(deployment):
-    profile = create_grant_profile(deployment)
-    await deployment.run_command("revoke", "token:grant.0")
-    assert not await is_profile_accepted(profile)
 
 
 @pytest.mark.parametrize("template", ["subject:{0.sub}", "token:{0.jti}"])

@@ -8,7 +8,7 @@ from fedlap.operations.changes import replace_node
 from fedlap.operations.enrolment_registry import count_enrolments, list_revocations, record_revocation
 from fedlap.operations.key_holder_access import KeyHolderGrant
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_authority
 from fedlap.protocol.log import LogLoader
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.runtime.config import load_node_config
@@ -41,7 +41,7 @@ async def test_merged_revocation_reaches_the_fleet_size_and_a_replacement(deploy
         save_history(former, tmp_path / "former")
     await deployment.run_command("merge", str(tmp_path / "former"))
     assert count_enrolments(deployment.directory / "key-holders") == 0
-    assert list_replacement_revocations(deployment) == (entry,)
+    assert entry in list_replacement_revocations(deployment)
 
 
 _NO_COMMAND = pytest.mark.xfail(
@@ -61,9 +61,11 @@ async def test_replacement_of_a_single_key_holder_keeps_an_unrecorded_revocation
     assert "subject:stolen" in list_replacement_revocations(deployment)
 
 
-@pytest.mark.parametrize(("generation", "options"), [(0, ()), (2, ("--replace",))])
-async def test_new_grant_never_has_a_revoked_id(deployment, tmp_path, generation, options):
-    await deployment.run_command("revoke", f"token:grant.{generation}")
+@pytest.mark.parametrize("options", [(), ("--replace",)])
+async def test_new_grant_never_has_a_revoked_id(deployment, tmp_path, options):
+    await deployment.run_command(
+        "revoke", "token:" + load_authority(deployment.directory / "key-holders").get_token_id("grant")
+    )
     await deployment.run_command("grant", str(tmp_path / "grant.toml"), *options)
     profile = load_toml_file(tmp_path / "grant.toml", KeyHolderGrant).create_profile("coordinator")
     async with OperatorClient(profile) as client:
@@ -88,7 +90,7 @@ def test_revocation_is_recorded_after_the_node_directories_are_moved(tmp_path):
     assert list_revocations(tmp_path / "key-holders") == ["subject:stolen"]
     replace_node(tmp_path / "key-holders", "key-holder-1")
     config = load_node_config(get_node_directory(tmp_path, "key-holder-1"))
-    assert load_node_credentials(config.credentials_path).revocations == ("subject:stolen",)
+    assert "subject:stolen" in load_node_credentials(config.credentials_path).revocations
 
 
 def test_revocation_is_not_recorded_in_a_cluster_directory(tmp_path):

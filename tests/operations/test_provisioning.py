@@ -45,6 +45,7 @@ from fedlap.security.tokens import bind_token, read_unverified_claims
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.server import create_response
 from tests.coordinator.fleet import run_tasks
+from tests.support.certificates import install_own_certificate
 from tests.support.cluster import provision_cluster
 from tests.support.syncs import record_synced_inodes
 
@@ -132,7 +133,7 @@ def test_replacement_address_reaches_all_nodes_and_keeps_their_settings(tmp_path
     provision_cluster(tmp_path, coordinator_count=3)
     update_node_settings(get_node_directory(tmp_path, "coordinator-2"), retained_job_count=3)
     result = run_command("cluster", "replace", "coordinator-2", "--address", "new.test:8000")
-    assert "token:coordinator-2.0" in result.stdout
+    assert load_authority(tmp_path).get_replacement_entry("coordinator-2") in result.stdout
     config = load_config(tmp_path, "coordinator-2")
     assert (config.url, config.listen_host, config.retained_job_count) == (
         "https://new.test:8000",
@@ -222,11 +223,13 @@ def test_external_authority_leaves_all_files_with_its_last_certificate(
     certificate = issue_certificate(company, "company host", ["127.0.0.1"])
     first.ca_path.write_text(cluster_authority + company.public)
     first.certificate_path.write_text(certificate.public)
+    first.key_path.write_text(certificate.private)
     run_command("cluster", "renew")
     coordinator = load_config(tmp_path, "coordinator-1")
     assert len(ssl.create_default_context(cadata=coordinator.ca_path.read_text()).get_ca_certs()) == 2
     if is_used_by_other_node:
         second.certificate_path.write_text(certificate.public)
+        second.key_path.write_text(certificate.private)
     first.ca_path.write_text(cluster_authority)
     first.certificate_path.unlink()
     run_command("cluster", "renew")
@@ -500,8 +503,7 @@ async def test_node_without_revocations_refuses_the_token_of_a_replaced_machine(
 
 def test_replacement_names_the_steps_for_a_stolen_key_of_the_operator_s_own(tmp_path):
     provision_cluster(tmp_path)
-    certificate = issue_certificate(create_certificate_authority(), "host", ["127.0.0.1"])
-    load_config(tmp_path, "aggregator-1").certificate_path.write_text(certificate.public)
+    install_own_certificate(get_node_directory(tmp_path, "aggregator-1"))
     assert "key.pem" in changes.replace_node(tmp_path, "aggregator-1")[-1]
     assert "key.pem" not in "".join(changes.replace_node(tmp_path, "coordinator-1"))
 
@@ -538,7 +540,7 @@ async def test_replacement_of_a_single_key_holder_keeps_the_recorded_revocations
     directory = tmp_path / "key-holders"
     credential = create_access_profile(tmp_path, "device", "stolen").privacy.credential
     grant = ProfileIssuer(directory).create_grant()
-    for entry in ("subject:stolen", f"token:grant.1{load_authority(directory).grant_id_suffix}"):
+    for entry in ("subject:stolen", f"before:grant.{load_authority(directory).authority_id}.1"):
         record_revocation(directory, entry)
     changes.replace_node(directory, "key-holder-1")
     async with open_node(get_node_directory(tmp_path, "key-holder-1")) as node:

@@ -1,150 +1,140 @@
-"""Which requests a replica sends to the machine at a peer's address."""
+"""Which requests a node sends to the machine at another node's address."""
 
 import contextlib
 import re
+import shutil
 
 import pytest
 from aiohttp import web
-from cryptography import x509
 from prometheus_client import CollectorRegistry
 
 from fedlap.operations.changes import renew_credentials, replace_node
-from fedlap.operations.provisioning import get_node_directory, load_authority
+from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
-from fedlap.protocol.seal_messages import SENDER_TOKEN_HEADER
-from fedlap.replication.messages import REPLICA_PATH, Accept, Query, Record, ReplicaState
+from fedlap.replication.messages import REPLICA_PATH, Query
 from fedlap.replication.network import HttpNetwork
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.node import open_node
-from fedlap.security import certificates
+from fedlap.security.certificates import create_certificate_authority
 from fedlap.security.files import load_node_credentials
+from fedlap.security.pem_files import read_certificates
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.server import create_response, create_server_context, serve_https
+from fedlap.transport.server_identity import create_identity_route
+from tests.support.certificates import install_own_certificate
 from tests.support.cluster import provision_cluster
 
 PEER_ID = "coordinator-2"
-ACCEPT = Accept(Record(1, 1, (), b"private keys"))
-
-
-def load_server_context(directory):
-    config = load_node_config(get_node_directory(directory, PEER_ID))
-    return create_server_context(config.certificate_path, config.key_path)
 
 
 @contextlib.asynccontextmanager
-async def serve_peer(directory, context):
-    """Yield the received requests. Replies have the peer's current token, which a thief can relay."""
-    config, requests = load_node_config(get_node_directory(directory, PEER_ID)), []
+async def serve_machine(node_directory, proof_directory=None, port=None):
+    """Yield the received requests. The identity proof is relayed from `proof_directory`, if that is given."""
+    config, requests = load_node_config(node_directory), []
+    source = load_node_config(proof_directory or node_directory)
+    machine_key = load_node_credentials(source.credentials_path).machine_key
+    route = create_identity_route(machine_key, read_certificates(source.certificate_path)[0])
 
-    async def handle_request(request):
+    async def send_proof(request):
+        assert "Authorization" not in request.headers
+        return await route.handler(request)
+
+    async def record_request(request):
         requests.append(await request.read())
-        response = create_response(ReplicaState("", "", True, "", 0, (0, 0), None))
-        response.headers[SENDER_TOKEN_HEADER] = load_node_credentials(config.credentials_path).token
-        return response
+        return create_response()
 
-    address = "127.0.0.1", config.own_peer.replication_port
-    async with serve_https(
-        [web.post(REPLICA_PATH, handle_request)], address, context, 1, CollectorRegistry()
-    ):
+    routes = [web.get(route.path, send_proof), web.post(REPLICA_PATH, record_request)]
+    context = create_server_context(config.certificate_path, config.key_path)
+    async with serve_https(routes, ("127.0.0.1", port or config.port), context, 1, CollectorRegistry()):
         yield requests
 
 
+async def send_record(http, node_directory):
+    url = load_node_config(node_directory).url + REPLICA_PATH
+    await http.request_json("POST", url, "private keys", timeout_seconds=60)
+
+
+def replace_machine(directory, node_id=PEER_ID):
+    """Return the printed revocation entries."""
+    return re.findall(r"revoke ([^`]+)`", " ".join(replace_node(directory, node_id)))
+
+
 @pytest.mark.parametrize("is_redeployed", [False, True])
-async def test_a_revoked_machine_that_takes_over_its_replacements_address_gets_no_record(
-    tmp_path, is_redeployed
+@pytest.mark.parametrize("certificate", ["issued", "own and replaced", "own and kept"])
+async def test_a_replaced_machine_at_its_replacements_address_gets_nothing(
+    tmp_path, certificate, is_redeployed
 ):
     provision_cluster(tmp_path, 3)
-    stolen_context, token_id = load_server_context(tmp_path), load_authority(tmp_path).get_token_id(PEER_ID)
-    if is_redeployed:
-        replace_node(tmp_path, PEER_ID)
-    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
-        if not is_redeployed:
-            replace_node(tmp_path, PEER_ID)
-            node.verifier.set_revocations({f"token:{token_id}"})
-        network = HttpNetwork(node, BlobStore(tmp_path / "blobs"))
-        async with serve_peer(tmp_path, load_server_context(tmp_path)):
-            await network.send_request(PEER_ID, ACCEPT)
-        await node.http.close_connections()
-
-        async with serve_peer(tmp_path, stolen_context) as requests:
-            # A query has no record, but its token would let the thief request one from the replacement.
-            for request in (ACCEPT, Query()):
+    peer_directory, company = get_node_directory(tmp_path, PEER_ID), create_certificate_authority()
+    if certificate != "issued":
+        install_own_certificate(peer_directory, company)
+        renew_credentials(tmp_path)
+    stolen_directory = shutil.copytree(peer_directory, tmp_path / "stolen")
+    caller_directory = get_node_directory(tmp_path, "coordinator-1")
+    if not is_redeployed:
+        caller_directory = shutil.copytree(caller_directory, tmp_path / "caller")
+    entries = replace_machine(tmp_path)
+    if certificate == "own and replaced":
+        install_own_certificate(peer_directory, company)
+    async with open_node(caller_directory) as node:
+        node.verifier.machines.record_entries([] if is_redeployed else entries)
+        for _ in range(2):
+            async with serve_machine(stolen_directory) as requests:
                 with pytest.raises(UnavailableError, match="revoked"):
-                    await network.send_request(PEER_ID, request)
-        assert not requests
+                    await send_record(node.http, peer_directory)
+            assert not requests
+            async with serve_machine(peer_directory):
+                await send_record(node.http, peer_directory)
+                await node.http.close_connections()
+        if certificate != "own and kept":
+            async with serve_machine(stolen_directory, proof_directory=peer_directory) as requests:
+                with pytest.raises(UnavailableError, match="refused"):
+                    await send_record(node.http, peer_directory)
+            assert not requests
 
 
-async def test_a_connection_from_before_the_revocation_gets_no_record(tmp_path):
+async def test_a_connection_from_before_the_revocation_gets_nothing(tmp_path):
     provision_cluster(tmp_path, 3)
-    stolen_context, token_id = load_server_context(tmp_path), load_authority(tmp_path).get_token_id(PEER_ID)
-    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
-        replace_node(tmp_path, PEER_ID)
-        network = HttpNetwork(node, BlobStore(tmp_path / "blobs"))
-        async with serve_peer(tmp_path, stolen_context) as requests:
-            await network.send_request(PEER_ID, Query())
-            node.verifier.set_revocations({f"token:{token_id}"})
+    peer_directory = get_node_directory(tmp_path, PEER_ID)
+    async with (
+        open_node(get_node_directory(tmp_path, "coordinator-1")) as node,
+        serve_machine(peer_directory) as requests,
+    ):
+        await send_record(node.http, peer_directory)
+        node.verifier.machines.record_entries(replace_machine(tmp_path))
+        with pytest.raises(UnavailableError, match="revoked"):
+            await send_record(node.http, peer_directory)
+    assert len(requests) == 1
 
+
+@pytest.mark.parametrize("node_id", ["aggregator-1", "coordinator-3"])
+async def test_another_node_at_a_replicas_address_gets_nothing(tmp_path, node_id):
+    provision_cluster(tmp_path, 3)
+    port = load_node_config(get_node_directory(tmp_path, PEER_ID)).own_peer.replication_port
+    async with (
+        open_node(get_node_directory(tmp_path, "coordinator-1")) as node,
+        serve_machine(get_node_directory(tmp_path, node_id), port=port) as requests,
+    ):
+        with pytest.raises(UnavailableError, match=f"it is {node_id}, not {PEER_ID}"):
+            await HttpNetwork(node, BlobStore(tmp_path / "blobs")).send_request(PEER_ID, Query())
+    assert not requests
+
+
+@pytest.mark.parametrize("has_new_grant", [False, True])
+async def test_a_clusters_node_sends_nothing_to_a_replaced_key_holder(tmp_path, has_new_grant):
+    provision_cluster(tmp_path)
+    holder_directory = get_node_directory(tmp_path, "key-holder-1")
+    stolen_directory = shutil.copytree(holder_directory, tmp_path / "stolen")
+    replace_node(tmp_path / "key-holders", "key-holder-1")
+    if has_new_grant:
+        renew_credentials(tmp_path)
+    async with open_node(get_node_directory(tmp_path, "aggregator-1")) as node:
+        http = node.key_holders.get_http_client()
+        if not has_new_grant:
+            async with serve_machine(holder_directory):
+                await send_record(http, holder_directory)
+                await http.close_connections()
+        async with serve_machine(stolen_directory) as requests:
             with pytest.raises(UnavailableError, match="revoked"):
-                await network.send_request(PEER_ID, ACCEPT)
-        assert len(requests) == 1
-
-
-def install_certificate_without_id(directory, issuer):
-    """Return the server context of the peer's new certificate, which has no OU."""
-    config = load_node_config(get_node_directory(directory, PEER_ID))
-    certificate = certificates.issue_certificate(issuer, PEER_ID, ["127.0.0.1"])
-    config.certificate_path.write_text(certificate.public)
-    config.key_path.write_text(certificate.private)
-    return load_server_context(directory)
-
-
-def list_printed_revocations(steps):
-    return set(re.findall(r"revoke (token:[^`]+)`", " ".join(steps)))
-
-
-async def is_record_sent(node, directory, context):
-    await node.http.close_connections()
-    async with serve_peer(directory, context) as requests:
-        with contextlib.suppress(UnavailableError):
-            await HttpNetwork(node, BlobStore(directory / "blobs")).send_request(PEER_ID, ACCEPT)
-    return bool(requests)
-
-
-@pytest.mark.parametrize("is_redeployed", [False, True])
-async def test_a_replaced_machine_with_a_certificate_of_release_0_3_0_gets_no_record(tmp_path, is_redeployed):
-    provision_cluster(tmp_path, 3)
-    authority = load_authority(tmp_path)
-    stolen_context = install_certificate_without_id(tmp_path, authority.rings["certificate"].active_key)
-    if is_redeployed:
-        replace_node(tmp_path, PEER_ID)
-    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
-        if not is_redeployed:
-            # A replacement that 0.3.0 made has such a certificate too, and must stay reachable.
-            node.verifier.set_revocations({f"token:{PEER_ID}.0"})
-            assert await is_record_sent(node, tmp_path, stolen_context)
-            replace_node(tmp_path, PEER_ID)
-            node.verifier.set_revocations(list_printed_revocations(replace_node(tmp_path, PEER_ID)))
-        assert await is_record_sent(node, tmp_path, load_server_context(tmp_path))
-        assert not await is_record_sent(node, tmp_path, stolen_context)
-
-
-_NO_TOKEN_ID = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the operator's own certificate has no token id to revoke"
-)
-
-
-@pytest.mark.parametrize("is_stolen", [False, pytest.param(True, marks=_NO_TOKEN_ID)])
-async def test_only_the_replacements_own_certificate_gets_a_record(tmp_path, monkeypatch, is_stolen):
-    provision_cluster(tmp_path, 3)
-    with monkeypatch.context() as patch:
-        patch.setattr(certificates, "_create_name", lambda _: x509.Name.from_rfc4514_string("CN=Example"))
-        issuer = certificates.create_certificate_authority()
-    for path in tmp_path.glob("nodes/*/ca.pem"):
-        path.write_text(path.read_text() + issuer.public)
-    stolen_context = install_certificate_without_id(tmp_path, issuer)
-    renew_credentials(tmp_path)
-    entries = list_printed_revocations(replace_node(tmp_path, PEER_ID))
-    new_context = install_certificate_without_id(tmp_path, issuer)
-    async with open_node(get_node_directory(tmp_path, "coordinator-1")) as node:
-        node.verifier.set_revocations({*entries, f"token:{PEER_ID}.legacy"})
-        assert await is_record_sent(node, tmp_path, stolen_context if is_stolen else new_context) != is_stolen
+                await send_record(http, holder_directory)
+    assert not requests

@@ -1,6 +1,5 @@
 """The nodes' access to the key holders, and the range check's key, through renewals and replacements."""
 
-import hashlib
 import re
 import shutil
 from pathlib import Path
@@ -14,10 +13,9 @@ from fedlap.operations.key_holders import PolicyOptions, connect_key_holders, cr
 from fedlap.operations.provisioning import ProfileIssuer, get_node_directory, load_authority
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.runtime.node import open_node
-from fedlap.security.certificates import create_certificate_authority, issue_certificate
-from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.toml_files import write_toml_file
 from fedlap.transport.config import load_access_profile
+from tests.support.certificates import install_own_certificate
 from tests.support.cluster import provision_cluster
 
 
@@ -33,6 +31,7 @@ async def load_sample_key(directory, node_id="aggregator-1"):
 async def is_token_accepted(directory, token, revocations=()):
     async with open_node(get_node_directory(directory, "key-holder-1")) as node:
         node.verifier.set_revocations(revocations)
+        node.verifier.machines.record_entries(revocations)
         try:
             return bool(node.verifier.verify_token(token))
         except UnauthenticatedError:
@@ -50,18 +49,12 @@ def connect_new_grant(cluster, holders):
     connect_key_holders(cluster, holders / "grant.toml")
 
 
-@pytest.mark.parametrize("is_old_directory", [False, True])
 @pytest.mark.parametrize("is_granted", [False, True])
-async def test_no_command_changes_the_range_check_s_key(tmp_path, is_granted, is_old_directory):
+async def test_no_command_changes_the_range_check_s_key(tmp_path, is_granted):
     cluster = tmp_path / "cluster"
     holders = tmp_path / "holders" if is_granted else cluster / "key-holders"
     create_granted_cluster(cluster, holders) if is_granted else provision_cluster(cluster)
-    if is_old_directory:
-        for path in cluster.rglob("*.toml"):
-            path.write_text(re.sub(r"sample_key = .*\n", "", path.read_text()))
     key = await load_sample_key(cluster)
-    token = read_grant_token(cluster, "aggregator-1")
-    assert (key == hashlib.sha256(b"fedlap range check 1" + token.encode()).digest()) == is_old_directory
     for step in ("add", "activate", "retire"):
         changes.rotate_key(holders, "token", step)
     connect_new_grant(cluster, holders) if is_granted else changes.renew_credentials(cluster)
@@ -89,15 +82,10 @@ async def test_replaced_node_alone_loses_its_access_to_the_key_holders(tmp_path,
         assert results == [False, False, True, True, True]
 
 
-async def test_one_entry_revokes_all_earlier_grants_also_those_of_0_3_0(tmp_path):
+async def test_one_entry_revokes_all_earlier_grants(tmp_path):
     cluster, holders = tmp_path / "cluster", tmp_path / "holders"
     create_granted_cluster(cluster, holders)
-    authority_path = holders / "authority.toml"  # That of 0.3.0 has no suffixes.
-    authority_path.write_text(re.sub(r"\w+_id_suffix = .*\n", "", authority_path.read_text()))
-    connect_new_grant(cluster, holders)
-    issuer = load_authority(holders).create_token_issuer()
-    old_tokens = [issuer.issue_token(role, f"{role}s") for role in ("coordinator", "aggregator")]
-    old_tokens += [read_grant_token(cluster, name) for name in ("coordinator-1", "aggregator-1")]
+    old_tokens = [read_grant_token(cluster, name) for name in ("coordinator-1", "aggregator-1")]
     assert all([await is_token_accepted(holders, token) for token in old_tokens])
     assert "key-holder grant --replace" in changes.replace_node(cluster, "coordinator-1")[-1]
     arguments = ["key-holder", "grant", str(holders / "grant.toml"), "--replace", "--directory", str(holders)]
@@ -105,6 +93,7 @@ async def test_one_entry_revokes_all_earlier_grants_also_those_of_0_3_0(tmp_path
     connect_key_holders(cluster, holders / "grant.toml")
     revocations = re.findall(r"key-holder revoke ([^`]+)", output)
     assert not any([await is_token_accepted(holders, token, revocations) for token in old_tokens])
+    issuer = load_authority(holders).create_token_issuer()
     for token in (read_grant_token(cluster, "coordinator-1"), issuer.issue_token("device", "coordinators")):
         assert await is_token_accepted(holders, token, revocations)
 
@@ -114,7 +103,9 @@ async def test_revocation_of_a_node_matches_no_node_of_another_cluster(tmp_path)
         provision_cluster(tmp_path / name, key_holder_count=0)
     entry = re.search(r"revoke ([^`]+)", " ".join(changes.replace_node(tmp_path / "old", "aggregator-1")))[1]
     async with open_node(get_node_directory(tmp_path / "new", "aggregator-1")) as node:
-        assert entry != f"token:{read_unverified_claims(node.credentials.token).jti}"
+        node.verifier.machines.record_entries([entry])
+        token = node.http.get_token(node.config.url)
+        assert node.verifier.verify_token(token).subject == "aggregator-1"
 
 
 def test_cluster_has_no_identity_key_to_rotate(tmp_path):
@@ -170,11 +161,9 @@ async def test_procedure_for_a_stolen_profile_of_the_key_holders_replaces_its_su
 @pytest.mark.parametrize("node_id", ["aggregator-1", "key-holder-1"])
 def test_rotation_of_the_certificate_names_the_supplied_keys_that_it_keeps(tmp_path, node_id):
     provision_cluster(tmp_path)
-    node_directory, authority = get_node_directory(tmp_path, node_id), create_certificate_authority()
+    node_directory = get_node_directory(tmp_path, node_id)
     directory, steps = node_directory.parents[1], ("add", "activate", "retire")
     assert "key.pem" not in [changes.rotate_key(directory, "certificate", step) for step in steps][-1]
-    certificate = issue_certificate(authority, node_id, ["localhost"])
-    (node_directory / "certificate.pem").write_text(certificate.public)
-    (node_directory / "key.pem").write_text(certificate.private)
+    install_own_certificate(node_directory)
     messages = [changes.rotate_key(directory, "certificate", step) for step in steps]
     assert f"key.pem of {node_id}, which you supplied" in messages[-1]

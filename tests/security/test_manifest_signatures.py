@@ -1,7 +1,6 @@
 import time
 
 import pytest
-from cryptography.x509.oid import ExtendedKeyUsageOID
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -38,10 +37,10 @@ def test_signer_cannot_claim_another_authority_or_certificate():
             verify_manifest_signature(sign_manifest(KeyPair(chain, foreign_key.private), DIGEST), DIGEST)
 
 
-def test_certificate_for_another_usage_cannot_sign(monkeypatch):
-    monkeypatch.setattr(certificates, "DOCUMENT_SIGNING_USAGE", ExtendedKeyUsageOID.SERVER_AUTH)
+def test_certificate_for_another_usage_cannot_sign():
+    machine_key = AUTHORITY.create_node_credentials("aggregator", "aggregator-1").machine_key
     with pytest.raises(IntegrityError, match="may not sign"):
-        verify_manifest_signature(sign_manifest(create_key(), DIGEST), DIGEST)
+        verify_manifest_signature(sign_manifest(machine_key, DIGEST), DIGEST)
 
 
 def test_signature_outlives_its_certificate_but_not_the_reverse(monkeypatch):

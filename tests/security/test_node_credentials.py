@@ -1,14 +1,15 @@
 """What a node's credentials permit. format_1/ is a cluster directory that release 0.1.0 wrote."""
 
 import shutil
+import tomllib
 from pathlib import Path
 
 import pytest
 from aiohttp import web
 
-from fedlap.operations import changes
+from fedlap.operations.credential_upgrade import upgrade_credentials
 from fedlap.operations.provisioning import get_node_directory
-from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError
+from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.security.files import load_node_credentials
@@ -56,19 +57,16 @@ async def test_aggregator_cannot_act_as_the_coordinator_that_called_it(tmp_path)
                     await call_node(http, second)
 
 
-def test_format_1_and_renewed_credentials_accept_each_other_with_separate_roles(tmp_path):
-    renewed_directory = shutil.copytree(FORMAT_1_DIRECTORY, tmp_path / "cluster")
-    changes.renew_credentials(renewed_directory)
-    origin = "https://receiver.test"
-    for receiver_directory in (FORMAT_1_DIRECTORY, renewed_directory):
-        token_keys = load_credentials(receiver_directory, "aggregator-1").token_keys
-        assert token_keys[-1].roles == ("device", *USER_ROLES)
-        verifier = TokenVerifier(token_keys, lambda: 0, coordinator_ids=["coordinator-1"], origins=[origin])
-        for role in ("coordinator", "aggregator"):
-            old, new = (
-                load_credentials(path, f"{role}-1") for path in (FORMAT_1_DIRECTORY, renewed_directory)
-            )
-            for token in (old.token, bind_token(new.token, new.proof_private_key, origin)):
-                assert verifier.verify_token(token) == (role, f"{role}-1", f"{role}-1.0")
-        operator_token = load_access_profile(FORMAT_1_DIRECTORY / "operator.toml").token
-        assert verifier.verify_token(operator_token).role == "operator"
+async def test_upgrade_of_format_1_keeps_the_users_tokens_and_refuses_the_nodes(tmp_path):
+    directory = shutil.copytree(FORMAT_1_DIRECTORY, tmp_path / "cluster")
+    with pytest.raises(InvalidInputError, match="fedlap upgrade"):
+        load_credentials(directory, "aggregator-1")
+    upgrade_credentials(directory)
+    credentials = load_credentials(directory, "aggregator-1")
+    assert credentials.sample_key and credentials.token_keys[-1].roles == ("device", *USER_ROLES)
+    verifier = TokenVerifier(credentials.token_keys, lambda: 0)
+    for path in FORMAT_1_DIRECTORY.glob("nodes/*/credentials.toml"):
+        with pytest.raises(UnauthenticatedError):
+            verifier.verify_token(tomllib.loads(path.read_text())["token"])
+    operator_token = load_access_profile(FORMAT_1_DIRECTORY / "operator.toml").token
+    assert verifier.verify_token(operator_token).role == "operator"

@@ -47,7 +47,12 @@ def test_cached_token_is_revoked_by_id_or_subject():
     verifier.set_revocations(["subject:shared-name"])
     with pytest.raises(UnauthenticatedError, match="revoked"):
         verifier.verify_token(second)
-    assert verifier.verify_token(ISSUER.issue_token("aggregator", "shared-name")).role == "aggregator"
+    assert (
+        verifier.verify_token(
+            ISSUER.issue_token("aggregator", "shared-name", token_id="shared-name.0123abcd.0")
+        ).role
+        == "aggregator"
+    )
 
 
 def test_signature_is_checked_once_while_the_token_is_in_the_bounded_cache(monkeypatch):
@@ -104,7 +109,7 @@ def test_external_issuer_grants_only_its_roles(algorithm, create_key):
         "none",
     )
     with pytest.raises(UnauthenticatedError, match="may not grant role aggregator"):
-        verifier.verify_token(jwt.encode(create_claims(role="node"), jwt.Key.load(key, algorithm)))
+        verifier.verify_token(jwt.encode(create_claims(role="aggregator"), jwt.Key.load(key, algorithm)))
 
 
 def sign_claims(**changes):

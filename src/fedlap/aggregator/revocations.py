@@ -58,6 +58,7 @@ class AggregatorRevocations:
         self.has_unread_files = bool(self._unread_paths)
         """Changes together with `lost_lists`, whereas a thread changes `_unread_paths` earlier."""
         self._lost_entries = {entry for item in self.lost_lists for entry in item.entries}
+        node.verifier.machines.record_entries(self._lost_entries)
         self._has_list = bool(self.lost_lists)
         self._is_saved = True
         self._start_time = time.monotonic()
@@ -75,6 +76,7 @@ class AggregatorRevocations:
         lists = self.lost_lists if log.count_shared_entries(self._log) == len(self._log) else self._list_all()
         self._log, self._signature, self._is_saved = log, signature, False
         self._entries.follow_log(log)
+        self._node.verifier.machines.record_entries(log)
         self._update_lost_lists(lists)
         self._changed.notify()
 

@@ -15,6 +15,7 @@ from fedlap.cli.options import (
     MaxEpsilonOption,
     MaxTotalEpsilonOption,
     MinNoiseOption,
+    MinSerialOption,
     MinSumSizeOption,
     ProfileOption,
     RotationStepArgument,
@@ -52,6 +53,7 @@ OperatorHoldsKeysOption = Annotated[
 
 
 def print_nodes(directory: Path) -> None:
+    from fedlap.operations.addresses import is_loopback_host
     from fedlap.operations.key_holders import describe_policy
     from fedlap.operations.provisioning import get_node_directory, is_inside_cluster, list_topologies
     from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING
@@ -59,6 +61,11 @@ def print_nodes(directory: Path) -> None:
     for topology in list_topologies(directory):
         for peer in topology.peers:
             typer.echo(f"{peer.node_id:<15} {peer.url}  {get_node_directory(directory, peer.node_id)}")
+        loopback_ids = [peer.node_id for peer in topology.peers if is_loopback_host(peer.host)]
+        if 0 < len(loopback_ids) < len(topology.peers):
+            typer.echo(
+                f"No other host can connect to the loopback address of {', '.join(loopback_ids)}.", err=True
+            )
         if topology.key_holder_policy is not None:
             typer.echo(describe_policy(topology.key_holder_policy))
             if is_inside_cluster(get_node_directory(directory, topology.peers[0].node_id).parents[1]):
@@ -69,10 +76,11 @@ def print_nodes(directory: Path) -> None:
 def initialise_cluster(
     coordinators: Annotated[
         str,
-        typer.Option(help="A number of local nodes (1, 3 or 5), or comma-separated HOST[:PORT] addresses."),
+        typer.Option(help="A number of nodes (1, 3 or 5), or comma-separated HOST[:PORT] addresses."),
     ] = "3",
     aggregators: Annotated[
-        str, typer.Option(help="A number of local nodes, or comma-separated HOST[:PORT] addresses.")
+        str,
+        typer.Option(help="A number of nodes on the coordinators' hosts, or comma-separated HOST[:PORT]."),
     ] = "2",
     key_holders: KeyHoldersOption = None,
     operator_holds_keys: OperatorHoldsKeysOption = False,
@@ -140,12 +148,15 @@ def show_audit_log(profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonO
 def replace_node(
     node_id: NodeId,
     address: Annotated[str | None, typer.Option(help="New HOST[:PORT]. Default: unchanged.")] = None,
+    min_serial: MinSerialOption = 0,
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Prepare the directory of a replacement for a lost node."""
     from fedlap.operations import changes
 
-    for number, step in enumerate(changes.replace_node(cluster, node_id, address), start=1):
+    for number, step in enumerate(
+        changes.replace_node(cluster, node_id, address, min_serial=min_serial), start=1
+    ):
         typer.echo(f"{number}. {step}")
 
 

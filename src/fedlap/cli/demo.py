@@ -5,12 +5,17 @@ from typing import Annotated
 
 import typer
 
-from fedlap.cli.options import require_extra
+from fedlap.cli.options import require_extra, resolve_dangling_link
 
 
 def run_demo(
     output_directory: Annotated[
-        Path, typer.Option("--output-dir", help="Directory for the model, the report and the logs.")
+        Path,
+        typer.Option(
+            "--output-dir",
+            callback=resolve_dangling_link,
+            help="Directory for the model, the report and the logs.",
+        ),
     ] = Path("fedlap-demo"),
     model: Annotated[
         str, typer.Option(help="A hub name or a directory.")

@@ -13,9 +13,9 @@ from fedlap.cli.options import (
     MaxEpsilonOption,
     MaxTotalEpsilonOption,
     MinNoiseOption,
+    MinSerialOption,
     MinSumSizeOption,
     RotationStepArgument,
-    describe_unqualified_entry,
     report_replaced_operator,
     run_operator_call,
     send_enrolled_count,
@@ -95,18 +95,21 @@ def write_grant(
     replaces_earlier: Annotated[
         bool, typer.Option("--replace", help="Use a new token id, so that earlier grants can be revoked.")
     ] = False,
+    min_serial: MinSerialOption = 0,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Write the file with which a cluster's operator runs `cluster add-key-holders --grant`."""
     from fedlap.operations import key_holders
 
-    token_id = key_holders.write_grant(directory, output, replaces_earlier=replaces_earlier)
+    entry = key_holders.write_grant(
+        directory, output, replaces_earlier=replaces_earlier, min_serial=min_serial
+    )
     typer.echo(
         f"Wrote {output}. The cluster's operator passes it to `fedlap cluster add-key-holders --grant`."
     )
     if replaces_earlier:
         typer.echo(
-            f"Revoke the earlier grants: `fedlap key-holder revoke token:{token_id}`. "
+            f"Revoke the earlier grants: `fedlap key-holder revoke {entry}`. "
             "Masked jobs wait from then until the cluster's nodes have the new one."
         )
 
@@ -185,33 +188,17 @@ def revoke_credential(
 ) -> None:
     """Refuse a client's credential, or a token of the key holders, permanently."""
     from fedlap.operations.enrolment_registry import is_credential_recorded, record_revocation
-    from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, OPERATOR_PROFILE_NAME
-    from fedlap.operations.revocation_entries import qualify_entry
-    from fedlap.protocol.errors import InvalidInputError
-    from fedlap.security.authority import get_unqualified_name, is_generation_entry, reject_node_subject
-    from fedlap.security.tokens import GRANT_NAME
+    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.security.machines import parse_machine_id, reject_ineffective_entry
 
-    name, issuer_directory = get_unqualified_name(entry) or "", directory.absolute()
-    if not name.startswith(("coordinator-", "aggregator-")):
-        qualified_entry = qualify_entry(entry, issuer_directory / OPERATOR_PROFILE_NAME)
-    elif issuer_directory.name == KEY_HOLDER_DIRECTORY_NAME:
-        # The grant of a cluster's node has the node's token id, with the suffix of the cluster's authority.
-        qualified_entry = qualify_entry(entry, issuer_directory.parent / OPERATOR_PROFILE_NAME)
-    else:
-        qualified_entry = None
-    entry = qualified_entry or entry
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
     )
     record_revocation(directory, entry)
     _synchronise_registry(directory)
-    reject_node_subject(entry)
+    reject_ineffective_entry(entry)
     kind, _, token_id = entry.partition(":")
-    if qualified_entry is None:
-        if name == GRANT_NAME:
-            raise InvalidInputError(describe_unqualified_entry(entry))
-        typer.echo(describe_unqualified_entry(entry))
-    elif kind == "subject" or is_generation_entry(entry) or is_credential_recorded(directory, token_id):
+    if kind != "token" or parse_machine_id(token_id) or is_credential_recorded(directory, token_id):
         typer.echo(f"Revoked {entry}.")
     else:
         # Credentials from before release 0.4.0, and tokens of the key holders' own users, are not recorded.
@@ -305,10 +292,11 @@ def rotate_key(
 def replace_node(
     node_id: cluster.NodeId,
     address: Annotated[str | None, typer.Option(help="New HOST[:PORT]. Default: unchanged.")] = None,
+    min_serial: MinSerialOption = 0,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Prepare the directory of a replacement for a lost key holder."""
-    cluster.replace_node(node_id, address, directory)
+    cluster.replace_node(node_id, address, min_serial, directory)
 
 
 @app.command("renew")

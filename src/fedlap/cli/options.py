@@ -1,6 +1,7 @@
 """Options and plumbing that several commands share."""
 
 import importlib.util
+import os
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal, TypeVar
@@ -56,6 +57,12 @@ MaxTotalEpsilonOption = Annotated[
 RotationStepArgument = Annotated[
     Literal["add", "activate", "retire"], typer.Argument(help="Run them in this order.")
 ]
+MinSerialOption = Annotated[
+    int,
+    typer.Option(
+        min=0, max=10**30, help="Also supersede the ids up to this serial, which a wrong clock has issued."
+    ),
+]
 PromptsOption = Annotated[
     Path | None,
     typer.Option(
@@ -88,12 +95,10 @@ def run_operator_call(
     return asyncio.run(run_call())
 
 
-def describe_unqualified_entry(entry: str) -> str:
-    return (
-        f"{entry} is now refused, but only an authority from before release 0.4.0 issues that id. A later "
-        "one adds a suffix, and its token is still valid: no readable authority.toml supplied the suffix. "
-        "Revoke the full id that `replace` or `grant --replace` printed, or use the directory with that file."
-    )
+def resolve_dangling_link(path: Path) -> Path:
+    """`mkdir` does not create the target of a symbolic link."""
+    is_dangling = any(item.is_symlink() and not item.exists() for item in (path, *path.parents))
+    return Path(os.path.realpath(path)) if is_dangling else path
 
 
 def report_replaced_operator(profile_path: Path, subject: str) -> None:

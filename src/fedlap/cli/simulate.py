@@ -5,12 +5,19 @@ from typing import Annotated
 
 import typer
 
+from fedlap.cli.options import resolve_dangling_link
+
 hosts_app = typer.Typer(
     help="Run a scenario on several hosts: prepare, run on each host, merge.", no_args_is_help=True
 )
 
 ScenarioArgument = Annotated[Path, typer.Argument(help="A scenario file.")]
-OutputOption = Annotated[Path, typer.Option("--output-dir", help="Directory for the report and the logs.")]
+OutputOption = Annotated[
+    Path,
+    typer.Option(
+        "--output-dir", callback=resolve_dangling_link, help="Directory for the report and the logs."
+    ),
+]
 SetOption = Annotated[
     list[str] | None, typer.Option("--set", metavar="TABLE.KEY=VALUE", help="Override a key. Repeatable.")
 ]

@@ -11,7 +11,6 @@ from fedlap.cli.options import (
     REDEPLOY_INSTRUCTION,
     ClusterOption,
     ProfileOption,
-    describe_unqualified_entry,
     run_operator_call,
     send_enrolled_count,
 )
@@ -68,18 +67,20 @@ def issue_token(
 
 @app.command("revoke")
 def revoke_token(
-    entry: Annotated[str, typer.Argument(help="token:ID, or subject:NAME for all tokens of a holder.")],
+    entry: Annotated[
+        str,
+        typer.Argument(
+            help="token:ID, subject:NAME for all tokens of a holder, or the before:ID of `replace`."
+        ),
+    ],
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
 ) -> None:
     """Refuse a token or a subject on all nodes, permanently."""
-    from fedlap.operations.revocation_entries import qualify_entry
-    from fedlap.security.authority import reject_node_subject
+    from fedlap.security.machines import reject_ineffective_entry
 
-    qualified_entry = qualify_entry(entry, profile)
-    entry = qualified_entry or entry
     run_operator_call(profile, lambda client: client.add_revocation(entry))
-    reject_node_subject(entry)
-    typer.echo(f"Revoked {entry}." if qualified_entry else describe_unqualified_entry(entry))
+    reject_ineffective_entry(entry)
+    typer.echo(f"Revoked {entry}.")
 
 
 @app.command("trust")

@@ -5,19 +5,16 @@ import itertools
 import re
 from collections.abc import Sequence
 
-import msgspec
-
+from fedlap.operations.host_names import normalise_url, parse_address
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.runtime.config import PeerConfig, PublicUrl
+from fedlap.runtime.config import PeerConfig
 from fedlap.security.roles import NodeRole
 
 DEFAULT_BASE_PORT = 7400
 _PORT_OFFSETS: dict[NodeRole, int] = {"coordinator": 0, "aggregator": 30, "key_holder": 20}
 _PORT_STEPS: dict[NodeRole, int] = {"coordinator": 3, "aggregator": 1, "key_holder": 1}
 _REPLICATION_PORT_OFFSET = 15
-_ADDRESS_PATTERN = re.compile(
-    r"(?:\[(?P<ipv6>[0-9A-Fa-f:.]+)\]|(?P<name>[A-Za-z0-9._-]+))(?::(?P<port>[0-9]+))?"
-)
+_MAX_NODE_COUNT = 1000
 
 
 def create_peer(
@@ -32,15 +29,10 @@ def create_peer(
     A coordinator's replication listener takes the first free port from 15 above the lowest coordinator port
     of its host.
     """
-    match = _ADDRESS_PATTERN.fullmatch(address)
-    if match is None:
-        raise InvalidInputError(f"address {address!r} is not HOST, HOST:PORT or [IPV6]:PORT")
-    host = match["ipv6"] or match["name"]
+    host, port = parse_address(address)
     host_peers = [peer for peer in peers if _normalise_host(peer.host) == _normalise_host(host)]
     used_ports = {port for peer in host_peers for port in peer.ports}
-    if match["port"]:
-        port = int(match["port"])
-    else:
+    if port is None:
         port = base_port + _PORT_OFFSETS[role]
         while port in used_ports:
             port += _PORT_STEPS[role]
@@ -70,11 +62,26 @@ def create_peers(
     return peers
 
 
+def list_hosts(text: str) -> list[str]:
+    """Return the hosts of comma-separated addresses, or none if `text` is a number of nodes."""
+    is_count = re.fullmatch(r"\s*[0-9]{1,4}\s*", text) and int(text) <= _MAX_NODE_COUNT
+    return [] if is_count else [parse_address(address)[0] for address in text.replace(",", " ").split()]
+
+
 def parse_peers(
-    role: NodeRole, text: str, base_port: int, other_peers: Sequence[PeerConfig] = ()
+    role: NodeRole,
+    text: str,
+    base_port: int,
+    other_peers: Sequence[PeerConfig] = (),
+    default_hosts: Sequence[str] = (),
 ) -> list[PeerConfig]:
-    """`text` is a number of loopback nodes, or comma-separated addresses."""
-    addresses = ["127.0.0.1"] * int(text) if text.isdecimal() else text.replace(",", " ").split()
+    """`text` is comma-separated addresses, or a number of nodes on `default_hosts` or else on loopback."""
+    addresses = text.replace(",", " ").split()
+    if addresses and not list_hosts(text):
+        hosts = itertools.cycle(
+            f"[{host}]" if ":" in host else host for host in default_hosts or ["127.0.0.1"]
+        )
+        addresses = list(itertools.islice(hosts, int(text)))
     if not addresses:
         raise InvalidInputError(f"a cluster needs at least one {role.replace('_', ' ')}")
     return create_peers(role, addresses, base_port, other_peers)
@@ -100,8 +107,5 @@ def _normalise_host(host: str) -> str:
 
 def parse_public_url(text: str) -> str:
     """Return the template of the nodes' public URLs. Without `{node}`, the node id becomes the path."""
-    template = text.rstrip("/") if "{node}" in text else text.rstrip("/") + "/{node}"
-    try:
-        return msgspec.convert(template, PublicUrl)
-    except msgspec.ValidationError:
-        raise InvalidInputError(f"public URL {text!r} is not https://HOST[:PORT][/PATH]") from None
+    url = normalise_url(text)
+    return url if "{node}" in url else url + "/{node}"

@@ -9,11 +9,13 @@ from fedlap.operations.addresses import (
     DEFAULT_BASE_PORT,
     choose_listen_host,
     create_peer,
+    list_hosts,
     parse_peers,
     parse_public_url,
 )
+from fedlap.operations.enrolment_registry import record_revocation
 from fedlap.operations.key_holders import PolicyOptions, plan_key_holders
-from fedlap.operations.node_certificates import has_external_certificate, has_legacy_certificate
+from fedlap.operations.node_certificates import has_external_certificate
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
@@ -32,13 +34,13 @@ from fedlap.operations.provisioning import (
 from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, PeerConfig, load_node_config, update_node_settings
-from fedlap.security.authority import Authority, KeyKind, RotationStep
-from fedlap.security.certificates import LEGACY_ID_SUFFIX
+from fedlap.security.authority import KeyKind, RotationStep
+from fedlap.security.pem_files import read_public_key
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key
 
 _EXTERNAL_KEY_STEPS = (
-    "which you supplied and no rotation replaces. Nodes check no certificate revocation, so give each node "
+    "which you supplied and no rotation replaces. Clients check no certificate revocation, so give each node "
     "with a certificate of that authority a new key from a new one, delete the old authority wherever you "
     "appended it to a ca.pem, and renew. Then distribute ca.pem as after a rotation."
 )
@@ -63,14 +65,16 @@ def create_cluster(
     policy_options: PolicyOptions | None = None,
     operator_holds_keys: bool = False,
 ) -> None:
-    """Create a cluster. Each role is a number of nodes, or comma-separated addresses.
+    """Create a cluster. Each role is comma-separated addresses, or a number of nodes on the other's hosts.
 
     Off loopback it gets key holders only with `operator_holds_keys`.
     """
-    coordinator_peers = parse_peers("coordinator", coordinators, base_port)
+    coordinator_peers = parse_peers("coordinator", coordinators, base_port, (), list_hosts(aggregators))
     topology = Topology(
         coordinators=tuple(coordinator_peers),
-        aggregators=tuple(parse_peers("aggregator", aggregators, base_port, coordinator_peers)),
+        aggregators=tuple(
+            parse_peers("aggregator", aggregators, base_port, coordinator_peers, list_hosts(coordinators))
+        ),
         public_url=public_url and parse_public_url(public_url),
         base_port=None if base_port == DEFAULT_BASE_PORT else base_port,
     )
@@ -113,7 +117,9 @@ def add_aggregator(directory: Path, address: str) -> Path:
 
 
 @serialise_changes
-def replace_node(directory: Path, node_id: str, address: str | None = None) -> list[str]:
+def replace_node(
+    directory: Path, node_id: str, address: str | None = None, *, min_serial: int = 0
+) -> list[str]:
     """Give `node_id` a new token id and optionally a new address. Return the operator's next steps."""
     topology, authority = load_topology(directory), load_authority(directory)
     node_directory = get_node_directory(directory, node_id)
@@ -123,21 +129,17 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
         other_peers = [peer for peer in _list_all_peers(directory) if peer != old_peer]
         new_peer = create_peer(role, node_id, address, other_peers, topology.base_port or DEFAULT_BASE_PORT)
         topology = topology.replace_peer(new_peer)
-    validate_directory(directory, topology)
-    token_id = authority.get_token_id(node_id)
+    validate_directory(directory, topology, authority, "" if address is None else node_id)
+    authority = authority.replace_machine(node_id, min_serial)
+    entry = authority.get_replacement_entry(node_id)
     if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
-        _revoke_at_key_holders(directory / KEY_HOLDER_DIRECTORY_NAME, token_id)
+        # Each key holder applies it from its next deployment on, even if it loses its data.
+        record_revocation(directory / KEY_HOLDER_DIRECTORY_NAME, entry)
+        renew_credentials(directory / KEY_HOLDER_DIRECTORY_NAME)
     if address is not None and (node_directory / NODE_FILE_NAME).exists():
         listen_host = choose_listen_host(new_peer.host)
         update_node_settings(node_directory, listen_host=listen_host, port=new_peer.port, url=new_peer.url)
-    legacy_id = node_id + LEGACY_ID_SUFFIX
-    # An authority without a suffix is from before release 0.4.0, and a renewal may not have been deployed.
-    if not authority.token_id_suffix or (
-        (node_directory / NODE_FILE_NAME).exists()
-        and has_legacy_certificate(load_node_config(node_directory), authority)
-    ):
-        authority = _add_revoked_token_id(authority, legacy_id)
-    write_cluster(directory, topology, authority.increment_generation(node_id))
+    write_cluster(directory, topology, authority)
     steps = [f"Copy {node_directory} to {new_peer.host} and start it with `fedlap node DIRECTORY`."]
     if role == "coordinator" and len(topology.coordinators) == 1:
         steps[0] += (
@@ -163,18 +165,14 @@ def replace_node(directory: Path, node_id: str, address: str | None = None) -> l
             f"Then {describe_grant_step(directory)}."
         ]
     revoke_command = "key-holder revoke" if role == "key_holder" else "token revoke"
-    steps.append(f"Revoke the old token: `fedlap {revoke_command} token:{token_id}`.")
-    if legacy_id in authority.revoked_token_ids:
-        steps.append(
-            f"Revoke its certificates of earlier releases: `fedlap {revoke_command} token:{legacy_id}`."
-        )
+    steps.append(f"Revoke its earlier machines: `fedlap {revoke_command} {entry}`.")
     if role == "key_holder":
         steps.append(
             "If the old machine was stolen, it has the key of every job that has not ended: cancel them all, "
             'queued ones first, and follow "A token or a machine is stolen" in the runbook.'
         )
     elif (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
-        steps.append(f"Revoke it at the key holders too: `fedlap key-holder revoke token:{token_id}`.")
+        steps.append(f"Revoke it at the key holders too: `fedlap key-holder revoke {entry}`.")
     elif (directory / KEY_HOLDER_GRANT_NAME).exists():
         steps.append(
             "If the old machine was stolen, it has the key holders' grant: "
@@ -190,17 +188,6 @@ def describe_grant_step(directory: Path) -> str:
     if is_inside_cluster(directory):
         return "give the cluster's nodes a new grant with `fedlap cluster renew`, and deploy them"
     return "give the cluster's operator a new grant from `fedlap key-holder grant`"
-
-
-@serialise_changes
-def _revoke_at_key_holders(directory: Path, token_id: str) -> None:
-    """Each key holder refuses `token_id` from its next deployment on, even if it loses its data."""
-    authority = _add_revoked_token_id(load_authority(directory), token_id)
-    write_cluster(directory, load_topology(directory), authority)
-
-
-def _add_revoked_token_id(authority: Authority, token_id: str) -> Authority:
-    return replace(authority, revoked_token_ids=tuple(sorted({*authority.revoked_token_ids, token_id})))
 
 
 @serialise_changes
@@ -290,7 +277,7 @@ def trust_issuer(
     allow_operators: bool = False,
 ) -> None:
     """Accept tokens signed with the key in `public_key_path`. It replaces an earlier key called `name`."""
-    public_key = public_key_path.read_text(errors="replace")
+    public_key = read_public_key(public_key_path)
     load_public_key(public_key)
     roles = ("device", *USER_ROLES) if allow_operators else ("device",)
     try:

@@ -12,7 +12,6 @@ from fedlap.operations.topology import TOPOLOGY_FILE_NAME, read_topology_file
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
-from fedlap.security.authority import list_covered_entries
 from fedlap.security.tokens import TokenClaims
 from fedlap.storage.durable import SECRET_FILE_MODE
 from fedlap.storage.locks import wait_for_directory_lock
@@ -128,9 +127,8 @@ def is_credential_recorded(directory: Path, token_id: str) -> bool:
 
 
 def list_revocations(directory: Path) -> list[str]:
-    """Return the recorded entries, with those of the earlier generations that they cover."""
     if not (directory / _REGISTRY_FILE_NAME).exists():
         return []
     with _open_registry(directory) as connection:
         rows = connection.execute("SELECT entry FROM revocations_v1")
-        return sorted({item for (entry,) in rows for item in list_covered_entries(entry)})
+        return [entry for (entry,) in rows]

@@ -1,9 +1,10 @@
 """What key holders hand out: access for the operator's nodes, and enrolments for clients."""
 
+import hmac
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -28,6 +29,8 @@ class KeyHolderGrant(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     aggregator_token: str
     demo_terms: tuple[DemoTerm, ...] | None = None
     """As in the key holders' Topology. None in a grant from before release 0.4.0."""
+    replacements: tuple[Annotated[str, msgspec.Meta(pattern="^before:key-holder-")], ...] = ()
+    """Revocation entries for the key holders' former machines."""
 
     def create_profile(self, role: Role) -> AccessProfile:
         token = self.coordinator_token if role == "coordinator" else self.aggregator_token
@@ -51,12 +54,14 @@ def create_grant(
         coordinator_token=issue_token("coordinator"),
         aggregator_token=issue_token("aggregator"),
         demo_terms=demo_terms,
+        replacements=authority.list_replacement_entries(),
     )
 
 
 class Enroller:
     def __init__(self, policy: PrivacyPolicy, authority: Authority) -> None:
         self._issuer = authority.create_token_issuer()
+        self._sample_key = bytes.fromhex(authority.sample_key)
         self._unrecorded_claims: defaultdict[str, list[TokenClaims]] = defaultdict(list)
         self._enrolment = Enrolment(
             **msgspec.structs.asdict(policy),
@@ -66,7 +71,8 @@ class Enroller:
         )
 
     def enrol_client(self, client_id: str, lifetime_seconds: float) -> Enrolment:
-        credential = self._issuer.issue_token("device", client_id, lifetime_seconds)
+        set_key = hmac.digest(self._sample_key, b"evaluation set " + client_id.encode(), "sha256")[:16].hex()
+        credential = self._issuer.issue_token("device", client_id, lifetime_seconds, set_key=set_key)
         self._unrecorded_claims[client_id].append(read_unverified_claims(credential))
         return msgspec.structs.replace(self._enrolment, credential=credential)
 

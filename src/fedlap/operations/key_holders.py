@@ -34,7 +34,8 @@ from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
-from fedlap.security.tokens import GRANT_NAME, read_unverified_claims
+from fedlap.security.machines import GRANT_NAME
+from fedlap.security.tokens import Identity, TokenVerifier, read_unverified_claims
 from fedlap.storage.toml_files import load_toml_file, write_toml_file, write_toml_files
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
 
@@ -78,13 +79,10 @@ def plan_key_holders(
     other_peers = cluster.peers if cluster else ()
     if base_port is None:
         base_port = cluster.get_base_port() if cluster else DEFAULT_BASE_PORT
-    if cluster and (addresses is None or addresses.isdecimal()):
-        count = int(addresses or min(len(cluster.coordinators), 3))
-        hosts = [
-            cluster.coordinators[index % len(cluster.coordinators)].host for index in range(min(count, 4))
-        ]
-        addresses = ",".join(f"[{host}]" if ":" in host else host for host in hosts)
-    peers = parse_peers("key_holder", addresses or "1", base_port, other_peers)
+    hosts = [peer.host for peer in cluster.coordinators] if cluster else []
+    peers = parse_peers(
+        "key_holder", addresses or ("3" if len(hosts) > 1 else "1"), base_port, other_peers, hosts
+    )
     topology = Topology(coordinators=tuple(peers), aggregators=(), key_holder_policy=PrivacyPolicy())
     is_demo = topology.is_loopback and (cluster is None or cluster.is_loopback)
     if cluster and not is_demo and not operator_holds_keys:
@@ -118,20 +116,23 @@ def connect_key_holders(directory: Path, grant_path: Path) -> None:
 
 
 @serialise_changes
-def write_grant(directory: Path, output_path: Path, *, replaces_earlier: bool = False) -> str:
-    """Write a grant. Return the token id of the earlier ones.
+def write_grant(
+    directory: Path, output_path: Path, *, replaces_earlier: bool = False, min_serial: int = 0
+) -> str:
+    """Write a grant. Return the revocation entry for the grants with an earlier id.
 
-    It shares that id, unless `replaces_earlier` is set or the id is revoked.
+    It shares the id of the previous one, unless `replaces_earlier` is set or that id is revoked.
     """
     load_policy(directory)
-    authority, revocations = load_authority(directory), list_revocations(directory)
-    new_authority = authority.increment_generation(GRANT_NAME) if replaces_earlier else authority
-    while f"token:{new_authority.get_grant_token_id()}" in revocations:
-        new_authority = new_authority.increment_generation(GRANT_NAME)
-    if new_authority != authority:
-        write_cluster(directory, load_topology(directory), new_authority)
+    authority = load_authority(directory)
+    verifier = TokenVerifier((), revocations=list_revocations(directory))
+    if replaces_earlier or verifier.is_revoked(
+        Identity("coordinator", "", authority.get_token_id(GRANT_NAME))
+    ):
+        authority = authority.replace_machine(GRANT_NAME, min_serial)
+        write_cluster(directory, load_topology(directory), authority)
     write_toml_file(output_path, ProfileIssuer(directory).create_grant())
-    return authority.get_grant_token_id()
+    return authority.get_replacement_entry(GRANT_NAME)
 
 
 def load_policy(directory: Path) -> PrivacyPolicy:

@@ -1,6 +1,9 @@
 """The certificate files of node directories. Those that the operator supplied are never overwritten."""
 
-from collections.abc import Iterable, Sequence
+import contextlib
+import ssl
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import product
 from pathlib import Path
 
 from cryptography import x509
@@ -10,27 +13,56 @@ from fedlap.runtime.config import NodeConfig
 from fedlap.security.authority import Authority
 from fedlap.security.certificates import encode_certificates, issue_certificate, load_certificates
 from fedlap.security.manifest_signatures import get_fingerprint
-from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
+from fedlap.security.pem_files import read_certificates
+from fedlap.storage.durable import SECRET_FILE_MODE, write_output_files
+from fedlap.transport.http_client import create_client_context
+from fedlap.transport.server import create_server_context
+
+_MAX_HANDSHAKE_FLIGHTS = 4
+_UNTRUSTED_CODES = (2, 18, 19, 20, 21)  # OpenSSL's X509_V_ERR values for a chain without a trusted root.
 
 
-def validate_certificate_files(config: NodeConfig) -> None:
-    """Raise InvalidInputError if ca.pem or the node's certificate exists and cannot be parsed."""
-    for path in (config.ca_path, config.certificate_path):
-        _read_certificates(path)
+def validate_certificate_files(
+    configs: Sequence[NodeConfig], hosts: Mapping[str, Iterable[str]], authority: Authority
+) -> None:
+    """Raise InvalidInputError unless every node can verify each supplied certificate for its `hosts`."""
+    bundle = build_trust_bundle(configs, authority)
+    separate_bundles = [
+        (config.ca_path, encode_certificates(_read_certificates(config.ca_path)))
+        for config in configs
+        if _is_replaced_by_operator(config, authority)
+    ]
+    for config in (config for config in configs if has_external_certificate(config, authority)):
+        context = create_server_context(config.certificate_path, config.key_path)
+        for host, (path, pem) in product(
+            hosts[config.node_id], [(config.ca_path, bundle), *separate_bundles]
+        ):
+            try:
+                _simulate_handshake(context, create_client_context(pem), host)
+            except ssl.SSLError as error:
+                cause = getattr(error, "verify_message", str(error))
+                if getattr(error, "verify_code", None) in _UNTRUSTED_CODES:
+                    cause += f". It needs its intermediate certificates, and {path} their root"
+                raise InvalidInputError(
+                    f"no node could connect to {host} with {config.certificate_path}: {cause}"
+                ) from error
+
+
+def _simulate_handshake(server_context: ssl.SSLContext, client_context: ssl.SSLContext, host: str) -> None:
+    """Raise the SSLError with which a connection to `host` would fail."""
+    request, response = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(response, request, server_hostname=host)
+    server = server_context.wrap_bio(request, response, server_side=True)
+    for endpoint in (client, server) * _MAX_HANDSHAKE_FLIGHTS:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            endpoint.do_handshake()
+    client.do_handshake()
 
 
 def has_external_certificate(config: NodeConfig, authority: Authority) -> bool:
     """Return whether the node has a certificate that `authority` did not issue."""
     own_names = [certificate.subject for certificate in _list_own_authorities(authority)]
     return any(leaf.issuer not in own_names for leaf in _read_certificates(config.certificate_path)[:1])
-
-
-def has_legacy_certificate(config: NodeConfig, authority: Authority) -> bool:
-    """Return whether the node's certificate is one of `authority` without a token id."""
-    return not has_external_certificate(config, authority) and any(
-        not leaf.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
-        for leaf in _read_certificates(config.certificate_path)[:1]
-    )
 
 
 def build_trust_bundle(configs: Sequence[NodeConfig], authority: Authority) -> str:
@@ -56,20 +88,14 @@ def write_node_certificates(
     external = _list_external_authorities(config, authority)
     expected = [*load_certificates(trust_bundle), *external]
     copies = [each for each in expected if each not in (*external, *_list_own_authorities(authority))]
-    is_replaced_by_operator = bool(current) and current == external
-    if not is_replaced_by_operator and set(current) != set(expected):
+    if not _is_replaced_by_operator(config, authority) and set(current) != set(expected):
         text = "".join(map(_format_copy_marker, copies)) + encode_certificates(expected)
-        write_file_durably(config.ca_path, text.encode())
+        write_output_files({config.ca_path: text.encode()})
     if not has_external_certificate(config, authority):
         issuer = authority.rings["certificate"].active_key
-        certificate = issue_certificate(
-            issuer,
-            config.node_id,
-            hosts,
-            token_id=authority.get_token_id(config.node_id),
-        )
-        write_file_durably(config.certificate_path, certificate.public.encode())
-        write_file_durably(config.key_path, certificate.private.encode(), mode=SECRET_FILE_MODE)
+        certificate = issue_certificate(issuer, config.node_id, [*hosts, "localhost", "127.0.0.1"])
+        write_output_files({config.certificate_path: certificate.public.encode()})
+        write_output_files({config.key_path: certificate.private.encode()}, SECRET_FILE_MODE)
 
 
 def write_authorities(path: Path, authority: Authority) -> None:
@@ -78,7 +104,7 @@ def write_authorities(path: Path, authority: Authority) -> None:
     if path.exists():
         listed = _read_certificates(path)
         retired = [each for each in retired if each in listed]
-    write_file_durably(path, (authority.ca_certificate + encode_certificates(retired)).encode())
+    write_output_files({path: (authority.ca_certificate + encode_certificates(retired)).encode()})
 
 
 def _list_own_authorities(authority: Authority) -> list[x509.Certificate]:
@@ -104,8 +130,13 @@ def _format_copy_marker(certificate: x509.Certificate) -> str:
     return f"# Kept while another node's ca.pem has it: {get_fingerprint(certificate)}\n"
 
 
+def _is_replaced_by_operator(config: NodeConfig, authority: Authority) -> bool:
+    """Return whether ca.pem has only the operator's authorities, so that no command changes it."""
+    return [] != _read_certificates(config.ca_path) == _list_external_authorities(config, authority)
+
+
 def _read_certificates(path: Path) -> list[x509.Certificate]:
     try:
-        return load_certificates(path.read_text(errors="replace")) if path.exists() else []
+        return read_certificates(path) if path.exists() else []
     except InvalidInputError as error:
-        raise InvalidInputError(f"{path}: {error}; delete the file to have it generated again") from error
+        raise InvalidInputError(f"{error}. To have the file generated again, delete it") from error

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -31,7 +30,6 @@ from fedlap.protocol.errors import (
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit
-from fedlap.security.authority import list_covered_entries
 from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import AccessProfile, load_access_profile
@@ -104,33 +102,27 @@ class OperatorClient:
         return await self._send_command(path, None, api.JobStatus)
 
     async def add_revocation(self, entry: str) -> None:
-        """Add token:ID or subject:NAME to the revocation list, and wait until it is in force.
-
-        A node's token id covers its earlier generations.
-        """
+        """Add token:ID or subject:NAME to the revocation list, and wait until it is in force."""
         validate_revocation(entry)
         long_wait_count = 0
 
-        async def post_entry(covered_entry: str, url: str) -> None:
+        async def post_entry(url: str) -> None:
             nonlocal long_wait_count
             start_time = time.monotonic()
             try:
-                await self._send_request("POST", url + api.REVOCATIONS_PATH, api.Revocation(covered_entry))
+                await self._send_request("POST", url + api.REVOCATIONS_PATH, api.Revocation(entry))
             finally:
                 # Only a leader that awaits a lease holds a request this long, so `retry_seconds` start anew.
                 long_wait_count += time.monotonic() - start_time > 2 * _CALL_TIMEOUT_SECONDS
 
-        for covered_entry in list_covered_entries(entry):
-            try:
-                await self._run_on_leader(
-                    functools.partial(post_entry, covered_entry), lambda: long_wait_count
-                )
-            except UnauthenticatedError as error:
-                # After a failover, the entry itself can refuse the caller, even if it is uncommitted.
-                raise UnauthenticatedError(
-                    f"the revocation of {entry} is not confirmed, and may be neither committed nor in force. "
-                    f"Repeat it with another operator's token, because this one was refused: {error}"
-                ) from error
+        try:
+            await self._run_on_leader(post_entry, lambda: long_wait_count)
+        except UnauthenticatedError as error:
+            # After a failover, the entry itself can refuse the caller, even if it is uncommitted.
+            raise UnauthenticatedError(
+                f"the revocation of {entry} is not confirmed, and may be neither committed nor in force. "
+                f"Repeat it with another operator's token, because this one was refused: {error}"
+            ) from error
 
     async def get_policy(self, account: str | None = None) -> PolicyReply:
         """Return the policy of the cluster's key holders, and what clients have spent in `account`."""

@@ -1,20 +1,20 @@
 """The cluster directory: the topology, the authority, and the files generated from both."""
 
+import contextlib
 import functools
 import logging
 import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
-from urllib.parse import urlsplit
 
-import msgspec
+import yarl
 
 from fedlap.operations.addresses import choose_listen_host
 from fedlap.operations.demo_policy import find_demo_terms, refuse_demo_terms
 from fedlap.operations.enrolment_registry import list_revocations, load_enrolments
 from fedlap.operations.enrolment_report import UNSENT_COUNT_WARNING, send_enrolments
-from fedlap.operations.inherited_credentials import find_sample_key, read_operator_subject
+from fedlap.operations.host_names import normalise_url
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.node_certificates import (
     build_trust_bundle,
@@ -37,11 +37,12 @@ from fedlap.runtime.config import (
 )
 from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file
-from fedlap.security.roles import Role
-from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS
+from fedlap.security.machines import GRANT_NAME
+from fedlap.security.roles import NODE_ROLES, Role
+from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
-from fedlap.transport.config import AccessProfile, write_access_profile
+from fedlap.transport.config import AccessProfile, load_access_profile, write_access_profile
 
 logger = logging.getLogger(__name__)
 
@@ -92,7 +93,7 @@ def initialise_cluster(
 @serialise_changes
 def add_key_holders(directory: Path, key_holders: Topology) -> None:
     """Create `key_holders` inside the cluster `directory`, and connect its nodes to them."""
-    validate_directory(directory, topology := load_topology(directory))
+    validate_directory(directory, topology := load_topology(directory), load_authority(directory))
     create_cluster_directory(directory / KEY_HOLDER_DIRECTORY_NAME, key_holders)
     write_cluster(directory, topology, load_authority(directory))
 
@@ -112,12 +113,8 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     An existing node.toml keeps its settings except for those of `topology`. Node data is not touched.
     `topology` and `authority` are stored last, so that a repetition of a failed command does all of it.
     """
-    validate_directory(directory, topology)
-    grant = _load_grant(directory)
-    if authority.sample_key is None and topology.key_holder_policy is None:
-        authority = msgspec.structs.replace(
-            authority, sample_key=find_sample_key(_load_node_configs(directory, topology))
-        )
+    validate_directory(directory, topology, authority)
+    grant = load_grant(directory)
     has_key_holders = (directory / KEY_HOLDER_DIRECTORY_NAME).exists()
     grant_issuer = ProfileIssuer(directory / KEY_HOLDER_DIRECTORY_NAME) if has_key_holders else None
     if not has_topology(directory):
@@ -128,13 +125,13 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     trust_bundle = build_trust_bundle(configs, authority)
     revocations = tuple(list_revocations(directory))
     for peer, config in zip(topology.peers, configs, strict=True):
-        hosts = [peer.host, urlsplit(config.url).hostname or peer.host, "localhost", "127.0.0.1"]
-        write_node_certificates(config, hosts, authority, trust_bundle)
-        write_toml_file(
-            config.credentials_path, authority.create_node_credentials(config.role, peer.node_id, revocations)
-        )
+        write_node_certificates(config, _list_hosts(peer, config.url), authority, trust_bundle)
         if grant_issuer is not None:
             grant = grant_issuer.create_grant(authority.get_token_id(peer.node_id))
+        entries = revocations + (grant.replacements if grant else ())
+        write_toml_file(
+            config.credentials_path, authority.create_node_credentials(config.role, peer.node_id, entries)
+        )
         if grant is not None:
             write_access_profile(config.key_holder_profile_path, grant.create_profile(config.role))
     _write_definition(directory, topology, authority)
@@ -144,11 +141,37 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     write_access_profile(directory / OPERATOR_PROFILE_NAME, operator_profile)
 
 
-def validate_directory(directory: Path, new_topology: Topology) -> None:
-    """Raise the error that write_cluster would meet in an existing file, before anything is written."""
+def validate_directory(
+    directory: Path, new_topology: Topology, authority: Authority, moved_id: str = ""
+) -> None:
+    """Raise the error that write_cluster would meet in an existing file, before anything is written.
+
+    The `url` in the node.toml of `moved_id` is about to be replaced.
+    """
     _refuse_demo_policy(directory, new_topology)
-    for config in _load_node_configs(directory, new_topology):
-        validate_certificate_files(config)
+    configs, hosts = _load_node_configs(directory, new_topology), {}
+    for config in configs:
+        peer = new_topology.get_peer(config.node_id)
+        hosts[peer.node_id] = _list_hosts(peer, peer.url if peer.node_id == moved_id else config.url)
+    validate_certificate_files(configs, hosts, authority)
+
+
+def _list_hosts(peer: PeerConfig, advertised_url: str) -> list[str]:
+    """Return the names that callers verify. `advertised_url` is from a node.toml, which people edit."""
+    try:
+        urls = [peer.url] if advertised_url == peer.url else [peer.url, normalise_url(advertised_url)]
+    except InvalidInputError as error:
+        raise InvalidInputError(f"the {NODE_FILE_NAME} of {peer.node_id}: {error}") from error
+    return [(yarl.URL(url).raw_host or "").rstrip(".") for url in urls]
+
+
+def read_operator_subject(profile_path: Path) -> str:
+    """The operator's profile keeps its subject, because the default one may be revoked."""
+    with contextlib.suppress(FileNotFoundError, InvalidInputError):
+        claims = read_unverified_claims(load_access_profile(profile_path).token)
+        if claims.role == "operator":
+            return claims.sub
+    return "operator"
 
 
 def _write_definition(directory: Path, topology: Topology, authority: Authority) -> None:
@@ -235,12 +258,13 @@ class ProfileIssuer:
         self, role: Role, subject: str, lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS
     ) -> AccessProfile:
         public_url = self._topology.public_url if role == "device" else None
+        token_id = self._authority.get_token_id(subject) if role in NODE_ROLES else None
         return AccessProfile(
             tuple(
                 format_public_url(public_url, peer.node_id, peer.url) for peer in self._topology.coordinators
             ),
             self._trust_bundle if public_url is None else "",
-            self._token_issuer.issue_token(role, subject, lifetime_seconds),
+            self._token_issuer.issue_token(role, subject, lifetime_seconds, token_id),
             privacy=self._enroller.enrol_client(subject, lifetime_seconds)
             if self._enroller and role == "device"
             else None,
@@ -263,7 +287,7 @@ class ProfileIssuer:
     def create_grant(self, token_id: str | None = None) -> KeyHolderGrant:
         """The directory must be that of key holders. A grant for one node has that node's `token_id`."""
         urls = tuple(peer.url for peer in self._topology.coordinators)
-        token_id = token_id or self._authority.get_grant_token_id()
+        token_id = token_id or self._authority.get_token_id(GRANT_NAME)
         terms = self._topology.list_demo_terms()
         return create_grant(urls, self._trust_bundle, self._authority, terms, token_id)
 
@@ -285,7 +309,7 @@ def create_access_profile(
     return profile
 
 
-def _load_grant(directory: Path) -> KeyHolderGrant | None:
+def load_grant(directory: Path) -> KeyHolderGrant | None:
     """Return the grant of another party's key holders."""
     path = directory / KEY_HOLDER_GRANT_NAME
     is_granted = path.exists() and not (directory / KEY_HOLDER_DIRECTORY_NAME).exists()
@@ -296,7 +320,7 @@ def _refuse_demo_policy(directory: Path, new_topology: Topology) -> None:
     """Raise ConflictError if `new_topology` is off loopback, and the key holders have the demo policy."""
     if new_topology.is_loopback or not has_topology(directory):
         return
-    topologies, grant = list_topologies(directory), _load_grant(directory)
+    topologies, grant = list_topologies(directory), load_grant(directory)
     is_leaving, key_holders = topologies[0].is_loopback, topologies[-1]
     if grant is not None:
         if is_leaving and grant.demo_terms is None:

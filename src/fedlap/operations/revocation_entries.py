@@ -1,6 +1,5 @@
 """Relates revocation entries to the credentials of a cluster directory or a key holders' directory."""
 
-import contextlib
 import secrets
 from collections.abc import Iterable
 from pathlib import Path
@@ -8,25 +7,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, has_authority, load_authority
-from fedlap.protocol.errors import ConflictError, InvalidInputError
-from fedlap.security.authority import get_unqualified_name
+from fedlap.protocol.errors import ConflictError
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.transport.config import load_access_profile, write_access_profile
-
-
-def qualify_entry(entry: str, profile_path: Path) -> str | None:
-    """Return `entry`, with its authority's suffix if it is the id of a node or a grant and has none.
-
-    Return None if that suffix is unknown, because the profile's authority is not readable next to it.
-    """
-    if get_unqualified_name(entry) is None:
-        return entry
-    with contextlib.suppress(OSError, InvalidInputError):
-        authority, profile = load_authority(profile_path.parent), load_access_profile(profile_path)
-        if any(key.public in profile.ca_certificate for key in authority.rings["certificate"].keys):
-            return authority.qualify_entry(entry)
-    return None
 
 
 def replace_revoked_operator(directory: Path, entries: Iterable[str]) -> str | None:

@@ -8,26 +8,20 @@ import aiohttp
 from aiohttp import web
 from prometheus_client import CollectorRegistry
 
-from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import (
     FedlapError,
     IntegrityError,
     NotFoundError,
-    UnauthenticatedError,
     UnavailableError,
 )
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
-from fedlap.protocol.seal_messages import SENDER_TOKEN_HEADER
 from fedlap.replication.messages import REPLICA_PATH, Envelope, Query, ReplicaState, Request
 from fedlap.runtime.config import NodeConfig, PeerConfig
 from fedlap.runtime.node import NodeContext, create_node_client
-from fedlap.security.files import load_node_credentials
-from fedlap.security.tokens import Identity
+from fedlap.runtime.server import serve_port
+from fedlap.security.files import has_current_format, load_node_credentials
 from fedlap.storage.blobs import BlobStore, BlobWriter
 from fedlap.storage.partial_blobs import PartialBlobs
-from fedlap.transport.access import protect_route
-from fedlap.transport.http_client import JSON_HEADERS
-from fedlap.transport.server import create_server_context, serve_https
 
 _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
 _QUERY_TIMEOUT_SECONDS = 3.0
@@ -43,13 +37,7 @@ def serve_peers(
     config, peer = node.config, node.config.own_peer
     if peer is None or not peer.replication_port or not config.other_coordinators:
         return contextlib.nullcontext()
-    return serve_https(
-        [protect_route(route, node.verifier) for route in routes],
-        (config.listen_host, peer.replication_port),
-        create_server_context(config.certificate_path, config.key_path),
-        config.thread_count,
-        CollectorRegistry(),
-    )
+    return serve_port(node, peer.replication_port, routes, CollectorRegistry())
 
 
 async def query_replicas(config: NodeConfig) -> dict[str, ReplicaState]:
@@ -63,6 +51,8 @@ async def query_replicas(config: NodeConfig) -> dict[str, ReplicaState]:
                 "POST", url, envelope, ReplicaState, timeout_seconds=_QUERY_TIMEOUT_SECONDS
             )
 
+    if not has_current_format(config.credentials_path):  # A backup may precede the upgrade.
+        return states
     async with create_node_client(config, load_node_credentials(config.credentials_path)) as http:
         await asyncio.gather(*map(query_replica, config.coordinators))
     return states
@@ -72,47 +62,17 @@ class HttpNetwork:
     def __init__(self, node: NodeContext, blobs: BlobStore) -> None:
         self.urls = {peer.node_id: peer.url for peer in node.config.coordinators}
         self._replication_urls = {peer.node_id: peer.replication_url for peer in node.config.coordinators}
-        self._http, self._verifier, self._role = node.http, node.verifier, node.config.role
-        self._identities: dict[str, Identity] = {}
-        """Of the machine that last answered at each peer's address."""
+        self._http = node.http
         self.partial_blobs = PartialBlobs(blobs)
 
     async def send_request(self, peer_id: str, request: Request) -> ReplicaState:
-        """A revoked machine that still answers gets only queries, and its replies count for nothing."""
+        url = self._replication_urls[peer_id] + REPLICA_PATH
         try:
-            if not self._is_trusted(peer_id) and not isinstance(request, Query):
-                await self._exchange_messages(peer_id, Query())
-            return await self._exchange_messages(peer_id, request)
+            return await self._http.request_json(
+                "POST", url, Envelope(request), ReplicaState, timeout_seconds=_CALL_TIMEOUT_SECONDS
+            )
         except FedlapError as error:
             raise UnavailableError(f"{peer_id}: {error}") from error
-
-    async def _exchange_messages(self, peer_id: str, request: Request) -> ReplicaState:
-        async with self._http.request(
-            "POST",
-            self._replication_urls[peer_id] + REPLICA_PATH,
-            data=encode_message(Envelope(request)),
-            headers=JSON_HEADERS,
-            auto_decompress=True,
-            timeout=aiohttp.ClientTimeout(total=_CALL_TIMEOUT_SECONDS),
-        ) as response:
-            body = await response.read()
-        self._identities.pop(peer_id, None)
-        self._identities[peer_id] = self._verifier.identify_holder(
-            response.headers.get(SENDER_TOKEN_HEADER, "")
-        )
-        if not self._is_trusted(peer_id):
-            raise UnauthenticatedError(
-                "the token of the machine at its address is revoked, or another node's"
-            )
-        return decode_message(body, ReplicaState)
-
-    def _is_trusted(self, peer_id: str) -> bool:
-        identity = self._identities.get(peer_id)
-        return (
-            identity is not None
-            and identity[:2] == (self._role, peer_id)
-            and not self._verifier.is_revoked(identity)
-        )
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
         url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)

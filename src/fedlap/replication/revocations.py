@@ -166,6 +166,7 @@ class ReplicaRevocations:
     def _add_entry(self, entry: str) -> None:
         if entry not in self._recorded:
             self._announced.add(entry)
+            self._node.verifier.machines.record_entries([entry])
             self._tag = secrets.token_hex(8)
 
     async def _wait_for_record(self) -> None:
@@ -193,6 +194,7 @@ class ReplicaRevocations:
                 if log != self._log:
                     self._log, self._tag = log, secrets.token_hex(8)
                     self._recorded.follow_log(log)
+                    self._node.verifier.machines.record_entries(log)
                 self._is_loaded, self._is_complete = True, self._is_payload_complete(payload)
             self._attempted_payload, self._has_read_disk = payload, True
             self._changed.notify()
@@ -250,6 +252,7 @@ class ReplicaRevocations:
             self._peer_lists.pop(peer.node_id, None)
         elif reply.entries is not None:
             self._peer_lists[peer.node_id] = reply
+            self._node.verifier.machines.record_entries(reply.entries)
         return reply
 
     async def _answer_query(self, request: web.Request) -> web.Response:

@@ -14,6 +14,7 @@ from fedlap.storage.toml_files import convert_document, read_toml_file, write_to
 from fedlap.transport.config import HttpsUrl
 
 NODE_FILE_NAME = "node.toml"
+CREDENTIALS_FILE_NAME = "credentials.toml"
 _FORMAT_1_RETAINED_JOB_COUNT = 10
 _OBSOLETE_KEYS = ("etcd_endpoints", "etcd_ca_file", "etcd_client_port", "etcd_peer_port")
 
@@ -129,7 +130,7 @@ class NodeConfig(NodeSettings, frozen=True, kw_only=True):
 
     @property
     def credentials_path(self) -> Path:
-        return self.directory / "credentials.toml"
+        return self.directory / CREDENTIALS_FILE_NAME
 
 
 def remove_obsolete_keys(document: dict[str, Any]) -> dict[str, Any]:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 import itertools
 import logging
 import time
@@ -22,8 +21,10 @@ from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.retry import AdaptiveTimeout
 from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.security.tokens import TokenVerifier
 from fedlap.transport.config import AccessProfile
 from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.server_identity import create_request_class
 
 ResultT = TypeVar("ResultT")
 
@@ -40,11 +41,6 @@ _POLL_BACKOFF_FACTOR = 4
 _MAX_LEADER_POLL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
-
-
-def derive_legacy_sample_key(grant_token: str) -> str:
-    """Return the range check's secret of an aggregator whose directory is from before release 0.4.0."""
-    return hashlib.sha256(b"fedlap range check 1" + grant_token.encode()).hexdigest()
 
 
 def select_leader_id(reports: Iterable[ReplicaReport]) -> str | None:
@@ -72,7 +68,11 @@ class KeyHolderClient:
     """
 
     def __init__(
-        self, profile: AccessProfile | None, sample_key: str | None = None, operator_holds_keys: bool = False
+        self,
+        profile: AccessProfile | None,
+        sample_key: str | None = None,
+        operator_holds_keys: bool = False,
+        verifier: TokenVerifier | None = None,
     ) -> None:
         self._operator_holds_keys = operator_holds_keys
         self._http: HttpClient | None = None
@@ -86,11 +86,15 @@ class KeyHolderClient:
         """The error with which most key holders refused this node's token in the latest `get_reports`."""
         self.refusal_count = 0
         """Of calls and of `get_reports`. A refusal ends a call at once, so `get_wait_seconds` misses it."""
-        self.sample_key = b""
+        self.sample_key = bytes.fromhex(sample_key or "")
         """The range check's secret, which all aggregators share."""
         if profile is not None:
-            self.sample_key = bytes.fromhex(sample_key or derive_legacy_sample_key(profile.token))
-            self._http = HttpClient(create_client_context(profile.ca_certificate), profile.token)
+            node_ids = {url: node_id for node_id, url in self.urls.items()}
+            request_class = create_request_class(
+                verifier or TokenVerifier(()), profile.ca_certificate, node_ids
+            )
+            context = create_client_context(profile.ca_certificate)
+            self._http = HttpClient(context, profile.token, request_class=request_class)
             self._leader_finder = LeaderFinder(urls, "key holder")
 
     @property

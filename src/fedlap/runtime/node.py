@@ -8,7 +8,7 @@ import gc
 import resource
 import shutil
 import signal
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
 from typing import IO, Any
 
@@ -19,13 +19,14 @@ from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.logs import configure_logging, flush_logs
 from fedlap.security.authority import NodeCredentials
-from fedlap.security.certificates import get_expiry_unix_seconds
+from fedlap.security.certificates import encode_certificates, get_expiry_unix_seconds
 from fedlap.security.files import load_node_credentials
+from fedlap.security.pem_files import read_certificates, read_server_chain
 from fedlap.security.tokens import TokenVerifier, bind_token, read_unverified_claims
 from fedlap.storage.locks import lock_directory
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.http_client import HttpClient, create_client_context, get_origin
-from fedlap.transport.revoked_servers import create_request_class
+from fedlap.transport.server_identity import create_request_class
 
 _MAX_OPEN_FILES = 2**20
 _MAX_CACHED_PROOFS = 1024
@@ -43,7 +44,7 @@ class NodeContext:
 
     def read_signing_authorities(self) -> str:
         """Return the current authorities that verify a coordinator's signature, as PEM text."""
-        return self.credentials.authority_certificates + self.config.ca_path.read_text()
+        return self.credentials.authority_certificates
 
 
 @contextlib.asynccontextmanager
@@ -53,8 +54,8 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     credentials = load_node_credentials(config.credentials_path)
     profile_path = config.key_holder_profile_path
     profile = load_access_profile(profile_path) if profile_path.exists() else None
-    key_holders = KeyHolderClient(profile, credentials.sample_key, bool(config.operator_holds_keys))
     verifier = _create_verifier(config, credentials)
+    key_holders = KeyHolderClient(profile, credentials.sample_key, bool(config.operator_holds_keys), verifier)
     with lock_data_directory(config):
         async with (
             create_node_client(config, credentials, verifier) as http,
@@ -75,10 +76,15 @@ def create_node_client(
 ) -> HttpClient:
     """The client refuses the servers that `verifier`, or else `credentials`, knows to be revoked."""
     verifier = verifier or _create_verifier(config, credentials)
+    node_ids = {url: peer.node_id for peer in config.coordinators for url in (peer.url, peer.replication_url)}
     return HttpClient(
-        create_client_context(config.ca_path.read_text()),
-        _create_token_source(credentials),
-        request_class=create_request_class(verifier.is_token_id_revoked),
+        create_client_context(
+            credentials.authority_certificates + encode_certificates(read_certificates(config.ca_path))
+        ),
+        functools.lru_cache(_MAX_CACHED_PROOFS)(
+            functools.partial(bind_token, credentials.token, credentials.proof_private_key)
+        ),
+        request_class=create_request_class(verifier, credentials.authority_certificates, node_ids),
     )
 
 
@@ -119,21 +125,11 @@ def raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
-def _create_token_source(credentials: NodeCredentials) -> str | Callable[[str], str]:
-    if credentials.proof_private_key is None:
-        return credentials.token
-    return functools.lru_cache(_MAX_CACHED_PROOFS)(
-        functools.partial(bind_token, credentials.token, credentials.proof_private_key)
-    )
-
-
 def _create_verifier(config: NodeConfig, credentials: NodeCredentials) -> TokenVerifier:
     own_urls = [config.url, *((peer.url, peer.replication_url) if (peer := config.own_peer) else ())]
     return TokenVerifier(
         credentials.token_keys,
-        coordinator_ids=[peer.node_id for peer in config.coordinators],
         origins=sorted(set(map(get_origin, own_urls))),
-        revoked_token_ids=credentials.revoked_token_ids,
         revocations=credentials.revocations,
     )
 
@@ -147,8 +143,10 @@ def _create_registry(config: NodeConfig, credentials: NodeCredentials) -> Collec
         ["credential"],
         registry=registry,
     )
-    expiry.labels("authority").set(get_expiry_unix_seconds(config.ca_path.read_text()))
-    expiry.labels("certificate").set(get_expiry_unix_seconds(config.certificate_path.read_text()))
+    expiry.labels("authority").set(get_expiry_unix_seconds(read_certificates(config.ca_path)))
+    expiry.labels("certificate").set(
+        get_expiry_unix_seconds(read_server_chain(config.certificate_path, config.key_path))
+    )
     expiry.labels("token").set(read_unverified_claims(credentials.token).exp)
     if config.key_holder_profile_path.exists():
         grant_token = load_access_profile(config.key_holder_profile_path).token

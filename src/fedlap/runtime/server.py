@@ -6,14 +6,16 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, Gauge, Metric, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, Metric, generate_latest
 from prometheus_client.registry import Collector
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.runtime.node import NodeContext
+from fedlap.security.pem_files import read_server_chain
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY, PUBLIC, protect_route
 from fedlap.transport.server import create_server_context, serve_https
+from fedlap.transport.server_identity import create_identity_route
 
 _HEALTH_METRIC_PREFIXES = (
     "process_",
@@ -35,19 +37,26 @@ async def serve_routes(
     node: NodeContext, routes: Iterable[web.RouteDef], is_ready: Callable[[], bool]
 ) -> AsyncIterator[None]:
     """Serve `routes`, each to the roles that `protect_route` describes."""
-    config = node.config
-    async with serve_https(
-        [
-            protect_route(route, node.verifier)
-            for route in (*routes, *_create_monitoring_routes(node, is_ready))
-        ],
-        (config.listen_host, config.port),
-        create_server_context(config.certificate_path, config.key_path),
-        config.thread_count,
-        node.metrics,
-    ):
+    config, monitoring_routes = node.config, _create_monitoring_routes(node, is_ready)
+    async with serve_port(node, config.port, (*routes, *monitoring_routes), node.metrics):
         logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
         yield
+
+
+def serve_port(
+    node: NodeContext, port: int, routes: Iterable[web.RouteDef], metrics: CollectorRegistry
+) -> contextlib.AbstractAsyncContextManager[None]:
+    """Serve `routes` and the machine's identity, without the monitoring routes."""
+    config = node.config
+    chain = read_server_chain(config.certificate_path, config.key_path)
+    identity_route = create_identity_route(node.credentials.machine_key, chain[0])
+    return serve_https(
+        [protect_route(route, node.verifier) for route in (*routes, identity_route)],
+        (config.listen_host, port),
+        create_server_context(config.certificate_path, config.key_path),
+        config.thread_count,
+        metrics,
+    )
 
 
 @dataclass(eq=False)

@@ -14,12 +14,11 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.security.signing_keys import KeyPair, encode_private_key
 
 AUTHORITY_LIFETIME = datetime.timedelta(days=3650)
-AUTHORITY_NAME_PREFIX = "fedlap authority "
-LEGACY_ID_SUFFIX = ".legacy"
-"""After a node id: the token id that revokes that node's certificates from before release 0.4.0."""
 NODE_LIFETIME = datetime.timedelta(days=825)
 """The longest lifetime that Apple platforms accept for a server certificate."""
 DOCUMENT_SIGNING_USAGE = x509.ObjectIdentifier("1.3.6.1.5.5.7.3.36")  # RFC 9336
+MACHINE_USAGE = ExtendedKeyUsageOID.CLIENT_AUTH
+"""Of the key that identifies a machine, which must sign no manifest."""
 _CLOCK_SKEW = datetime.timedelta(days=90)
 """Validity starts this long before the issue, for clients whose clock is slow."""
 
@@ -28,7 +27,7 @@ _PrivateKey = ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey
 
 def create_certificate_authority() -> KeyPair:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _create_name(f"{AUTHORITY_NAME_PREFIX}{secrets.token_hex(4)}")
+    name = _create_name(f"fedlap authority {secrets.token_hex(4)}")
     key_usage = x509.KeyUsage(
         key_cert_sign=True,
         crl_sign=True,
@@ -49,29 +48,22 @@ def create_certificate_authority() -> KeyPair:
     return _sign_certificate(builder, key, key)
 
 
-def issue_certificate(
-    authority: KeyPair, name: str, hosts: Iterable[str], *, token_id: str | None = None
-) -> KeyPair:
-    """Return a server certificate for `hosts`.
-
-    `token_id` becomes the subject's OU. Nodes refuse the certificate once that id is revoked.
-    """
-    subject = _create_name(name)
-    if token_id is not None:
-        subject = x509.Name([*subject, x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, token_id)])
+def issue_certificate(authority: KeyPair, name: str, hosts: Iterable[str]) -> KeyPair:
+    """Return a server certificate for `hosts`, which are IP addresses or ASCII names."""
     key = ec.generate_private_key(ec.SECP256R1())
-    usages = [ExtendedKeyUsageOID.SERVER_AUTH]
-    builder = _start_certificate(subject, key, NODE_LIFETIME).add_extension(
+    builder = _start_certificate(_create_name(name), key, NODE_LIFETIME).add_extension(
         x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts))), critical=False
     )
-    return _sign_leaf(builder, key, usages, authority)
+    return _sign_leaf(builder, key, [ExtendedKeyUsageOID.SERVER_AUTH], authority)
 
 
-def issue_signing_certificate(authority: KeyPair, name: str) -> KeyPair:
-    """Return a key that may sign manifests, with its certificate followed by that of `authority`."""
+def issue_signing_certificate(
+    authority: KeyPair, name: str, usage: x509.ObjectIdentifier = DOCUMENT_SIGNING_USAGE
+) -> KeyPair:
+    """Return a key that may sign for `usage`, with its certificate followed by that of `authority`."""
     key = ed25519.Ed25519PrivateKey.generate()
     builder = _start_certificate(_create_name(name), key, NODE_LIFETIME)
-    leaf = _sign_leaf(builder, key, [DOCUMENT_SIGNING_USAGE], authority)
+    leaf = _sign_leaf(builder, key, [usage], authority)
     return KeyPair(leaf.public + authority.public, leaf.private)
 
 
@@ -88,9 +80,9 @@ def encode_certificates(certificates: Iterable[x509.Certificate]) -> str:
     return "".join(each.public_bytes(serialization.Encoding.PEM).decode() for each in unique_certificates)
 
 
-def get_expiry_unix_seconds(certificate_pem: str) -> float:
-    """Return the earliest expiry among the certificates of `certificate_pem`."""
-    return min(each.not_valid_after_utc.timestamp() for each in load_certificates(certificate_pem))
+def get_expiry_unix_seconds(certificates: Iterable[x509.Certificate]) -> float:
+    """Return the earliest expiry."""
+    return min(each.not_valid_after_utc.timestamp() for each in certificates)
 
 
 def _create_name(common_name: str) -> x509.Name:
@@ -101,8 +93,6 @@ def _parse_host(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
-        if not host.isascii():
-            raise InvalidInputError(f"host {host!r} must be ASCII; use its Punycode form") from None
         return x509.DNSName(host)
 
 

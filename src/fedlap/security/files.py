@@ -1,64 +1,56 @@
-"""Loading of authority.toml and credentials.toml, with their migration from format 1.
+"""Loading of credentials.toml, and of authority.toml with its migration from earlier formats."""
 
-In format 1 all nodes had one role, and shared a key that signed tickets.
-"""
-
+import hmac
 from pathlib import Path
-from typing import Literal
 
-import msgspec
+from msgspec.structs import replace
 
-from fedlap.security.authority import Authority, KeyRing, NodeCredentials
-from fedlap.security.roles import NODE_ROLES, USER_ROLES, Role
-from fedlap.security.tokens import TokenKey
-from fedlap.storage.toml_files import load_toml_file
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.security.authority import Authority, NodeCredentials
+from fedlap.security.certificates import load_certificates
+from fedlap.security.manifest_signatures import get_fingerprint
+from fedlap.security.roles import USER_ROLES
+from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file
 
-_MIGRATED_ROLES: dict[str, tuple[Role, ...]] = {
-    "device": ("device",),
-    "operator": USER_ROLES,
-    "node": NODE_ROLES,
-}
-
-
-class _Header(msgspec.Struct):
-    format_version: Literal[1, 2] = 1
+_EARLIER_FORMATS = (1, 2)
+# These named the tokens of replaced machines. No node accepts a node token of those formats.
+_OBSOLETE_KEYS = ("format_version", "generations", "token_id_suffix", "grant_id_suffix", "revoked_token_ids")
 
 
-class _TokenKeyV1(msgspec.Struct):
-    name: str
-    public_key: str
-    roles: tuple[Literal["device", "operator", "node"], ...]
-    audience: str
-
-    def migrate_key(self) -> TokenKey:
-        roles = tuple(role for old_role in self.roles for role in _MIGRATED_ROLES[old_role])
-        return TokenKey(name=self.name, public_key=self.public_key, roles=roles, audience=self.audience)
-
-
-class _CredentialsV1(msgspec.Struct):
-    token: str
-    token_keys: tuple[_TokenKeyV1, ...]
-
-
-class _AuthorityV1(msgspec.Struct):
-    rings: dict[str, KeyRing]
-    external_token_keys: tuple[_TokenKeyV1, ...]
-    generations: dict[str, int]
+def has_current_format(path: Path) -> bool:
+    return read_toml_file(path).get("format_version", 1) not in _EARLIER_FORMATS
 
 
 def load_node_credentials(path: Path) -> NodeCredentials:
-    if load_toml_file(path, _Header).format_version == 2:
-        return load_toml_file(path, NodeCredentials)
-    old = load_toml_file(path, _CredentialsV1)
-    return NodeCredentials(token=old.token, token_keys=tuple(key.migrate_key() for key in old.token_keys))
+    if not has_current_format(path):
+        raise InvalidInputError(
+            f"{path} is from an earlier release: run `fedlap upgrade` on the directory that has "
+            "authority.toml, and deploy this node's directory from there"
+        )
+    return load_toml_file(path, NodeCredentials)
 
 
 def load_authority_file(path: Path) -> Authority:
-    if load_toml_file(path, _Header).format_version == 2:
-        return load_toml_file(path, Authority)
-    old = load_toml_file(path, _AuthorityV1)
-    return Authority(
-        rings={"certificate": old.rings["certificate"], "token": old.rings["token"]},
-        external_token_keys=tuple(key.migrate_key() for key in old.external_token_keys),
-        generations=old.generations,
+    document = read_toml_file(path)
+    if (format_version := document.get("format_version", 1)) not in _EARLIER_FORMATS:
+        return convert_document(document, Authority, path)
+    document = {key: value for key, value in document.items() if key not in _OBSOLETE_KEYS}
+    if isinstance(rings := document.get("rings"), dict):
+        rings.pop("ticket", None)
+    authority = convert_document({"authority_id": "", "sample_key": "0" * 64} | document, Authority, path)
+    # Every copy of the directory gets the same id, also one from before a rotation.
+    first_certificate = load_certificates(authority.retired_certificates + authority.ca_certificate)[0]
+    token_key = authority.rings["token"].active_key.private
+    return replace(
+        authority,
+        authority_id=get_fingerprint(first_certificate)[:8],
+        sample_key=document.get("sample_key")
+        or hmac.digest(token_key.encode(), b"sample key", "sha256").hex(),
+        # Format 1 had one role for all users.
+        external_token_keys=tuple(
+            replace(key, roles=("device", *USER_ROLES))
+            if format_version == 1 and "operator" in key.roles
+            else key
+            for key in authority.external_token_keys
+        ),
     )

@@ -60,7 +60,13 @@ def sign_manifest(key: KeyPair, manifest_digest: str) -> str:
     )
 
 
-def verify_manifest_signature(signature: str, manifest_digest: str, *, verify_date: bool = True) -> Signer:
+def verify_manifest_signature(
+    signature: str,
+    manifest_digest: str,
+    *,
+    verify_date: bool = True,
+    usage: x509.ObjectIdentifier = DOCUMENT_SIGNING_USAGE,
+) -> Signer:
     """Return who signed `manifest_digest`. The caller decides whether it trusts that authority.
 
     It also decides whether the signature existed before the certificate's expiry: `iat` cannot prove that.
@@ -75,7 +81,7 @@ def verify_manifest_signature(signature: str, manifest_digest: str, *, verify_da
         claims = msgspec.convert(payload, _Claims)
     except _VERIFICATION_ERRORS as error:
         raise IntegrityError(f"the signature is invalid: {str(error) or type(error).__name__}") from error
-    if DOCUMENT_SIGNING_USAGE not in usages:
+    if usage not in usages:
         raise IntegrityError("the signature's certificate may not sign manifests")
     if verify_date and (
         not certificate.not_valid_before_utc.timestamp()

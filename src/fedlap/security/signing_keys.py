@@ -4,7 +4,7 @@ import msgspec
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
+from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes, PublicKeyTypes
 
 from fedlap.protocol.errors import InvalidInputError
 
@@ -18,10 +18,13 @@ class KeyPair(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def create_signing_key() -> KeyPair:
     key = Ed25519PrivateKey.generate()
-    public_key_bytes = key.public_key().public_bytes(
+    return KeyPair(encode_public_key(key.public_key()), encode_private_key(key))
+
+
+def encode_public_key(key: PublicKeyTypes) -> str:
+    return key.public_bytes(
         serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
-    )
-    return KeyPair(public_key_bytes.decode(), encode_private_key(key))
+    ).decode()
 
 
 def encode_private_key(key: PrivateKeyTypes) -> str:

@@ -5,7 +5,7 @@ import secrets
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Sequence
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import jwt
 import msgspec
@@ -15,12 +15,11 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
 from fedlap.protocol.encoding import IDENTIFIER_SYNTAX, Identifier
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
+from fedlap.security.machines import GRANT_NAME, REPLACEMENT_PREFIX, MachineId, MachineList, parse_machine_id
 from fedlap.security.roles import NODE_ROLES, Role
 
 AUDIENCE = "fedlap"
 DEFAULT_LIFETIME_SECONDS = 365 * 86_400
-GRANT_NAME = "grant"
-"""The tokens of the key holders' grants have the id grant.GENERATION, with `grant_id_suffix`."""
 GRANT_SUBJECTS: dict[Role, str] = {"coordinator": "coordinators", "aggregator": "aggregators"}
 _MAX_CACHED_TOKENS = 65_536
 _MIN_RSA_KEY_BITS = 2048
@@ -54,11 +53,12 @@ class TokenKey(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 class TokenClaims(msgspec.Struct, frozen=True):
     sub: Identifier
     exp: float
-    role: Literal[Role, "node"] = "device"
-    """Credentials of format 1 have role "node" for both coordinators and aggregators."""
+    role: Role = "device"
     jti: str = "none"
     proof_key: str | None = None
     """PEM public key. The token is then valid only with a proof from the private key."""
+    set_key: str | None = None
+    """Of a credential: it decides the client's evaluation set, and is the same after a renewal."""
 
 
 def read_unverified_claims(token: str) -> TokenClaims:
@@ -83,6 +83,9 @@ def validate_revocation(entry: str) -> None:
             msgspec.convert(value, Identifier)
         except msgspec.ValidationError:
             raise InvalidInputError(f"no token can have subject {value!r} ({IDENTIFIER_SYNTAX})") from None
+    elif entry.startswith(REPLACEMENT_PREFIX):
+        if parse_machine_id(value) is None:
+            raise InvalidInputError(f"{value!r} is not the id that `replace` or `grant --replace` printed")
     elif kind != "token" or not value or value != value.strip() or not value.isprintable():
         raise InvalidInputError(f"revocation {entry!r} is neither token:ID nor subject:NAME")
 
@@ -113,12 +116,12 @@ class TokenIssuer:
         lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS,
         token_id: str | None = None,
         proof_key: str | None = None,
+        set_key: str | None = None,
     ) -> str:
         token_id = token_id or secrets.token_hex(8)
         expiry_unix_seconds = int(time.time() + lifetime_seconds)
         claims = {"sub": subject, "exp": expiry_unix_seconds, "role": role, "jti": token_id}
-        if proof_key is not None:
-            claims["proof_key"] = proof_key
+        claims |= {name: key for name, key in (("proof_key", proof_key), ("set_key", set_key)) if key}
         try:
             msgspec.convert(claims, TokenClaims)
         except msgspec.ValidationError as error:
@@ -134,6 +137,14 @@ def bind_token(token: str, proof_private_key_pem: str, origin: str) -> str:
     return f"{token}{_PROOF_SEPARATOR}{proof}"
 
 
+def _require_machine_id(claims: TokenClaims) -> MachineId:
+    if (machine_id := parse_machine_id(claims.jti)) is None:
+        raise UnauthenticatedError(
+            f"the token of {claims.sub} is revoked, like all node tokens and grants of earlier releases"
+        )
+    return machine_id
+
+
 class TokenVerifier:
     """Checks a token's signature once, and its expiry and revocation at every use.
 
@@ -145,17 +156,16 @@ class TokenVerifier:
         keys: Iterable[TokenKey],
         get_time: Callable[[], float] = time.time,
         *,
-        coordinator_ids: Collection[str] = (),
         origins: Sequence[str] = (),
-        revoked_token_ids: Collection[str] = (),
-        revocations: Iterable[str] = (),
+        revocations: Collection[str] = (),
     ) -> None:
-        self._fixed_revocations = {*revocations, *(f"token:{token_id}" for token_id in revoked_token_ids)}
+        self._fixed_revocations = set(revocations)
+        self.machines = MachineList()
+        self.machines.record_entries(revocations)
         self._origins = list(origins)
-        self._coordinator_ids = coordinator_ids
         self._keys = [(key, load_public_key(key.public_key)) for key in keys]
         self._get_time = get_time
-        self._verified: OrderedDict[tuple[str, bool], tuple[Identity, float]] = OrderedDict()
+        self._verified: OrderedDict[str, tuple[Identity, float]] = OrderedDict()
         self._revocations: Container[str] = ()
         self._require_current: Callable[[Identity], Awaitable[None]] | None = None
 
@@ -186,39 +196,43 @@ class TokenVerifier:
         self._refuse_revoked(identity)
         return identity
 
-    def identify_holder(self, token: str) -> Identity:
-        """Return the identity in a signed token, even if it is expired, revoked or without its proof."""
-        return self._get_verified(token, needs_proof=False)[0]
-
-    def _get_verified(self, token: str, *, needs_proof: bool = True) -> tuple[Identity, float]:
-        entry = self._verified.get((token, needs_proof))
+    def _get_verified(self, token: str) -> tuple[Identity, float]:
+        entry = self._verified.get(token)
         if entry is None:
-            entry = self._verified[token, needs_proof] = self._verify_signature(token, needs_proof)
+            entry = self._verified[token] = self._verify_signature(token)
             if len(self._verified) > _MAX_CACHED_TOKENS:
                 self._verified.popitem(last=False)
         return entry
+
+    def admit_machine(self, machine_id: MachineId) -> None:
+        """Raise UnauthenticatedError if the authenticated `machine_id` is revoked.
+
+        Otherwise its predecessors are refused from now on. Those of a grant stay valid during its deployment.
+        """
+        if self._is_machine_revoked(machine_id):
+            raise UnauthenticatedError(f"the token of {machine_id.name} is revoked")
+        if machine_id.name != GRANT_NAME:
+            self.machines.record_machine(machine_id)
 
     def _refuse_revoked(self, identity: Identity) -> None:
         if self.is_revoked(identity):
             raise UnauthenticatedError(f"the token of {identity.subject} is revoked")
 
     def is_revoked(self, identity: Identity) -> bool:
-        entries = [f"token:{identity.token_id}"]
-        # Grants from before release 0.4.0 have random ids that nobody recorded. They count as generation 0.
-        if GRANT_SUBJECTS.get(identity.role) == identity.subject and "." not in identity.token_id:
-            entries.append(f"token:{GRANT_NAME}.0")
         # A subject entry skips nodes: revoking a device that shares a node's name must not stop that node.
-        if identity.role not in NODE_ROLES:
-            entries.append(f"subject:{identity.subject}")
-        return any(map(self._has_revocation, entries))
+        if identity.role in NODE_ROLES:
+            machine_id = parse_machine_id(identity.token_id)
+            return machine_id is None or self._is_machine_revoked(machine_id)
+        return any(map(self._has_revocation, (f"token:{identity.token_id}", f"subject:{identity.subject}")))
 
-    def is_token_id_revoked(self, token_id: str) -> bool:
-        return self._has_revocation(f"token:{token_id}")
+    def _is_machine_revoked(self, machine_id: MachineId) -> bool:
+        is_replaced = self.machines.get_latest_id(machine_id) != machine_id
+        return is_replaced or self._has_revocation(f"token:{machine_id}")
 
     def _has_revocation(self, entry: str) -> bool:
         return entry in self._fixed_revocations or entry in self._revocations
 
-    def _verify_signature(self, bound_token: str, needs_proof: bool) -> tuple[Identity, float]:
+    def _verify_signature(self, bound_token: str) -> tuple[Identity, float]:
         token, separator, proof = bound_token.partition(_PROOF_SEPARATOR)
         reason = "the token is not signed by a trusted key"
         # Several entries can have one public key, with different audiences, issuers or roles.
@@ -238,12 +252,11 @@ class TokenVerifier:
             except _DECODING_ERRORS as error:
                 reason = f"invalid token: {error}"
                 continue
-            role = claims.role
-            if role == "node":
-                role = "coordinator" if claims.sub in self._coordinator_ids else "aggregator"
-            if role in trusted_key.roles:
-                if needs_proof and (separator or claims.proof_key is not None):
+            if (role := claims.role) in trusted_key.roles:
+                if separator or claims.proof_key is not None:
                     self._verify_proof(proof, claims.proof_key or "")
+                if role in NODE_ROLES:
+                    self.admit_machine(_require_machine_id(claims))
                 return Identity(role, claims.sub, claims.jti), claims.exp
             reason = f"token key {trusted_key.name} may not grant role {role}"
         raise UnauthenticatedError(reason)

@@ -1,5 +1,6 @@
 """Typed TOML files."""
 
+import os
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
@@ -13,10 +14,8 @@ from fedlap.protocol.validation import explain_error
 from fedlap.storage.durable import (
     SECRET_FILE_MODE,
     create_directory_durably,
-    replace_file,
     sync_directory,
-    sync_files,
-    write_file_durably,
+    write_output_files,
 )
 
 DocumentT = TypeVar("DocumentT")
@@ -59,15 +58,14 @@ def _encode_document(document: object) -> bytes:
 
 def write_toml_file(path: Path, document: object) -> None:
     """Write `document` atomically and durably, readable by its owner only."""
-    write_file_durably(path, _encode_document(document), mode=SECRET_FILE_MODE)
+    write_output_files({path: _encode_document(document)}, SECRET_FILE_MODE)
 
 
 def write_toml_files(directory: Path, documents: Mapping[str, object]) -> None:
     """Write NAME.toml for each of `documents`, like write_toml_file, but with one sync of the directory."""
+    directory = Path(os.path.realpath(directory))
     create_directory_durably(directory.parent)
     directory.mkdir(mode=0o700, exist_ok=True)
-    paths = [directory / f"{name}.toml" for name in documents]
-    for path, document in zip(paths, documents.values(), strict=True):
-        replace_file(path, _encode_document(document), mode=SECRET_FILE_MODE)
-    sync_files(paths)
+    contents = {directory / f"{name}.toml": _encode_document(item) for name, item in documents.items()}
+    write_output_files(contents, SECRET_FILE_MODE)
     sync_directory(directory.parent)

@@ -44,7 +44,8 @@ def create_client_context(ca_pem: str) -> ssl.SSLContext:
     # A default context may offer P-384, which triples a server's CPU time per new connection.
     context.set_ecdh_curve("prime256v1")
     try:
-        context.load_verify_locations(cadata=ca_pem)
+        # `ssl` refuses other characters even in the comments between certificates.
+        context.load_verify_locations(cadata=ca_pem.encode("ascii", "ignore").decode())
     except (ssl.SSLError, ValueError, TypeError) as error:
         raise InvalidInputError("ca_certificate holds no certificate in PEM format") from error
     return context

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import os
 import ssl
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
@@ -17,6 +18,8 @@ from fedlap.protocol.errors import (
     InvalidInputError,
     UnavailableError,
 )
+from fedlap.security.certificates import encode_certificates
+from fedlap.security.pem_files import read_server_chain
 from fedlap.security.tokens import Identity
 from fedlap.transport.access import IDENTITY_KEY, PACER_KEY
 from fedlap.transport.header_limit import HeaderLimitingHandler
@@ -99,8 +102,18 @@ def create_response(message: object = None) -> web.Response:
 
 
 def create_server_context(certificate_path: Path, key_path: Path) -> ssl.SSLContext:
+    chain = encode_certificates(read_server_chain(certificate_path, key_path))
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    context.load_cert_chain(certificate_path, key_path)
+    # `ssl` loads a chain only from a path. A pipe has one, and needs no writable disk.
+    read_descriptor, write_descriptor = os.pipe()
+    try:
+        with open(write_descriptor, "w") as pipe:
+            pipe.write(chain)
+        context.load_cert_chain(f"/dev/fd/{read_descriptor}", key_path)
+    except ssl.SSLError as error:
+        raise InvalidInputError(f"TLS cannot use {certificate_path} with {key_path}: {error}") from error
+    finally:
+        os.close(read_descriptor)
     # Session tickets add CPU time to every handshake, and a client's connections are long-lived.
     context.num_tickets = 0
     return context
