@@ -11,7 +11,7 @@ import torch
 
 from benchmarks.quality.parties import Parties
 from benchmarks.quality.server import write_chats
-from fedlap.client.compute.learner import compute_provisional_scale
+from fedlap.client.compute.blocks import compute_provisional_scale
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.stripes import get_block_values
 from fedlap.training.causal_model import load_encoder

@@ -8,7 +8,7 @@ import math
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence, Set
 from dataclasses import dataclass
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
@@ -226,6 +226,13 @@ class TrainedRound(Protocol):
 
     async def encode_update(self, metadata: UpdateMetadata, /) -> UpdatePayload:
         """Encode the trained values with RoundPlan.scheme, `metadata` and a new secret."""
+
+
+class LossPair(NamedTuple):
+    """The losses of two versions on the same held-out data."""
+
+    candidate: float
+    reference: float
 
 
 class Learner(Protocol):

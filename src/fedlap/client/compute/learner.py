@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.aggregation.scheme import UpdateMetadata
+from fedlap.client.compute.blocks import TrainerBlocks
 from fedlap.client.compute.measurement import (
     add_margin,
     measure_encoding_seconds,
@@ -25,11 +26,10 @@ from fedlap.client.compute.measurement import (
 )
 from fedlap.client.compute.payload import MemoryPayload, encode_payload
 from fedlap.client.compute.schedule import FixedSchedule, call_hiding_errors, sleep_until
-from fedlap.client.compute.tensor_check import ModelCheck, compute_checksums, compute_fingerprint
-from fedlap.client.interfaces import RoundPlan
+from fedlap.client.interfaces import LossPair, RoundPlan
+from fedlap.client.revision import Revision
 from fedlap.client.store.disk_store import DiskStore
-from fedlap.client.trainer import BlockBits, StepTimes, Trainer
-from fedlap.codec.floats import add_scaled_delta
+from fedlap.client.trainer import StepTimes, Trainer
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
@@ -37,17 +37,6 @@ from fedlap.protocol.job import JobDescriptor
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
-
-_CHUNK_PARAMETERS = 2**20
-
-
-def compute_provisional_scale(job: JobDescriptor, delta: NDArray[np.float32]) -> float:
-    """In a masked job the provisional block moves by at most the clipped update, and at most by `delta`."""
-    if job.masking is None:
-        return job.provisional_rate
-    norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
-    max_norm = job.masking.clip_level * job.masking.scale * math.sqrt(delta.size)
-    return job.provisional_rate * (max_norm / norm if norm > max_norm else 1.0)
 
 
 @dataclass(frozen=True)
@@ -83,16 +72,14 @@ class TrainerLearner:
 
     def __init__(self, trainer: Trainer, store: DiskStore) -> None:
         self._trainer = trainer
-        self._store = store
+        self._blocks = TrainerBlocks(trainer, store)
         self._trainer_thread = ThreadPoolExecutor(1, "fedlap-trainer")
         self._check_thread = ThreadPoolExecutor(1, "fedlap-check")
-        self._fingerprints: list[bytes] = []
-        self._check: ModelCheck | None = None
         self._job: JobDescriptor
         self._schedule: FixedSchedule | None = None
         self._example_count = 0
-        self._queued_blocks: dict[int, tuple[str, BlockBits]] = {}
-        """The latest digest and bits of each block whose scheduled write has not started."""
+        self._queued_blocks: dict[int, Revision] = {}
+        """The latest revision of each block whose scheduled write has not started."""
 
     def __enter__(self) -> Self:
         return self
@@ -108,7 +95,8 @@ class TrainerLearner:
 
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         await self._end_schedule()
-        self._example_count = await self._call_trainer(self._load_model, job, block_digests)
+        self._job = job
+        self._example_count = await self._call_trainer(self._blocks.load_model, job, block_digests)
         if job.guarantee is not None and (measure_steps := getattr(self._trainer, "measure_steps", None)):
             measure_steps = partial(measure_step_times, measure_steps)
             self._schedule = await self._call_trainer(self._measure_schedule, measure_steps, block_digests)
@@ -123,14 +111,15 @@ class TrainerLearner:
 
     async def unload_model(self) -> None:
         if self._schedule is None:
-            await self._call_trainer(self._unload_model)
+            await self._call_trainer(self._blocks.unload_model)
         await self._end_schedule()
 
     async def write_block(self, block: int, digest: str) -> str:
+        # The revision outlives the blob, which the store may delete before the thread is free.
+        revision = await asyncio.to_thread(self._blocks.open_revision, block, digest)
         if self._schedule is None:
-            return await self._call_trainer(lambda: self._write_block(block, self._map_block(block, digest)))
-        # The mapping outlives the blob, which the store may delete before the thread is free.
-        self._queued_blocks[block] = digest, await asyncio.to_thread(self._map_block, block, digest)
+            return await self._call_trainer(self._blocks.write_revision, block, revision)
+        self._queued_blocks[block] = revision
         await self._schedule.write_block(partial(self._write_queued_block, block))
         return digest
 
@@ -148,12 +137,16 @@ class TrainerLearner:
             interruption.set()
 
     async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
-        def map_blocks() -> dict[int, BlockBits]:
-            return {block: self._map_block(block, digest) for block, digest in committed_blocks.items()}
+        pair = await self.evaluate_pair(committed_blocks, committed_blocks)
+        return None if pair is None else pair.candidate
 
+    async def evaluate_pair(
+        self, candidate: Mapping[int, str], reference: Mapping[int, str]
+    ) -> LossPair | None:
+        revisions = await asyncio.to_thread(list, map(self._blocks.open_revisions, (candidate, reference)))
+        evaluate = partial(self._blocks.evaluate_pair, *revisions)
         if self._job.guarantee is None:
-            return await self._call_trainer(lambda: self._evaluate_held_out(map_blocks()))
-        evaluate = partial(self._evaluate_held_out, await asyncio.to_thread(map_blocks))
+            return await self._call_trainer(evaluate)
         if self._schedule is None:
             return await self._call_trainer(call_hiding_errors, evaluate)
         return await self._schedule.evaluate_model(evaluate)
@@ -163,7 +156,7 @@ class TrainerLearner:
         if self._schedule is not None:
             self._queued_blocks.clear()
             self._interrupt_trainer()
-            await self._schedule.unload_model(self._unload_model)
+            await self._schedule.unload_model(self._blocks.unload_model)
             self._schedule = None
 
     def _interrupt_trainer(self) -> None:
@@ -175,12 +168,10 @@ class TrainerLearner:
     ) -> FixedSchedule:
         blocks = self._job.layout.blocks
         block = max(range(len(blocks)), key=lambda index: blocks[index].parameter_count)
-        digest = block_digests[block]
-        write_seconds = measure_seconds(
-            partial(self._write_verified_block, block, digest, self._map_block(block, digest))
-        )
+        revision = self._blocks.open_revision(block, block_digests[block])
+        write_seconds = measure_seconds(partial(self._write_verified_block, block, revision))
         encoding_seconds = measure_encoding_seconds(self._job) + measure_seconds(
-            lambda: ModelCheck(self._trainer.read_block, self._fingerprints).check_all_blocks()
+            lambda: self._blocks.start_check().check_all_blocks()
         )
         steps = measure_steps()
         set_cancel_event = getattr(self._trainer, "set_cancel_event", None)
@@ -199,21 +190,23 @@ class TrainerLearner:
         )
 
     def _write_queued_block(self, block: int) -> None:
-        if (queued := self._queued_blocks.pop(block, None)) is not None:
-            self._write_verified_block(block, *queued)
+        if (revision := self._queued_blocks.pop(block, None)) is not None:
+            self._write_verified_block(block, revision)
 
-    def _write_verified_block(self, block: int, digest: str, bits: BlockBits) -> None:
+    def _write_verified_block(self, block: int, revision: Revision) -> None:
         """Raise only IntegrityError or OSError. The schedule would hide others, and leave the old block."""
         try:
-            checksum = self._write_block(block, bits)
+            checksum = self._blocks.write_revision(block, revision)
         except (IntegrityError, OSError):
             raise
         except Exception as error:
             raise IntegrityError(
                 f"the trainer's write of block {block} raised {type(error).__name__}"
             ) from error
-        if checksum != digest:
-            raise IntegrityError(f"the trainer's block {block} has checksum {checksum}, not {digest}")
+        if checksum != revision.digest:
+            raise IntegrityError(
+                f"the trainer's block {block} has checksum {checksum}, not {revision.digest}"
+            )
 
     def _train_scheduled_round(self, plan: RoundPlan) -> _TrainedRound:
         result = self._train_round(plan, threading.Event())  # The schedule interrupts through `plan`.
@@ -235,63 +228,8 @@ class TrainerLearner:
     async def _call_trainer(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.wrap_future(self._trainer_thread.submit(function, *arguments))
 
-    def _map_block(self, block: int, digest: str) -> BlockBits:
-        return self._store.map_block(digest, self._job.layout.blocks[block].parameter_count)
-
-    def _unload_model(self) -> None:
-        self._finish_check()
-        if hasattr(self._trainer, "unload_model"):
-            self._trainer.unload_model()
-
-    def _load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
-        self._finish_check()
-        self._job = job
-        example_count = self._trainer.load_model(
-            job,
-            self._store.link_assets(job.layout.assets),
-            lambda block: self._map_block(block, block_digests[block]),
-        )
-        # An asset that changed between its verification and the trainer's read would stay in the model.
-        self._store.verify_assets(job.layout.assets)
-        self._fingerprints = []
-        for block, digest in enumerate(block_digests):
-            checksum, fingerprint = compute_checksums(self._trainer.read_block(block))
-            if checksum != digest:
-                raise IntegrityError(
-                    f"block {block} has checksum {checksum} after loading, expected {digest}"
-                )
-            self._fingerprints.append(fingerprint)
-        return int(example_count)
-
-    def _write_block(self, block: int, bits: BlockBits) -> str:
-        self._check_block(block)
-        self._trainer.write_block(block, bits)
-        checksum, self._fingerprints[block] = compute_checksums(self._trainer.read_block(block))
-        return checksum
-
-    def _evaluate_held_out(self, committed_blocks: Mapping[int, BlockBits]) -> float | None:
-        """The fingerprints stay, so the next check also covers the restored provisional blocks."""
-        provisional_blocks = {}
-        try:
-            for block, bits in committed_blocks.items():
-                self._check_block(block)
-                provisional_blocks[block] = self._copy_block(block)
-                self._trainer.write_block(block, bits)
-            loss = self._trainer.evaluate_held_out()
-        finally:
-            for block, bits in provisional_blocks.items():
-                self._trainer.write_block(block, bits)
-        return None if loss is None else float(loss)
-
-    def _copy_block(self, block: int) -> BlockBits:
-        copy, part = np.empty(self._job.layout.blocks[block].parameter_count, np.uint16), slice(0, 0)
-        for bits in self._trainer.read_block(block):
-            part = slice(part.stop, part.stop + bits.size)
-            copy[part] = bits.reshape(-1)
-        return copy
-
     def _train_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
-        self._check_block(plan.block)
+        self._blocks.check_block(plan.block)
         if hasattr(self._trainer, "set_round_number"):
             self._trainer.set_round_number(plan.round)
         self._trainer.start_round(plan.block, plan.seed)
@@ -310,31 +248,9 @@ class TrainerLearner:
         # The minimum and the maximum propagate NaN, and need no temporary array.
         is_finite = all(map(math.isfinite, (train_loss or 0.0, delta.min(initial=0), delta.max(initial=0))))
 
-        self._finish_check()
-        self._check = ModelCheck(self._trainer.read_block, self._fingerprints)
+        check = self._blocks.start_check()
         if self._job.spec.overlap and is_finite and step_count > 0:
-            self._write_provisional_block(plan.block, delta)
+            self._blocks.write_provisional_block(plan.block, delta)
         weight = max(min(int(result.example_count), self._job.max_update_weight), 0)
-        corrupt_blocks = self._check_thread.submit(self._check.check_all_blocks)
+        corrupt_blocks = self._check_thread.submit(check.check_all_blocks)
         return _TrainedRound(step_count, weight, train_loss, is_finite, delta, plan, corrupt_blocks)
-
-    def _write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
-        self._check_block(block)
-        trained, scale = get_block_values(self._job, block), compute_provisional_scale(self._job, delta)
-        provisional = self._copy_block(block)
-        for start in range(0, provisional.size, _CHUNK_PARAMETERS):
-            chunk = provisional[start : start + _CHUNK_PARAMETERS]
-            bits, position = trained.gather(chunk, start), trained.count_before(start)
-            add_scaled_delta(bits, delta[position:][: bits.size], scale, self._job.layout.dtype, bits)
-            trained.scatter(bits, chunk, start)
-        self._trainer.write_block(block, provisional)
-        self._fingerprints[block] = compute_fingerprint(self._trainer.read_block(block))
-
-    def _check_block(self, block: int) -> None:
-        if self._check is not None:
-            self._check.check_block(block)
-
-    def _finish_check(self) -> None:
-        if self._check is not None:
-            self._check.check_all_blocks()
-            self._check = None

@@ -32,6 +32,7 @@ from fedlap.client.interfaces import (
     PrivacyLedger,
     StoredJob,
 )
+from fedlap.client.revision import FileValues, Revision
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.client.store.disk_download import FileSink
 from fedlap.client.store.disk_updates import UpdateDirectory
@@ -153,6 +154,10 @@ class DiskStore:
 
     async def delete_update(self, update: PendingUpdate) -> None:
         await asyncio.to_thread(self._updates.delete_update, update.payload.digest)
+
+    def open_revision(self, digest: str, parameter_count: int) -> Revision:
+        """Blocks."""
+        return Revision(digest, parameter_count, FileValues(self.blobs.get_path(digest)))
 
     def map_block(self, digest: str, parameter_count: int) -> BlockBits:
         """Map a revision, unverified, without keeping a copy. Blocks."""
