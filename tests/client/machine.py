@@ -158,6 +158,7 @@ class Driver:
                 break
         count = progress.step_count
         fields = {"step_count": count, "weight": count, "train_loss": 2.0, "is_finite": True} | fields
+        fields.setdefault("held_out_losses", None)
         self.end(ops.TrainRound, (SimpleNamespace(**fields), progress))
         return operation.assignment.round
 

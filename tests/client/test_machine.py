@@ -118,15 +118,14 @@ def test_resync_after_a_stale_update_survives_a_full_disk_and_a_kill() -> None:
 
 
 def test_blobs_that_a_load_is_reading_outlive_later_versions() -> None:
-    driver = Driver(create_chain(9)).start()
+    driver = Driver(create_chain(29), 4).start()
     driver.manual_types += (ops.LoadModel,)
-    driver.announce(0)
-    driver.announce(9)
+    driver.announce(4)
+    driver.announce(29)
     load = driver.get_running(ops.LoadModel)
-    assert driver.stored_job.installed_version == 9 and driver.blobs >= set(load.block_digests)
+    assert driver.stored_job.installed_version == 29 and driver.blobs >= set(load.block_digests)
     driver.complete(load)
-    # The one that remains is the source of a patch to version 8, which can still be a base.
-    assert len(driver.blobs.intersection(load.block_digests)) == 1
+    assert driver.blobs.isdisjoint(load.block_digests)
 
 
 def test_corruption_found_in_a_step_reloads_the_model_and_repeats_the_round() -> None:
@@ -146,7 +145,8 @@ def test_block_that_the_next_version_replaces_is_downloaded_once() -> None:
     assert next_block not in [block for _, block in list_downloads(driver)]
     assert driver.get_running(ops.SendCheckIn).request.pending_bytes == 0
     driver.announce(10, {12: None})
-    assert sorted(block for _, block in list_downloads(driver)) == [0, 1, 2, 3]
+    versions = sorted(item.download.version for item in driver.list_started(ops.FetchBlob))
+    assert versions == [1, 2, 3, 7, 8, 9, 10]  # Version 3 is the next reference.
     assert driver.train_round() == 12
 
 

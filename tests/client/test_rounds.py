@@ -58,8 +58,8 @@ async def test_job_runs_to_a_verified_final_model(job: TinyJob, settings: dict, 
     }
     assert any(None in start.block_checksums for start in starts) == (lag == 2)
     assert expected_kind in list_download_kinds(devices[0])
-    # The descriptor, the asset, the final version and the one revision by which its parent differs.
-    assert len(list((devices[0].directory / "blobs").iterdir())) == 6
+    # The descriptor, the asset, version 0, the final version and the revision by which its parent differs.
+    assert len(list((devices[0].directory / "blobs").iterdir())) == 9
 
 
 async def test_next_round_trains_while_the_previous_update_is_undelivered(job: TinyJob) -> None:

@@ -190,6 +190,7 @@ class Executor:
             get_stop_time=lambda: self.training_stop_time,
             correction_count=operation.correction_count,
             record_schedule=record_schedule,
+            reference_blocks=operation.reference_blocks,
         )
         result = await self._learner.train_round(plan)
         step_seconds = progress.step_seconds if progress.step_count else operation.padding_step_seconds

@@ -202,6 +202,16 @@ class RoundPlan:
     """The calls of write_block that count towards this round's pace."""
     record_schedule: Callable[[float, float], None] = lambda lead_seconds, min_round_seconds: None
     """Takes those fields of StepProgress from a fixed schedule, before the steps and after a change."""
+    reference_blocks: Mapping[int, str] | None = None
+    """Unless None, the round starts with a paired evaluation of base_version and a reference version, which
+    has these digests in the blocks that differ."""
+
+
+class LossPair(NamedTuple):
+    """The losses of two versions on the same held-out data."""
+
+    candidate: float
+    reference: float
 
 
 class TrainedRound(Protocol):
@@ -218,6 +228,10 @@ class TrainedRound(Protocol):
     def train_loss(self) -> float | None: ...
 
     @property
+    def held_out_losses(self) -> LossPair | None:
+        """The result of the evaluation of RoundPlan.reference_blocks. None without held-out data."""
+
+    @property
     def is_finite(self) -> bool:
         """False if the loss or the change is not finite. encode_update is then not called."""
 
@@ -226,13 +240,6 @@ class TrainedRound(Protocol):
 
     async def encode_update(self, metadata: UpdateMetadata, /) -> UpdatePayload:
         """Encode the trained values with RoundPlan.scheme, `metadata` and a new secret."""
-
-
-class LossPair(NamedTuple):
-    """The losses of two versions on the same held-out data."""
-
-    candidate: float
-    reference: float
 
 
 class Learner(Protocol):

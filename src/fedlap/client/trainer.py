@@ -97,4 +97,8 @@ class Trainer(Protocol):
         """Return the round's result. The block's own tensors hold their bits from before the round."""
 
     def evaluate_held_out(self) -> float | None:
-        """Return the loss on a small sample of the client's held-out data, or None if it has none."""
+        """Return the loss on a small sample of the client's held-out data, or None if it has none.
+
+        Before start_round it is called for two versions, with only write_block and read_block between the
+        calls. Both must use the same sample.
+        """

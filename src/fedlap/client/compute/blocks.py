@@ -38,6 +38,7 @@ class TrainerBlocks:
         self._revisions: list[Revision] = []
         """Of each block, the last committed revision that was written for training."""
         self._provisional_blocks: set[int] = set()
+        self._unrestored_blocks: set[int] = set()
         self._fingerprints: list[bytes] = []
         """Of the tensors that training must use."""
         self._verified_fingerprints: dict[tuple[int, str | None], bytes] = {}
@@ -46,13 +47,14 @@ class TrainerBlocks:
 
     def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         """Return the number of usable examples."""
-        self.finish_check()
-        self._job, self._provisional_blocks, self._verified_fingerprints = job, set(), {}
-        self._revisions = list(self.open_revisions(dict(enumerate(block_digests))).values())
+        self._finish_check()
+        self._job, self._verified_fingerprints = job, {}
+        self._provisional_blocks, self._unrestored_blocks = set(), set()
+        self._revisions = [self.open_revision(block, digest) for block, digest in enumerate(block_digests)]
         example_count = self._trainer.load_model(
             job,
             self._store.link_assets(job.layout.assets),
-            lambda block: self._convert_revision(self.open_revision(block, block_digests[block])),
+            lambda block: self._convert_revision(self._revisions[block]),
         )
         # An asset that changed between its verification and the trainer's read would stay in the model.
         self._store.verify_assets(job.layout.assets)
@@ -66,7 +68,7 @@ class TrainerBlocks:
         return int(example_count)
 
     def unload_model(self) -> None:
-        self.finish_check()
+        self._finish_check()
         self._revisions = []
         if hasattr(self._trainer, "unload_model"):
             self._trainer.unload_model()
@@ -75,14 +77,12 @@ class TrainerBlocks:
         """Any thread may call it. The result stays readable after the store has deleted the blob."""
         return self._store.open_revision(digest, self._job.layout.blocks[block].parameter_count)
 
-    def open_revisions(self, digests: Mapping[int, str]) -> dict[int, Revision]:
-        return {block: self.open_revision(block, digest) for block, digest in digests.items()}
-
     def write_revision(self, block: int, revision: Revision) -> str:
         """Return the SHA-256 of the tensors that training uses."""
         self._write_tensors(block, revision)
         self._revisions[block] = revision
         self._provisional_blocks.discard(block)
+        self._unrestored_blocks.discard(block)
         checksum, self._fingerprints[block] = self._compute_checksums(block)
         return checksum
 
@@ -94,40 +94,48 @@ class TrainerBlocks:
         self._provisional_blocks.add(block)
         self._fingerprints[block] = compute_fingerprint(self._trainer.read_block(block))
 
-    def evaluate_pair(
-        self, candidate: Mapping[int, Revision], reference: Mapping[int, Revision]
-    ) -> LossPair | None:
-        """See Learner.evaluate_pair. Raise IntegrityError unless the tensors are as before afterwards."""
-        loss = self._evaluate_with({b: candidate[b] for b in candidate.keys() & self._provisional_blocks})
-        if loss is None:
+    def evaluate_version(self) -> float | None:
+        """Return the held-out loss with the committed revisions in place of the provisional blocks."""
+        return self._evaluate_with({})
+
+    def evaluate_pair(self, reference_blocks: Mapping[int, str]) -> LossPair | None:
+        """See RoundPlan.reference_blocks. It writes each twice, and a provisional block four times."""
+        if (loss := self._evaluate_with({})) is None:
             return None
-        if all(candidate[block].digest == revision.digest for block, revision in reference.items()):
-            return LossPair(loss, loss)
-        reference_loss = self._evaluate_with(reference)
+        reference_loss = self._evaluate_with(reference_blocks) if reference_blocks else loss
         return None if reference_loss is None else LossPair(loss, reference_loss)
 
     def start_check(self) -> ModelCheck:
         """Return a comparison of all blocks with what was written, for another thread to run."""
-        self.finish_check()
+        self._finish_check()
         self._check = ModelCheck(self._trainer.read_block, self._fingerprints)
         return self._check
 
-    def check_block(self, block: int) -> None:
+    def prepare_training(self, block: int) -> None:
+        self._require_restored_blocks()
+        self._check_block(block)
+
+    def _check_block(self, block: int) -> None:
         """Precedes every change or training of `block`."""
         if self._check is not None:
             self._check.check_block(block)
 
-    def finish_check(self) -> None:
+    def _finish_check(self) -> None:
         if self._check is not None:
             self._check.check_all_blocks()
             self._check = None
 
-    def _evaluate_with(self, revisions: Mapping[int, Revision]) -> float | None:
-        """Return the held-out loss with `revisions` in place of those blocks."""
+    def _evaluate_with(self, digests: Mapping[int, str]) -> float | None:
+        """Return the held-out loss of the committed revisions, with `digests` in place of those blocks."""
+        self._require_restored_blocks()
         previous_revisions = {}
         try:
-            for block, revision in revisions.items():
+            for block in sorted(self._provisional_blocks.union(digests)):
+                revision = (
+                    self.open_revision(block, digests[block]) if block in digests else self._revisions[block]
+                )
                 previous_revisions[block] = self._get_training_revision(block)
+                self._unrestored_blocks.add(block)
                 self._write_tensors(block, revision)
                 self._verify_tensors(block, revision.digest)
             loss = self._trainer.evaluate_held_out()
@@ -135,6 +143,11 @@ class TrainerBlocks:
             for block, revision in previous_revisions.items():
                 self._restore_tensors(block, revision)
         return None if loss is None else float(loss)
+
+    def _require_restored_blocks(self) -> None:
+        """Nobody receives the error of a failed restore if its round was cancelled."""
+        if self._unrestored_blocks:
+            raise IntegrityError(f"an evaluation did not restore blocks {sorted(self._unrestored_blocks)}")
 
     def _verify_tensors(self, block: int, digest: str | None) -> None:
         """SHA-256 is needed only once per revision."""
@@ -154,6 +167,7 @@ class TrainerBlocks:
             raise IntegrityError(f"the restore of block {block} raised {type(error).__name__}") from error
         if fingerprint != self._fingerprints[block]:
             raise IntegrityError(f"the trainer's block {block} differs from before the evaluation")
+        self._unrestored_blocks.remove(block)
 
     def _get_training_revision(self, block: int) -> Revision:
         if block in self._provisional_blocks:
@@ -178,7 +192,7 @@ class TrainerBlocks:
         return output
 
     def _write_tensors(self, block: int, revision: Revision) -> None:
-        self.check_block(block)
+        self._check_block(block)
         self._trainer.write_block(block, self._convert_revision(revision))
 
     def _convert_revision(self, revision: Revision) -> Any:

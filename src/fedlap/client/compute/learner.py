@@ -48,6 +48,7 @@ class _TrainedRound:
     delta: NDArray[np.float32]
     plan: RoundPlan
     corrupt_blocks: Future[set[int]] | None = None
+    held_out_losses: LossPair | None = None
     encoding_end_time: float = 0.0
     """find_corrupt_blocks, which follows the encoding, does not return before this monotonic time."""
 
@@ -137,14 +138,7 @@ class TrainerLearner:
             interruption.set()
 
     async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
-        pair = await self.evaluate_pair(committed_blocks, committed_blocks)
-        return None if pair is None else pair.candidate
-
-    async def evaluate_pair(
-        self, candidate: Mapping[int, str], reference: Mapping[int, str]
-    ) -> LossPair | None:
-        revisions = await asyncio.to_thread(list, map(self._blocks.open_revisions, (candidate, reference)))
-        evaluate = partial(self._blocks.evaluate_pair, *revisions)
+        evaluate = self._blocks.evaluate_version
         if self._job.guarantee is None:
             return await self._call_trainer(evaluate)
         if self._schedule is None:
@@ -229,9 +223,10 @@ class TrainerLearner:
         return await asyncio.wrap_future(self._trainer_thread.submit(function, *arguments))
 
     def _train_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
-        self._blocks.check_block(plan.block)
+        self._blocks.prepare_training(plan.block)
         if hasattr(self._trainer, "set_round_number"):
             self._trainer.set_round_number(plan.round)
+        losses = None if plan.reference_blocks is None else self._blocks.evaluate_pair(plan.reference_blocks)
         self._trainer.start_round(plan.block, plan.seed)
         step_count = 0
         while not interruption.is_set() and plan.should_continue(step_count) and self._trainer.train_step():
@@ -253,4 +248,4 @@ class TrainerLearner:
             self._blocks.write_provisional_block(plan.block, delta)
         weight = max(min(int(result.example_count), self._job.max_update_weight), 0)
         corrupt_blocks = self._check_thread.submit(check.check_all_blocks)
-        return _TrainedRound(step_count, weight, train_loss, is_finite, delta, plan, corrupt_blocks)
+        return _TrainedRound(step_count, weight, train_loss, is_finite, delta, plan, corrupt_blocks, losses)

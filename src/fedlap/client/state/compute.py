@@ -66,6 +66,8 @@ class ComputePath:
     def pinned_digests(self) -> tuple[str, ...]:
         if isinstance(self.operation, LoadModel):
             return self.operation.block_digests
+        if isinstance(self.operation, TrainRound):
+            return tuple((self.operation.reference_blocks or {}).values())
         if isinstance(self.operation, EvaluateModel):
             return tuple(self.operation.committed_blocks.values())
         return (self.operation.digest,) if isinstance(self.operation, WriteBlock) else ()

@@ -8,6 +8,7 @@ import hashlib
 import logging
 import math
 from collections.abc import Collection, Iterator
+from functools import partial
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
@@ -16,6 +17,7 @@ from fedlap.client.interfaces import PendingUpdate, StoredJob, TrainedRound
 from fedlap.client.state import operations as ops
 from fedlap.client.state.assignments import Assignments
 from fedlap.client.state.compute import ComputePath
+from fedlap.client.state.evaluations import Evaluations
 from fedlap.client.state.model_sync import ModelSync, SyncTarget
 from fedlap.client.state.pacing import Pacer, StepProgress
 from fedlap.client.state.privacy import PrivacyAccount
@@ -24,6 +26,7 @@ from fedlap.client.state.uploads import Delivery, Upload, advance_uploads
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.device_messages import Assignment, CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import IntegrityError
+from fedlap.protocol.statistics import ClientStatistics
 from fedlap.runtime.retry import Backoff
 
 logger = logging.getLogger(__name__)
@@ -54,6 +57,7 @@ class JobState:
         self.pacer = Pacer(chain.descriptor, self.scheme)
         self.sync = ModelSync(stored_job, stale_blocks, report_event)
         self.compute = ComputePath(chain, report_event)
+        self._evaluations = Evaluations(chain)
         self.announced_version = chain.latest_version
         self.is_announced = False
         """False for a stored job until the service names it: it may have ended long ago."""
@@ -136,7 +140,7 @@ class JobState:
     def has_final_version(self, snapshot: ops.Snapshot) -> bool:
         version = self.announced_version
         return (
-            self.sync.operation is None
+            self.sync.is_idle
             and self.sync.is_usable(version, snapshot.blob_digests)
             and (self.compute.example_count is None or not self.compute.list_corrections(version, None))
         )
@@ -225,7 +229,10 @@ class JobState:
         if is_waiting and self._is_next_version_expected and version < job.spec.rounds:
             deferred_block = job.get_block(version + 1)
         version = assignment.base_version if assignment else version
-        return SyncTarget(version, deferred_block, self.pacer.download_rate.bytes_per_second)
+        reference_versions = self._evaluations.list_reference_versions()
+        return SyncTarget(
+            version, deferred_block, self.pacer.download_rate.bytes_per_second, reference_versions
+        )
 
     def count_pending_bytes(self, snapshot: ops.Snapshot) -> int:
         plans = self.sync.list_plans(self._choose_target(None), snapshot.blob_digests)
@@ -256,13 +263,15 @@ class JobState:
         if self.compute.operation is not None:
             return
         if (assignment := self._find_ready_assignment(snapshot)) is not None:
-            self.compute.prepare_round(assignment, snapshot.now, self._start_round)
+            self.compute.prepare_round(assignment, snapshot.now, partial(self._start_round, snapshot))
             return
         version = self.sync.installed_version
         usable_version = version if self.sync.is_usable(version, snapshot.blob_digests) else None
         self.compute.use_idle_time(usable_version, bool(self.assignments.by_round), snapshot.now)
 
-    def _start_round(self, assignment: Assignment, started_at: float) -> ops.TrainRound:
+    def _start_round(
+        self, snapshot: ops.Snapshot, assignment: Assignment, started_at: float
+    ) -> ops.TrainRound:
         spec = self.chain.descriptor.spec
         self.assignments.take_round(assignment.round)
         self.pacer.record_round_start(started_at)
@@ -280,6 +289,7 @@ class JobState:
         return ops.TrainRound(
             *(assignment, int.from_bytes(seed), spec.local_steps, self.scheme, metadata),
             *(padding_seconds, self.compute.correction_count),
+            reference_blocks=self._evaluations.choose_reference(assignment.round, snapshot.blob_digests),
         )
 
     # Uploads
@@ -309,6 +319,8 @@ class JobState:
     ) -> None:
         assignment, encoding = training.assignment, ops.EncodeUpdate(result, self.scheme, None)
         reason = self._find_discard_reason(assignment.round, result)
+        if training.reference_blocks is not None and reason != "corrupt_model":
+            self._evaluations.record_losses(assignment.round, result.held_out_losses)
         if reason is None and progress.is_skipped and self.chain.descriptor.guarantee:
             self.assignments.reset_round(assignment.round)
             self._report_event(events.UpdateDiscarded(assignment.round, "no_steps"))
@@ -329,6 +341,9 @@ class JobState:
                 allowed_step_count=None if progress.should_continue else max(progress.step_count, 1),
                 train_loss={None: result.train_loss, "diverged": math.inf}.get(
                     defect := _find_defect(result)
+                ),
+                statistics=ClientStatistics(
+                    loss_difference=self._evaluations.get_difference(assignment.round)
                 ),
             )
             if defect is not None:
@@ -376,6 +391,7 @@ class JobState:
         if corrupt_blocks:
             logger.warning("the trainer's blocks %s differ from the model", sorted(corrupt_blocks))
             self.compute.taint_rounds_from(upload.round)
+            self._evaluations.record_losses(upload.round, None)
             self._start_resync("checksum")
         if metadata is None or self.compute.is_tainted(upload.round):
             reason = self._find_discard_reason(upload.round, encoding.result) or "corrupt_model"

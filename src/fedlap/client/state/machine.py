@@ -156,7 +156,7 @@ class ClientMachine:
             # The store is as after an interruption. The leader gives the invitation to another client.
             self._saving, self._is_disk_full = None, True
             self._report_event(events.DiskFull(str(error), delay := self._disk_backoff.compute_delay()))
-            if job is not None and (digests := job.sync.list_stale_blobs(snapshot.blob_digests)):
+            if job is not None and (digests := job.sync.evict_blobs(snapshot.blob_digests)):
                 # The record may lack the resync. A deletion needs no space, and also survives a kill.
                 self._deletion = ops.DeleteBlobs(digests)
             self._leave(snapshot, delay, should_release=True)

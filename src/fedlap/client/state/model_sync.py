@@ -5,7 +5,13 @@ from dataclasses import dataclass, field
 
 from fedlap.client.events import Observer, ResyncFinished, ResyncReason, ResyncStarted, VersionInstalled
 from fedlap.client.interfaces import Download, StoredJob
-from fedlap.client.state.catch_up import BlockPlan, has_version, list_required_blobs, plan_catch_up
+from fedlap.client.state.catch_up import (
+    BlockPlan,
+    has_version,
+    list_required_blobs,
+    plan_catch_up,
+    plan_reference,
+)
 from fedlap.client.state.operations import (
     DeleteBlobs,
     DeleteCorruptBlobs,
@@ -37,6 +43,8 @@ class SyncTarget:
     deferred_block: int | None = None
     """Not downloaded, because the next version replaces it before the client can train."""
     usual_rate: float | None = None
+    reference_versions: tuple[int, ...] = ()
+    """They are kept, and downloaded in this order while nothing else needs the link."""
 
 
 class ModelSync:
@@ -48,6 +56,9 @@ class ModelSync:
         self.stale_blocks = frozenset(stale_blocks)
         """Blocks that must be downloaded in full."""
         self._chain = stored_job.chain
+        self._reference_operation: Operation | None = None
+        """The last download of a reference, or wait for its retry. Any other work cancels it."""
+        self._keeps_references = True
         self._report_event = report_event
         self._resync = _Resync() if stale_blocks else None
         self._fetched_version = -1
@@ -61,6 +72,10 @@ class ModelSync:
     def is_resyncing(self) -> bool:
         return self._resync is not None
 
+    @property
+    def is_idle(self) -> bool:
+        return self.operation in (None, self._reference_operation)
+
     def is_usable(self, version: int, stored: Set[str]) -> bool:
         """Return whether the trainer may read `version` from the store. During a resync it may not."""
         return (
@@ -73,8 +88,12 @@ class ModelSync:
         plans = plan_catch_up(self._chain, target.version, stored, self.stale_blocks)
         return [plan for plan in plans if plan.download.block != target.deferred_block]
 
-    def list_stale_blobs(self, stored: Set[str]) -> Set[str]:
-        return stored & {item.blocks[block] for block in self.stale_blocks for item in self._chain.manifests}
+    def evict_blobs(self, stored: Set[str]) -> Set[str]:
+        """Return what a full disk should lose: the stale blocks, and the references until a restart."""
+        chain, self._keeps_references = self._chain, False
+        stale = stored & {item.blocks[block] for block in self.stale_blocks for item in chain.manifests}
+        revisions = stored & {digest for item in chain.manifests for digest in item.blocks}
+        return stale | (revisions - list_required_blobs(chain, self.installed_version, stored))
 
     def start_resync(self, reason: ResyncReason, blocks: Collection[int] = ()) -> None:
         """Download `blocks` in full. For any reason but "stale", verify the store first."""
@@ -96,14 +115,25 @@ class ModelSync:
     ) -> None:
         """`pinned_digests` are blobs that the learner is reading."""
         stored, fetch = snapshot.blob_digests, self.operation
-        if isinstance(fetch, FetchBlob):
-            is_useful = fetch.download.digest in stored or self._is_useful(fetch.download, target, stored)
-            if not is_useful or not servers.has_url(fetch.url):
+        if fetch is not None and fetch is self._reference_operation:
+            if not self._has_time_for_references(target, stored):
                 self.operation = None
+        elif isinstance(fetch, FetchBlob) and not (
+            fetch.download.digest in stored or self._is_useful(fetch.download, target, stored)
+        ):
+            self.operation = None
+        if isinstance(fetch, FetchBlob) and not servers.has_url(fetch.url):
+            self.operation = None
         if self.operation is None:
             self.operation = self._choose_store_operation(target, stored, pinned_digests, contributed_rounds)
         if self.operation is None:
             self.operation = self._choose_download(target, snapshot, servers)
+        if self.operation is None and self._has_time_for_references(target, stored):
+            plans = (plan_reference(self._chain, version, stored) for version in target.reference_versions)
+            if plan := next(filter(None, plans), None):
+                self.operation = self._reference_operation = self._create_fetch(
+                    plan, target, snapshot, servers
+                )
 
     def handle(self, ended: Ended, snapshot: Snapshot, servers: ServerDirectory) -> Set[int]:
         """Return the blocks that were found corrupt outside a resync."""
@@ -142,7 +172,9 @@ class ModelSync:
             if version > self.installed_version and has_version(self._chain, version, stored):
                 return SaveJob(StoredJob(self._chain, version, contributed_rounds))
         if self._has_garbage:
-            garbage = set(stored) - list_required_blobs(self._chain, self.installed_version, stored)
+            # Version 0 is also that of the next job on the same model.
+            versions = (0, *target.reference_versions) if self._keeps_references else ()
+            garbage = set(stored) - list_required_blobs(self._chain, self.installed_version, stored, versions)
             self._has_garbage = not garbage.isdisjoint(pinned_digests)
             if garbage := garbage.difference(pinned_digests):
                 return DeleteBlobs(garbage)
@@ -151,26 +183,38 @@ class ModelSync:
     def _choose_download(
         self, target: SyncTarget, snapshot: Snapshot, servers: ServerDirectory
     ) -> Operation | None:
+        download, stored = snapshot.unfinished_download, snapshot.blob_digests
+        plans = self.list_plans(target, stored)
+        if download is not None and self._is_useful(download, target, stored):
+            plans = [plan for plan in plans if plan.download == download] or [BlockPlan(download, 0)]
+        if plans:
+            self._fetched_version = target.version
+            return self._create_fetch(plans[0], target, snapshot, servers)
+        if self._resync is not None:
+            self._report_event(ResyncFinished(target.version, tuple(sorted(self._resync.replaced_blocks))))
+            self._resync = None
+        return None
+
+    def _has_time_for_references(self, target: SyncTarget, stored: Set[str]) -> bool:
+        is_needed = self._keeps_references and bool(target.reference_versions)
+        return is_needed and self.is_usable(target.version, stored)
+
+    def _create_fetch(
+        self, plan: BlockPlan, target: SyncTarget, snapshot: Snapshot, servers: ServerDirectory
+    ) -> Operation | None:
         if self._retry_delay_seconds:
             delay_seconds, self._retry_delay_seconds = self._retry_delay_seconds, 0.0
             return Sleep(delay_seconds)
-        download, stored = snapshot.unfinished_download, snapshot.blob_digests
-        plans = self.list_plans(target, stored)
-        if download is None or not self._is_useful(download, target, stored):
-            download = plans[0].download if plans else None
-        if download is None and self._resync is not None:
-            self._report_event(ResyncFinished(target.version, tuple(sorted(self._resync.replaced_blocks))))
-            self._resync = None
-        if download is None or (url := servers.choose_download_url(snapshot.now)) is None:
+        if (url := servers.choose_download_url(snapshot.now)) is None:
             return None
-        self._fetched_version = target.version
         # A server may need longer than the stall timeout to build a jump patch.
         timeout_factor = min(1 + self._failure_count, _MAX_TIMEOUT_FACTOR)
-        expected_bytes = next((plan.size_bytes for plan in plans if plan.download == download), 0)
         can_move = self._failure_count == 0 and servers.has_alternative(url, snapshot.now)
         timeout_seconds = timeout_factor * servers.stall_timeout_seconds
         usual_rate = target.usual_rate if can_move else None
-        return FetchBlob(download, url, timeout_seconds, expected_bytes, usual_rate, servers.is_cache(url))
+        return FetchBlob(
+            plan.download, url, timeout_seconds, plan.size_bytes, usual_rate, servers.is_cache(url)
+        )
 
     def _is_useful(self, download: Download, target: SyncTarget, stored: Set[str]) -> bool:
         """Return whether `download` still brings the store closer to `target`."""
@@ -181,11 +225,9 @@ class ModelSync:
             return False
         if download.block in self.stale_blocks:
             return download.source_digest is None
-        return (
-            download.digest not in stored
-            and manifests[target.version].blocks[download.block] not in stored
-            and (download.source_digest is None or download.source_digest in stored)
-        )
+        digests = (item.blocks[download.block] for item in manifests[download.version : target.version + 1])
+        has_source = download.source_digest is None or download.source_digest in stored
+        return has_source and stored.isdisjoint(digests)
 
     def _record_failure(
         self, fetch: FetchBlob, error: FedlapError, snapshot: Snapshot, servers: ServerDirectory

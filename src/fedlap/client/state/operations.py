@@ -163,6 +163,8 @@ class TrainRound(Operation):
     """Unless None, steps for which the examples do not suffice are spent idle, so that no time shows their
     number. Each lasts as long as the round's real steps, or this long if it had none."""
     correction_count: int = 0
+    reference_blocks: dict[int, str] | None = None
+    """See RoundPlan."""
 
 
 class EncodeUpdate(Operation):

@@ -58,7 +58,7 @@ def has_urgent_report(job: JobState, request: CheckIn, snapshot: ops.Snapshot) -
     example_count, pacer = job.compute.example_count, job.pacer
     change = job.chain.manifests[-1].change if job.chain.manifests else None
     was_catching_up = (request.pending_bytes or 0) > (change.patch_size_bytes if change else 0)
-    is_idle = job.sync.operation is None and not job.assignments.by_round
+    is_idle = job.sync.is_idle and not job.assignments.by_round
     return (
         (request.is_available and (example_count == 0 or bool(_find_refusal(job, True, snapshot.now))))
         or (request.pending_bytes is None and bool(example_count))

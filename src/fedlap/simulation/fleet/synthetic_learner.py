@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedlap.aggregation.scheme import UpdateMetadata
-from fedlap.client.interfaces import RoundPlan, UpdatePayload
+from fedlap.client.interfaces import LossPair, RoundPlan, UpdatePayload
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.kernels import Floats
 from fedlap.codec.stripes import get_block_values
@@ -20,6 +20,7 @@ from fedlap.simulation.fleet.memory_store import MemoryStore
 from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.updates import SyntheticPayload, UpdateRecipe
 
+_REFERENCE_LOSS, _GAIN_PER_PASS = 3.0, 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 _GENERATION_WINDOW = 0.6
 """Phones generate their updates at a random step in this leading share of a round, not all at its end."""
@@ -52,16 +53,27 @@ class SyntheticLearner:
         return self._phone.example_count
 
     async def write_block(self, block: int, digest: str) -> str:
+        self._require_intact_blob(digest)
+        self._block_digests[block] = digest
+        return digest
+
+    def _require_intact_blob(self, digest: str) -> None:
         if digest not in self._store.get_blob_digests():
             raise NotFoundError(f"blob {digest} does not exist")
         if not self._store.is_intact(digest):
             raise IntegrityError(f"blob {digest} does not match its digest")
-        self._block_digests[block] = digest
-        return digest
+
+    def _evaluate_pair(self, reference_blocks: Mapping[int, str]) -> LossPair:
+        """Each block that has changed since the reference lowers the loss by the same amount."""
+        for digest in reference_blocks.values():
+            self._require_intact_blob(digest)
+        gain = _GAIN_PER_PASS * len(reference_blocks) / len(self._block_digests)
+        return LossPair(_REFERENCE_LOSS - gain, _REFERENCE_LOSS)
 
     async def train_round(self, plan: RoundPlan) -> "_SyntheticRound":
         """Step k ends k step times after the start, so a late timer does not delay the following steps."""
         spec = self._job.spec
+        losses = None if plan.reference_blocks is None else self._evaluate_pair(plan.reference_blocks)
         self._next_step_time = max(time.monotonic(), self._resume_time)
         max_step_count = spec.local_steps
         if self._worker.behaviour.median_example_count:
@@ -84,7 +96,7 @@ class SyntheticLearner:
                 await asyncio.sleep(max(remaining_seconds, _TIMER_RESOLUTION_SECONDS))
             step_count += 1
         weight = self._compute_weight(step_count)
-        return _SyntheticRound(self, plan, spec.local_steps, step_count, weight, generations)
+        return _SyntheticRound(self, plan, spec.local_steps, step_count, weight, generations, losses)
 
     async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
         return None
@@ -130,6 +142,7 @@ class _SyntheticRound:
     weight: int
     generations: dict[UpdateMetadata, asyncio.Future[_GeneratedUpdate]]
     """The update that was generated during the round, if any."""
+    held_out_losses: LossPair | None
     train_loss: float | None = None
     is_finite: bool = True
 
