@@ -67,7 +67,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Keeping single plain updates out of partial sums](partial-sum-privacy.md) |
 |  | [The roofline of a masked update](masked-roofline.md) |
 | Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
-|  | [Election and the managed etcd members](replication-election.md) |
+|  | [Election, with and without etcd](replication-election.md) |
+|  | [Which blobs a directory may delete, and one repair path](blob-ownership.md) |
 |  | [Timings of commits and failovers](replication-timings.md) |
 |  | [Restarting all servers](cold-start.md) |
 |  | [Moving large blobs between replicas](replication-transfer.md) |

@@ -1,4 +1,4 @@
-# Election and the managed etcd members
+# Election, with and without etcd
 
 ## Problem
 
@@ -11,7 +11,7 @@ heal without an operator, even after etcd has lost its quorum.
 
 Time until the next commit with three replica processes on loopback: median and range of six faults each, on a
 busy machine (load average 30 to 35 on 32 cores). etcd ran with a 100 ms heartbeat, a 500 ms election timeout
-and a 3 s lease. `journal/experiments/replication/election_variants.py` runs the first and the last row.
+and a 3 s lease. In commit 41b05ef, `journal/experiments/replication/election_variants.py` runs the first and the last row.
 
 | Design | SIGKILL | SIGSTOP | SIGTERM | Start of all processes |
 |---|---|---|---|---|
@@ -42,6 +42,23 @@ each other and use as the cluster token of a new, empty etcd cluster. One path c
 and full disks, replaced machines and a lost quorum. The price is that one restart restarts all members. The
 leader does not notice, and an election in that moment waits at most 0.8 s.
 
+## Removing etcd
+
+The sections above describe the design up to release 0.4.0. **41b05ef is the last released commit with etcd**, and its removal is 18ec8a5.
+Keeping it as an arbiter was a mistake. The key holders always ran without it. It cost 347 lines, two ports, a child process, 160 MiB of disk and
+[half of the bytes on a saturated link](bugs/new-saturated-links-rotate-leaders.md). Worst, a machine without the package got a single coordinator by default.
+
+`python -m benchmarks.replication failover restart` on three cores, one run of each commit: median and range of six faults, until the next commit.
+Tests shared the cores during the last two columns of the first row.
+
+| | SIGKILL | SIGSTOP | SIGTERM | Start of all processes |
+|---|---|---|---|---|
+| With etcd | 0.54 s (0.42-0.85) | 1.61 s (1.54-1.66) | 0.18 s (0.13-1.03) | 1.68 s (1.13-1.96) |
+| Without | 0.61 s (0.54-0.73) | 1.67 s (1.63-1.76) | 0.11 s (0.07-0.16) | 0.75 s (0.68-0.82) |
+
+The ranges after SIGKILL and SIGSTOP overlap. The medians' 0.06 s fit the second candidate's turn of 0.1 s.
+Coordinators on one host keep their default ports, three apart, so that a cluster which is created again fits its firewall rules and scrape targets.
+
 ## The resulting timeouts
 
 | Event | Reaction |
@@ -49,13 +66,11 @@ leader does not notice, and an election in that moment waits at most 0.8 s.
 | The leader shuts down or resigns | It tells the followers, which campaign at once. It abstains for 1 s. |
 | No heartbeat (sent every 0.2 s) for 0.4 s | Followers probe the leader, and give it up if its process is gone. |
 | No heartbeat for 1.5 s, or if longer, a sixth of a round or 0.5 ms per invited client, up to 5 s | Followers give the leader up. |
-| A majority has no leader | A candidate takes the lease in etcd, replacing the silent leader's, and starts an epoch. |
-| etcd does not answer for 0.8 s, or is still starting | Candidates proceed without a lease, in the order of `coordinators`, 0.1 s apart. |
+| A majority has no leader | Candidates start an epoch in the order of `coordinators`, 0.1 s apart. |
 | The leader sees a higher epoch, cannot write, or hears from no majority for 3 s | Its epoch ends. |
 | A write to the leader's disk hangs for 2 s, or if longer, four of those timeouts | It resigns, if the followers form a majority with working disks. Every replica probes its disk twice a second. |
 | For 1 s, too few followers can send the leader a request or download from it | It resigns. Each follower sends one request a second. |
 | [Links](../docs/aggregator.md#failed-and-slow-links) to the leader fail, unlike a follower's | It resigns. |
 | A coordinator resigned for one of these causes in the last 5 minutes | It campaigns 1 s after the others, and `cluster status` shows the cause. |
 
-These timeouts count timer ticks, so they stretch when the counting process is starved of CPU. The lease
-only keeps candidates from competing: a leader that cannot renew it goes on leading.
+These timeouts count timer ticks, so they stretch when the counting process is starved of CPU.

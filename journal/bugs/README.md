@@ -235,7 +235,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [`key-holder status` reset the enrolled count after the loss of the registry](new-status-resets-enrolled-count.md)
 - [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md) (partly open)
 - [Without its node directories, the key holders' directory recorded no revocation](new-moved-node-directory-loses-revocations.md)
-- [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md) (partly open)
+- [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md)
 - [A start during read errors erased the cluster](new-read-error-at-start-erases-cluster.md)
 - [The quarantine could delete or ignore an intact blob](new-quarantine-deletes-unreadable-blob.md)
 - [A backup's record, copied into a running replica, undid the restore](new-earlier-record-undoes-restore.md)
@@ -277,7 +277,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Another lineage overwrote a disk whose records were unreadable](new-other-lineage-overwrites-unreadable-disk.md)
 - [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md) (partly open)
 - [Status advised cancelling a job that could be resumed](new-key-lost-remedy-omits-resume.md)
-- [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md) (partly open)
+- [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md)
 - [A read error during a node's download started no repair](new-download-read-error-starts-no-repair.md)
 - [A transient read error reset a client's state](new-read-error-resets-client-state.md)
 - [A merge revoked the new key holders' own credentials](new-merge-revokes-new-key-holders.md)

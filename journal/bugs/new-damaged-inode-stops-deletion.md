@@ -9,3 +9,5 @@
 **Test.** Both cases of `one_damaged_inode_does_not_stop_the_deletion_of_other_blobs` fail without the fix.
 
 **Cost.** The damaged file stays until `fsck` removes it. A node with a damaged inode of a referenced blob still exits at its start, and names the file.
+
+**Closed** by [one repair path](../blob-ownership.md#repair): such a blob is missing, and is fetched from a peer.

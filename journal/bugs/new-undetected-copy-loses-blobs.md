@@ -21,3 +21,5 @@ In both, the directory shows no copy in progress. A paused copy leaves the same 
 `released_blob_is_kept_although_its_copy_has_added_no_blob_yet` and `copied_blob_is_kept_until...[grace_ends_after_restart]` are expected to fail.
 
 **Cost.** A copied blob delays the deletion of released ones, a key holder's seeds included, until 120 s after the copy. For the open cases, stop the node and repeat the copy.
+
+**Closed** by [recorded ownership](../blob-ownership.md), which replaces the timers. Both expected failures pass.

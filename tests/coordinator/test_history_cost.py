@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import tracemalloc
 
 import pytest
@@ -117,8 +116,6 @@ async def test_replicas_keep_repair_and_release_a_history_and_a_successor_reads_
         await wait_until(lambda: all(history <= service.blobs.list_digests() for service in services))
 
         follower = next(service for service in services if service is not leader)
-        for digest in history:
-            os.utime(follower.blobs.get_path(digest), (0, 0))
         for digest in (job.manifest_digests.head.previous.digest, job.manifest_digests[0]):
             follower.blobs.delete_blob(digest)
         await wait_until(lambda: history <= follower.blobs.list_digests())

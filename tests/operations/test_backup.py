@@ -81,6 +81,42 @@ def test_backup_follows_a_record_that_changes_and_deletes_expired_blobs(tmp_path
     assert BlobStore(tmp_path / "backup" / "blobs").list_digests() == {*digests, *indexes}
 
 
+def test_backup_without_its_record_keeps_its_blobs(tmp_path, nodes, caplog):
+    commit_job(nodes[0], 1)
+    create_backup(nodes[0], tmp_path / "backup")
+    record_path = (tmp_path / "backup" / "record.json").rename(tmp_path / "record.json")
+
+    for index in (2, 3):
+        commit_job(nodes[0], index, Lineage("other"))
+        create_backup(nodes[0], tmp_path / "backup")
+
+    assert "never referenced" in caplog.text
+    record_path.rename(tmp_path / "backup" / "record.json")
+    assert restore_backup(tmp_path / "backup", nodes[1]).jobs[0].job_id == "job-1"
+
+
+@pytest.mark.parametrize("is_record_written", [False, True])
+def test_update_deletes_the_blobs_that_an_interrupted_one_left(
+    tmp_path, nodes, monkeypatch, is_record_written
+):
+    def interrupt_write(*arguments):
+        if is_record_written:
+            write_record(*arguments)
+        raise KeyboardInterrupt
+
+    commit_job(nodes[0], 1)
+    create_backup(nodes[0], tmp_path / "backup")
+    commit_job(nodes[0], 2)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(backup.state_files, "write_record", interrupt_write)
+        create_backup(nodes[0], tmp_path / "backup")
+
+    digest = commit_job(nodes[0], 3)
+    create_backup(nodes[0], tmp_path / "backup")
+    indexes = read_record(tmp_path / "backup").indexes
+    assert BlobStore(tmp_path / "backup" / "blobs").list_digests() == {digest, *indexes}
+
+
 def test_empty_old_or_corrupt_source_never_replaces_a_backup(tmp_path, nodes):
     digest = commit_job(nodes[0], 2)
     create_backup(nodes[0], tmp_path / "backup")

@@ -38,9 +38,10 @@ async def test_leader_resigns_after_a_read_error_that_no_repair_removes(leader, 
         raise OSError(errno.EACCES, os.strerror(errno.EACCES))
 
     service, leadership = leader
+    await leadership.write(b"state", [digest := service.blobs.write_blob(DATA)])
     monkeypatch.setattr(service.blobs, "read_blob", deny_access)
     with pytest.raises(UnavailableError, match="cannot read from its disk"):
-        await ReplicaBlobs(service).read_blob("0" * 64)
+        await ReplicaBlobs(service).read_blob(digest)
     await leadership.wait_until_lost()
 
 

@@ -9,7 +9,6 @@ import pytest
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.blobs import ReplicaBlobs
-from fedlap.replication.service import ReplicationService
 from fedlap.replication.storage.scrub import Scrubber
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
@@ -73,30 +72,37 @@ async def test_one_damaged_inode_does_not_stop_the_deletion_of_other_blobs(
         assert leader.blobs.list_digests() == set(failing_digests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error of stat ends the replica's start")
-async def test_replica_starts_with_a_damaged_inode_of_a_referenced_blob(tmp_path, monkeypatch):
-    def stat_or_fail(path, **options):
-        if path == blob_path:
-            raise OSError(errno.EIO, os.strerror(errno.EIO))
-        return original_stat(path, **options)
+@pytest.mark.parametrize("is_index", [False, True])
+@pytest.mark.parametrize("is_replaceable", [False, True])
+async def test_replica_starts_with_a_damaged_inode_of_a_referenced_blob(
+    tmp_path, monkeypatch, is_replaceable, is_index
+):
+    """On ext4, the lookup of the name fails, and so does a rename over it."""
 
-    async def run_and_record_error(service):
-        try:
-            await original_run(service)
-        except Exception as error:
-            errors.append(error)
-            await asyncio.Event().wait()
+    def inject_error(owner, name):
+        def call_or_fail(*arguments, **options):
+            if blob_path in arguments and os.path.samestat(os.stat(blob_path), os.fstat(file.fileno())):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return original_function(*arguments, **options)
 
-    original_stat, original_run, errors = Path.stat, ReplicationService.run, []
+        original_function = getattr(owner, name)
+        monkeypatch.setattr(owner, name, call_or_fail)
+
     async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
-        blob_path = leader.blobs.get_path(digest := leader.blobs.write_blob(b"version"))
-        await leadership.write(b"state", [digest])
-    monkeypatch.setattr(Path, "stat", stat_or_fail)
-    monkeypatch.setattr(ReplicationService, "run", run_and_record_error)
-    async with run_services(tmp_path, 3) as services:
-        await wait_until(lambda: errors or all(service.is_loaded for service in services))
-    assert not errors
+        blob_path = leader.blobs.get_path(digest := leader.blobs.write_blob(b"{}"))
+        await leadership.write(b"state", *(([], [digest]) if is_index else ([digest], [])))
+        await wait_until(lambda: all(service.get_payload() == b"state" for service in services))
+    with blob_path.open() as file:
+        for owner, name in [(Path, "stat"), (Path, "open"), *([] if is_replaceable else [(os, "replace")])]:
+            inject_error(owner, name)
+        for expected_count in (1, 0):
+            async with run_services(tmp_path, 3) as services:
+                await find_leader(services)
+                await wait_until(lambda: all(service.blobs.has_blob(digest) for service in services))
+                await wait_until(lambda: not any(item.get_status().missing_blob_count for item in services))
+                assert all(service.blobs.read_blob(digest) == b"{}" for service in services)
+                assert sum(service._replica.fetcher.fetched_count for service in services) == expected_count
 
 
 async def test_read_error_during_a_download_starts_a_repair(tmp_path, monkeypatch):

@@ -5,7 +5,6 @@ import contextlib
 import errno
 import os
 import shutil
-import time
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -13,16 +12,18 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.operations.provisioning import get_node_directory
+from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError
 from fedlap.replication.lineage import create_restored_lineage
 from fedlap.replication.messages import Fork, Lineage, Record, Term
 from fedlap.replication.service import LeadershipLostError, ReplicationService
 from fedlap.replication.state_files import COMMITTED_FILE_NAME, RECORD_FILE_NAME, read_record, write_record
-from fedlap.replication.storage import commit_file, garbage, own_directory, scrub
+from fedlap.replication.storage import commit_file, damaged_blobs, garbage, own_directory, scrub
+from fedlap.replication.storage.blob_graph import Links
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.storage import durable
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import BlobStore, compute_file_digest
 from tests.replication.test_service import end_grace, find_leader, run_services
 from tests.support.cluster import provision_cluster, wait_until
 
@@ -32,7 +33,6 @@ def configure_environment(monkeypatch):
     for module in (garbage, scrub):
         monkeypatch.setattr(module, "INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(commit_file, "CHECK_INTERVAL_SECONDS", 0.02)
-    monkeypatch.setattr(own_directory, "COPY_IDLE_SECONDS", 0.02)
 
 
 @contextlib.asynccontextmanager
@@ -244,51 +244,43 @@ async def test_blob_that_is_copied_into_a_running_replica_is_not_collected(tmp_p
 async def test_blob_that_a_copy_is_overwriting_is_not_deleted_as_corrupt(tmp_path, monkeypatch):
     async with run_services(tmp_path, 1) as (service,):
         path = service.blobs.get_path(digest := service.blobs.write_blob(b"version"))
-        verify_blob = service.blobs.verify_blob
         with path.open("wb", buffering=0) as file:
 
-            def verify_and_append(digest):
-                is_intact = verify_blob(digest)
+            def hash_and_append(path):
+                file_digest = compute_file_digest(path)
                 file.write(b"version"[file.tell() :][:3])
-                return is_intact
+                return file_digest
 
-            monkeypatch.setattr(service.blobs, "verify_blob", verify_and_append)
+            monkeypatch.setattr(damaged_blobs, "compute_file_digest", hash_and_append)
             await service._replica.verify_blob(digest)
-        assert verify_blob(digest)
+        assert service.blobs.has_blob(digest) and path.read_bytes() == b"version"
 
 
-async def test_replica_exits_only_after_the_last_file_of_a_copy(tmp_path, monkeypatch):
-    async with run_leader(tmp_path, 1) as (leader, _, task):
-        directory, pending_names, walk = leader.blobs.directory.parent, ["a", "b", "c"], os.walk
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
+async def test_copy_is_complete_although_the_replica_restarts_after_each_file(
+    tmp_path, monkeypatch, copy_file, is_reversed
+):
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        digests = [leader.blobs.write_blob(bytes([index])) for index in range(3)]
+        await leadership.write(b"real", [], [leader.blobs.write_blob(encode_message(Links((), digests)))])
+    directory = leader.blobs.directory.parent
+    source_directory = directory.rename(directory.with_name("real"))
+    monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
 
-        def copy_and_walk(path):
-            if pending_names:
-                (leader.blobs.directory / pending_names.pop()).touch()
-            return walk(path)
+    for path in sorted(read_files(source_directory), reverse=is_reversed):
+        target_path = directory / path.relative_to(source_directory)
+        async with start_services(tmp_path, 1) as ((service,), _):
+            await find_leader([service])
+            await service._garbage.collect_garbage()
+            target_path.parent.mkdir(exist_ok=True)
+            async with service._replica._lock:
+                copy_file(path, target_path)
 
-        monkeypatch.setattr(os, "walk", copy_and_walk)
-        (directory / "new lock").touch()
-        (directory / "new lock").rename(directory / "lock")
-
-        with pytest.raises(FedlapError, match="was replaced"):
-            await asyncio.wait_for(task, 60)
-        assert not pending_names
-
-
-async def test_copy_continues_while_it_overwrites_files_of_the_same_size(tmp_path, monkeypatch):
-    path, pending_contents, walk = tmp_path / "lock", [b"a", b"b", b"c", b"d"], os.walk
-    path.touch()
-
-    def copy_and_walk(directory):
-        if pending_contents:
-            content, change_time = pending_contents.pop(), path.stat().st_ctime_ns
-            while path.stat().st_ctime_ns == change_time:
-                path.write_bytes(content)
-        return walk(directory)
-
-    monkeypatch.setattr(os, "walk", copy_and_walk)
-    await own_directory.OwnDirectory(tmp_path).wait_for_copy_end()
-    assert not pending_contents
+    async with run_services(tmp_path, 1) as (service,):
+        await find_leader([service])
+        assert service.get_payload() == b"real" and all(map(service.blobs.verify_blob, digests))
+        assert not service.get_status().missing_blob_count
 
 
 async def test_blobs_of_a_copy_survive_a_restart_before_their_record_arrives(tmp_path, monkeypatch):
@@ -338,60 +330,43 @@ async def test_corrupt_file_is_deleted_once_its_blob_is_released_or_repaired(
     async with run_services(tmp_path, replica_count) as services:
         leader, leadership = await find_leader(services)
         await leadership.write(b"state", [digest := leader.blobs.write_blob(b"mask seeds")])
-        leader.blobs.get_path(digest).write_bytes(b"mask")
+        status = (path := leader.blobs.get_path(digest)).stat()
+        path.write_bytes(b"mask seedz")
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
         await leader._replica.verify_blob(digest)
         if is_released:
             await leadership.write(b"later", [])
 
         await wait_until(lambda: os.listdir(leader.blobs.directory) == ([] if is_released else [digest]))
-        assert is_released or leader.blobs.verify_blob(digest)
+        await wait_until(lambda: is_released or leader.blobs.verify_blob(digest))
 
 
-@pytest.mark.parametrize("outcome", ["deleted", "referenced"])
-async def test_orphan_from_before_the_start_is_collected_once_no_copied_blob_remains(
-    tmp_path, monkeypatch, outcome
-):
+async def test_copied_blob_delays_no_deletion_of_an_own_blob(tmp_path, monkeypatch):
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        leader.blobs.write_blob(b"orphaned before the restart")
+        await leadership.write(b"state", [leader.blobs.write_blob(b"released before the restart")])
+        await leadership.write(b"later", [leader.blobs.write_blob(b"released after the restart")])
     async with run_services(tmp_path, 1) as (service,):
-        orphan_digest = service.blobs.write_blob(b"mask seeds")
-    async with run_services(tmp_path, 1) as (service,):
-        _, leadership = await find_leader([service])
         copied_digest = BlobStore(service.blobs.directory).write_blob(b"copied")
+        await (await find_leader([service]))[1].write(b"last", [])
         monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
         await service._garbage.collect_garbage()
-        assert service.blobs.has_blob(orphan_digest)
-
-        if outcome == "deleted":
-            service.blobs.get_path(copied_digest).unlink()
-        else:
-            await leadership.write(b"state", [copied_digest])
-        await service._garbage.collect_garbage()
-        assert not service.blobs.has_blob(orphan_digest)
+        assert service.blobs.list_digests() == {copied_digest}
+        assert os.listdir(service.blobs.directory.with_name(".owned")) == []
 
 
-async def test_released_blob_is_kept_until_a_copy_has_been_idle_for_the_grace(tmp_path, monkeypatch):
-    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
-    monkeypatch.setattr(garbage, "time", clock := Mock(wraps=time))
+async def test_replica_owns_the_blobs_of_a_completed_copy(tmp_path):
     async with run_leader(tmp_path, 1) as (leader, leadership, _):
-        await leadership.write(b"state", [shared_digest := leader.blobs.write_blob(b"shared")])
-        copied_path = leader.blobs.get_path(BlobStore(leader.blobs.directory).write_blob(b"copied"))
-        await leadership.write(b"later", [])
+        await leadership.write(b"state", [leader.blobs.write_blob(b"mask seeds")])
+    directory = leader.blobs.directory.parent
+    shutil.copytree(directory.rename(directory.with_name("former")), directory)
 
-        for grace_count, is_copying in enumerate([True, True, True, False]):
-            clock.monotonic.return_value = time.monotonic() + grace_count * (garbage.GRACE_SECONDS + 1)
-            if is_copying:
-                copied_path.write_bytes(b"copied"[: grace_count + 1])
-            await leader._garbage.collect_garbage()
-            assert leader.blobs.has_blob(shared_digest) == is_copying
-        assert copied_path.exists()
+    async with run_services(tmp_path, 1) as (service,):
+        await (await find_leader([service]))[1].write(b"later", [])
+        await wait_until(lambda: not (service.blobs.list_digests() or os.listdir(directory / ".owned")))
 
 
-UNDETECTED_COPY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/new-undetected-copy-loses-blobs.md"
-)
-
-
-@UNDETECTED_COPY
 async def test_released_blob_is_kept_although_its_copy_has_added_no_blob_yet(tmp_path, monkeypatch):
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
     async with run_leader(tmp_path, 1) as (leader, leadership, _):
@@ -402,9 +377,7 @@ async def test_released_blob_is_kept_although_its_copy_has_added_no_blob_yet(tmp
         assert leader.blobs.has_blob(shared_digest)
 
 
-@pytest.mark.parametrize(
-    "trigger", ["own_record_releases_blob", pytest.param("grace_ends_after_restart", marks=UNDETECTED_COPY)]
-)
+@pytest.mark.parametrize("trigger", ["own_record_releases_blob", "grace_ends_after_restart"])
 async def test_copied_blob_is_kept_until_the_record_of_its_copy_arrives(tmp_path, monkeypatch, trigger):
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
     async with contextlib.AsyncExitStack() as stack:

@@ -21,11 +21,11 @@ from fedlap.replication.network import HttpNetwork
 from fedlap.replication.service import LeadershipLostError, ReplicationService
 from fedlap.replication.storage import garbage, scrub
 from fedlap.replication.storage.blob_graph import Links
+from fedlap.replication.storage.damaged_blobs import ReplicaBlobStore
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.storage import durable
-from fedlap.storage.blobs import BlobStore
 from tests.support.cluster import provision_cluster, wait_until
 
 
@@ -164,10 +164,12 @@ async def test_clock_step_neither_delays_nor_advances_a_deletion(tmp_path, monke
         assert leader.blobs.list_digests() == {new}
 
 
-async def test_orphan_from_before_a_restart_and_a_backward_clock_step_is_deleted(tmp_path):
+async def test_orphan_from_before_a_restart_and_a_backward_clock_step_is_deleted(tmp_path, monkeypatch):
     async with run_services(tmp_path, 1) as services:
         path = services[0].blobs.get_path(services[0].blobs.write_blob(b"mask seeds"))
-    os.utime(path, (time.time() + 3600,) * 2)
+    monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.5)
+    clock = SimpleNamespace(time=lambda: time.time() - 3600, monotonic=time.monotonic)
+    monkeypatch.setattr(garbage, "time", clock)
     async with run_services(tmp_path, 1):
         await wait_until(lambda: not path.exists())
 
@@ -314,7 +316,7 @@ async def test_single_replica_refuses_to_start_from_a_corrupt_record(tmp_path, n
 
 
 async def test_record_of_a_killed_process_is_made_durable_before_it_is_acknowledged(tmp_path, monkeypatch):
-    record, blobs = Record(1, 2, (), b"state"), BlobStore(tmp_path / "blobs")
+    record, blobs = Record(1, 2, (), b"state"), ReplicaBlobStore(tmp_path / "blobs")
     synced_inodes = []
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino))
     with monkeypatch.context() as patch:

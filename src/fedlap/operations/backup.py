@@ -6,6 +6,7 @@ that are newer than the backup, and a restored job would give those version numb
 
 import contextlib
 import fcntl
+import logging
 import os
 import socket
 import time
@@ -27,12 +28,15 @@ from fedlap.replication import state_files
 from fedlap.replication.lineage import contains_record, create_restored_lineage, list_origins
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
+from fedlap.replication.storage.owned_blobs import OwnedBlobStore
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.node import lock_data_directory
 from fedlap.storage.blobs import BlobStore, convert_read_errors
 from fedlap.storage.durable import create_directory_durably
 
 _LOCK_FILE_NAME = ".lock"
+
+logger = logging.getLogger(__name__)
 
 
 def create_backup(
@@ -61,12 +65,9 @@ def create_backup(
                 if str(error) in missing_blob_errors:
                     raise
                 missing_blob_errors.add(str(error))
-        state_files.write_record(
-            backup_directory, replace(ended_record, lineage=record.lineage, terms=record.terms)
+        _replace_record(
+            backup_directory, replace(ended_record, lineage=record.lineage, terms=record.terms), live_blobs
         )
-        store = BlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
-        for digest in store.list_digests() - live_blobs:
-            store.delete_blob(digest)
     if peer_id := source.find_later_peer(record):
         raise ConflictError(
             f"the backup is outdated: {config.node_id} lacks changes that {peer_id} has committed. "
@@ -131,6 +132,39 @@ def _wait_for_backup(directory: Path) -> Iterator[None]:
         yield
 
 
+def _replace_record(backup_directory: Path, record: Record, live_blobs: set[str]) -> None:
+    """Write `record`, and delete the other blobs of the previous record and of interrupted updates."""
+    store = OwnedBlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
+    previous_blobs = set(store.write_times)
+    with contextlib.suppress(IntegrityError, NotFoundError):
+        for digest in _iterate_blobs(state_files.read_record(backup_directory), store):
+            previous_blobs.add(digest)
+            store.adopt_blobs({digest} - live_blobs)
+    state_files.write_record(backup_directory, record)
+    for digest in previous_blobs - live_blobs:
+        store.delete_owned_blob(digest)
+    store.delete_markers()
+    if foreign_count := len(store.list_digests() - live_blobs):
+        logger.warning(
+            "%s has %d blobs that its record never referenced. They may belong to another backup, so they "
+            "are kept",
+            backup_directory,
+            foreign_count,
+        )
+
+
+def _iterate_blobs(record: Record, store: BlobStore) -> Iterator[str]:
+    """Yield each blob of `record` once. An index blob is read from `store` after it has been yielded."""
+    seen_blobs: set[str] = set()
+    pending_links = [record.links]
+    while pending_links:
+        links = pending_links.pop()
+        new_blobs = {*links.indexes, *links.blobs} - seen_blobs
+        seen_blobs |= new_blobs
+        yield from new_blobs
+        pending_links += (decode_message(store.read_blob(digest), Links) for digest in links.indexes)
+
+
 def _open_blobs(directory: Path) -> BlobStore:
     return BlobStore(directory / state_files.BLOB_DIRECTORY_NAME, is_read_only=True)
 
@@ -178,7 +212,7 @@ def _copy_ended_state(
 ) -> tuple[ServiceState, Record, set[str]]:
     """Cancel the jobs of `record` and copy their blobs. Return the state, its record and its blobs."""
     source = _open_blobs(source_directory)
-    target = BlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
+    target = OwnedBlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
     state = read_state(record, source)
     for job in state.jobs:
         if not job.has_ended:
@@ -194,13 +228,9 @@ def _copy_ended_state(
         )
     record = create_record(record.position, state, target, source.has_blob)
     live_blobs: set[str] = set()
-    pending_links = [record.links]
-    while pending_links:
-        links = pending_links.pop()
-        for digest in {*links.indexes, *links.blobs} - live_blobs:
-            _copy_blob(digest, source, target)
-            live_blobs.add(digest)
-        pending_links += (decode_message(target.read_blob(digest), Links) for digest in links.indexes)
+    for digest in _iterate_blobs(record, target):
+        _copy_blob(digest, source, target)
+        live_blobs.add(digest)
     return state, record, live_blobs
 
 

@@ -25,7 +25,7 @@ class ReplicaBlobs:
         async with self._report_disk_errors("read from"):
             try:
                 return await asyncio.to_thread(self.store.read_blob, digest)
-            except (IntegrityError, NotFoundError):
+            except (IntegrityError, NotFoundError, OSError):
                 await self._replication.repair_blob(digest)
             try:
                 return await asyncio.to_thread(self.store.read_blob, digest)

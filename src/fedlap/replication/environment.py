@@ -68,16 +68,16 @@ class Disk(Protocol):
         """Return the absent `digests`. The others are durable."""
 
     async def read_links(self, digest: str) -> Links | None:
-        """Return the references of an index blob, or None if it is absent. A corrupt copy is deleted."""
+        """Return the references of an index blob, or None if it is absent. A damaged copy is absent."""
 
     async def measure_blobs(self, digests: Collection[str]) -> int:
         """Return the total size in bytes of those `digests` that are present."""
 
     async def verify_inherited_blobs(self, digests: Collection[str]) -> None:
-        """Delete the corrupt ones among the `digests` that an earlier process stored."""
+        """Discard the corrupt ones among the `digests` that an earlier process stored."""
 
     async def discard_if_corrupt(self, digest: str) -> bool:
-        """Delete the blob if it does not match `digest`. Return whether it is absent now."""
+        """Count the blob as absent unless it is readable and matches `digest`. Return whether it is."""
 
 
 class Network(Protocol):

@@ -1,7 +1,7 @@
 """The replica of a coordinator or a key holder: the protocol on a real disk and network."""
 
 import asyncio
-import logging
+import errno
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -21,12 +21,13 @@ from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME
 from fedlap.replication.storage.commit_file import CommitFile
+from fedlap.replication.storage.damaged_blobs import ReplicaBlobStore
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.replication.storage.garbage import GarbageCollector
 from fedlap.replication.storage.scrub import Scrubber
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.tasks import run_until_first_exit
-from fedlap.storage.blobs import CORRUPTION_ERRNOS, BlobStore
+from fedlap.storage.blobs import CORRUPTION_ERRNOS
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
 
@@ -35,8 +36,6 @@ __all__ = ["Leadership", "LeadershipLostError", "ReplicationService"]
 MAX_REQUEST_SIZE_BYTES = 64 * 2**20
 COMMIT_BUCKETS_SECONDS = (0.005, 0.02, 0.1, 0.5, 2.0, 10.0, 60.0)
 _HANDOVER_TIMEOUT_SECONDS = 5.0
-
-logger = logging.getLogger(__name__)
 
 
 class ReplicationService:
@@ -47,7 +46,7 @@ class ReplicationService:
         config = node.config
         self._node = node
         self._is_published = is_published
-        self.blobs = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
+        self.blobs = ReplicaBlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
         # Key holders also trust tokens of the operator's nodes, which must never read their keys.
         readers = [config.role] if is_published is None else [config.role, "aggregator"]
         self.routes = [
@@ -89,8 +88,6 @@ class ReplicationService:
                 )
         finally:
             self._network.partial_blobs.close()
-        logger.error("%s, so the node exits once no more files arrive", replacement)
-        await self._disk.own_directory.wait_for_copy_end()
         raise ConflictError(f"{replacement}, and is unchanged: start the node again")
 
     async def acquire_leadership(self) -> Leadership:
@@ -141,7 +138,7 @@ class ReplicationService:
         await self._replica.verify_blob(digest)
         if await self._replica.fetcher.fetch_blobs([digest], self._replica.membership.own_id):
             if self._node.config.role == "key_holder" and await asyncio.to_thread(
-                self._disk.quarantine.may_have_intact_copy, digest
+                self.blobs.may_have_intact_copy, digest
             ):
                 raise UnavailableError(
                     f"{self._node.config.node_id} cannot read the only copy of blob {digest}: "
@@ -176,10 +173,12 @@ class ReplicationService:
             and not await self._is_published(digest)
         ):
             raise NotFoundError(f"blob {digest} is not published")
+        if self.blobs.is_damaged(digest):
+            raise NotFoundError(f"blob {digest} is damaged")
         try:
             return await send_file(request, self.blobs.get_path(digest), digest)
         except OSError as error:
             # A transfer reports its read error as the cause of a ConnectionResetError.
-            if getattr(error.__cause__ or error, "errno", None) in CORRUPTION_ERRNOS:
+            if getattr(error.__cause__ or error, "errno", None) in (*CORRUPTION_ERRNOS, errno.EACCES):
                 await asyncio.shield(self._replica.verify_blob(digest))
             raise

@@ -7,8 +7,7 @@ import hashlib
 import os
 import re
 import secrets
-import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -19,6 +18,7 @@ from fedlap.storage.writeback import start_writeback
 
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 _PARTIAL_PREFIX = ".partial-"
+_RELOCATED_SUFFIX = ".relocated"
 _WRITEBACK_BYTES = 8 * 2**20
 # A bad sector, and the errors of ext4, XFS and Btrfs for a failed checksum or an inconsistent structure.
 CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
@@ -60,19 +60,10 @@ def verify_file(path: Path, digest: str) -> bool:
 class BlobWriter:
     """Streams one blob into a store. Leaving the context without `finish` discards the bytes."""
 
-    def __init__(
-        self,
-        directory: Path,
-        is_durable: bool,
-        unsynced_digests: set[str],
-        write_times: dict[str, float],
-        write_fingerprints: dict[str, Fingerprint],
-    ) -> None:
+    def __init__(self, directory: Path, is_durable: bool, publish_file: Callable[[Path, str], None]) -> None:
         self.size_bytes = 0
         self.is_finished = False
-        self._unsynced_digests = unsynced_digests
-        self._write_times = write_times
-        self._write_fingerprints = write_fingerprints
+        self._publish_file = publish_file
         self._writeback_offset = 0
         self._is_durable = is_durable
         self._hash = hashlib.sha256()
@@ -116,13 +107,7 @@ class BlobWriter:
         self._file.flush()
         if self._is_durable:
             os.fsync(self._file.fileno())
-            self._unsynced_digests.add(digest)
-            self._write_times[digest] = time.monotonic()
-        os.replace(self._path, self._path.with_name(digest))
-        if self._is_durable:
-            self._write_fingerprints[digest] = get_fingerprint(os.fstat(self._file.fileno()))
-            sync_directory(self._path.parent)
-            self._unsynced_digests.discard(digest)
+        self._publish_file(self._path, digest)
         self.is_finished = True
         return digest
 
@@ -138,10 +123,8 @@ class BlobStore:
         self._is_durable = is_durable
         self.unsynced_digests: set[str] = set()
         """Blobs of this process that may be visible although their directory entry is not durable."""
-        self.write_times: dict[str, float] = {}
-        """The monotonic time of this process's durable writes. A modification time follows clock steps."""
-        self.write_fingerprints: dict[str, Fingerprint] = {}
-        """Each file's fingerprint at the end of this process's durable write, which hashed its content."""
+        self._relocated_digests = {path.stem for path in directory.glob(f"*{_RELOCATED_SUFFIX}")}
+        """Blobs whose regular name belongs to a damaged inode, which no rename can replace."""
         if not is_read_only:
             create_directory_durably(directory)
             self._delete_abandoned_files()
@@ -149,13 +132,16 @@ class BlobStore:
     def get_path(self, digest: str) -> Path:
         if not _DIGEST_PATTERN.fullmatch(digest):
             raise InvalidInputError(f"digest {digest[:80]!r} is not 64 lowercase hexadecimal digits")
-        return self.directory / digest
+        return self.directory / (digest + _RELOCATED_SUFFIX if digest in self._relocated_digests else digest)
 
     def has_blob(self, digest: str) -> bool:
-        return self.get_path(digest).is_file()
+        with contextlib.suppress(IntegrityError), convert_read_errors(digest):
+            return self.get_path(digest).is_file()
+        return False
 
     def list_digests(self) -> set[str]:
-        return set(filter(_DIGEST_PATTERN.fullmatch, os.listdir(self.directory)))
+        names = (name.removesuffix(_RELOCATED_SUFFIX) for name in os.listdir(self.directory))
+        return set(filter(_DIGEST_PATTERN.fullmatch, names))
 
     def read_blob(self, digest: str) -> bytes:
         """Return the verified content. Raise NotFoundError or IntegrityError."""
@@ -169,9 +155,7 @@ class BlobStore:
         return verify_file(self.get_path(digest), digest)
 
     def open_writer(self) -> BlobWriter:
-        return BlobWriter(
-            self.directory, self._is_durable, self.unsynced_digests, self.write_times, self.write_fingerprints
-        )
+        return BlobWriter(self.directory, self._is_durable, self._publish_file)
 
     def write_blob(self, data: bytes | bytearray | memoryview) -> str:
         return self.write_chunks([data])
@@ -186,9 +170,21 @@ class BlobStore:
             return writer.finish(expected_digest)
 
     def delete_blob(self, digest: str) -> None:
-        self.write_times.pop(digest, None)
-        self.write_fingerprints.pop(digest, None)
         self.get_path(digest).unlink(missing_ok=True)
+
+    def _publish_file(self, path: Path, digest: str) -> None:
+        if self._is_durable:
+            self.unsynced_digests.add(digest)
+        try:
+            os.replace(path, self.get_path(digest))
+        except OSError as error:
+            if error.errno not in CORRUPTION_ERRNOS:
+                raise
+            os.replace(path, self.directory / (digest + _RELOCATED_SUFFIX))
+            self._relocated_digests.add(digest)
+        if self._is_durable:
+            sync_directory(self.directory)
+            self.unsynced_digests.discard(digest)
 
     def _delete_abandoned_files(self) -> None:
         for path in self.directory.glob(f"{_PARTIAL_PREFIX}*"):

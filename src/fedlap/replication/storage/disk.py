@@ -18,9 +18,8 @@ from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.replication import state_files
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
+from fedlap.replication.storage.damaged_blobs import ReplicaBlobStore
 from fedlap.replication.storage.own_directory import OwnDirectory
-from fedlap.replication.storage.quarantine import Quarantine
-from fedlap.storage.blobs import BlobStore
 from fedlap.storage.durable import create_directory_durably, sync_directory
 
 ResultT = TypeVar("ResultT")
@@ -40,13 +39,10 @@ logger = logging.getLogger(__name__)
 
 class FileDisk:
     def __init__(
-        self, data_directory: Path, blobs: BlobStore, *, has_peers: bool, role: str = "coordinator"
+        self, data_directory: Path, blobs: ReplicaBlobStore, *, has_peers: bool, role: str = "coordinator"
     ) -> None:
-        self.corrupt_file_count = 0
+        self._corrupt_state_count = 0
         self.own_directory = OwnDirectory(data_directory)
-        self.quarantine = Quarantine(blobs)
-        self.own_blobs: set[str] = set()
-        """Blobs that existed at the start or were live since. The garbage collector maintains it."""
         self.inherited_blobs: set[str] = set()
         """Blobs of an earlier process that this one has not hashed. It hashed the others while writing."""
         self._failed_reads: list[Callable[[Path], object]] = []
@@ -60,13 +56,15 @@ class FileDisk:
         # A commit must not queue behind block-sized work in the default executor.
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="replica-disk")
 
+    @property
+    def corrupt_file_count(self) -> int:
+        return self._corrupt_state_count + self._blobs.damaged_count
+
     async def read_state(self) -> tuple[int, Record]:
         # A process that died between a rename and the directory's fsync left a file that is not durable yet.
         for directory in (self._directory, self._blobs.directory):
             await self._run_blocking(functools.partial(sync_directory, directory))
-        await self._run_blocking(self.quarantine.load_files)
         self.inherited_blobs = await self._run_blocking(self._blobs.list_digests)
-        self.own_blobs.update(self.inherited_blobs)
         self._failed_reads, self._has_unreadable_record = [], False
         if (promised_epoch := await self._read_file(state_files.read_promise)) is None:
             self._failed_reads.append(state_files.read_promise)
@@ -177,27 +175,15 @@ class FileDisk:
         return await asyncio.to_thread(self._discard_if_corrupt, digest)
 
     def _discard_if_corrupt(self, digest: str) -> bool:
-        if not self._blobs.has_blob(digest):
+        if self._blobs.is_damaged(digest):
             return True
-        if not (is_intact := self._verify_blob(digest)):
-            self.report_corruption(f"blob {digest} is corrupt or unreadable and is quarantined")
-            self.quarantine.add_blob(digest)
+        is_intact = self._blobs.verify_blob(digest)
         self.inherited_blobs.discard(digest)
         return not is_intact
 
-    def _verify_blob(self, digest: str) -> bool:
-        """A file that grows while it is hashed is being copied over the blob, and is hashed again."""
-        path, previous_size_bytes = self._blobs.get_path(digest), None
-        with suppress(FileNotFoundError, PermissionError):
-            while (size_bytes := path.stat().st_size) != previous_size_bytes:
-                if self._blobs.verify_blob(digest):
-                    return True
-                previous_size_bytes = size_bytes
-        return False
-
     def report_corruption(self, cause: object) -> None:
         logger.error("%s", cause)
-        self.corrupt_file_count += 1
+        self._corrupt_state_count += 1
 
     def _guard_write(
         self, write: Callable[[Path, *_Arguments], None], *arguments: *_Arguments

@@ -15,8 +15,6 @@ from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.storage.locks import LOCK_FILE_NAME
 
 CHECK_INTERVAL_SECONDS = 0.5
-COPY_IDLE_SECONDS = 3.0
-"""A copy into the directory counts as complete once no file has been added or changed for this long."""
 
 logger = logging.getLogger(__name__)
 
@@ -90,22 +88,6 @@ class OwnDirectory:
                 return str(error.strerror)
             except OSError as error:
                 logger.debug("examining the data directory failed and is retried: %s", error)
-
-    async def wait_for_copy_end(self) -> None:
-        """A supervisor restarts the node at once, and a start on half of a copy would delete its blobs."""
-        previous_fingerprints = None
-        while (fingerprints := await asyncio.to_thread(self._read_fingerprints)) != previous_fingerprints:
-            previous_fingerprints = fingerprints
-            await asyncio.sleep(COPY_IDLE_SECONDS)
-
-    def _read_fingerprints(self) -> dict[Path, tuple[int, int]]:
-        fingerprints = {}
-        for parent, _, names in os.walk(self._path):
-            for name in names:
-                with suppress(OSError):
-                    status = Path(parent, name).stat()
-                    fingerprints[Path(parent, name)] = status.st_size, status.st_ctime_ns
-        return fingerprints
 
 
 def _descends_from(record: Record, other: Record) -> bool:

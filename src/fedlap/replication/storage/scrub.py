@@ -6,8 +6,9 @@ import time
 
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import GraphChange
+from fedlap.replication.storage.damaged_blobs import ReplicaBlobStore
 from fedlap.replication.storage.disk import FileDisk
-from fedlap.storage.blobs import BlobStore, Fingerprint, get_fingerprint
+from fedlap.storage.blobs import Fingerprint, get_fingerprint
 
 INTERVAL_SECONDS = 2.0
 BUSY_FRACTION = 0.1
@@ -24,7 +25,7 @@ logger = logging.getLogger(__name__)
 class Scrubber:
     """Hashes each blob after a start, after its file changes, and every REVERIFY_SECONDS."""
 
-    def __init__(self, replica: Replica, disk: FileDisk, blobs: BlobStore) -> None:
+    def __init__(self, replica: Replica, disk: FileDisk, blobs: ReplicaBlobStore) -> None:
         self._replica = replica
         self._disk = disk
         self._blobs = blobs
@@ -56,9 +57,7 @@ class Scrubber:
         except OSError as error:
             await asyncio.to_thread(self._disk.own_directory.require_ownership)
             logger.warning("repair of the state files failed and is retried: %s", error)
-        if quarantined_digests := self._disk.quarantine.list_digests():
-            unneeded_digests = {item for item in quarantined_digests if not replica.is_blob_needed(item)}
-            await asyncio.to_thread(self._disk.quarantine.recheck_files, unneeded_digests)
+        await asyncio.to_thread(self._blobs.recheck_damaged_blobs)
         if not self._unexamined_blobs:
             self._unexamined_blobs = list(replica.live_blobs)
         digests = self._unexamined_blobs[-BATCH_SIZE:]
@@ -83,7 +82,7 @@ class Scrubber:
         now = time.monotonic()
         current = set()
         for digest, fingerprint in fingerprints.items():
-            if self._blobs.write_fingerprints.pop(digest, None) == fingerprint:
+            if self._blobs.write_fingerprints.get(digest) == fingerprint:
                 self._verified.setdefault(digest, (fingerprint, now))
             verified_fingerprint, verified_time = self._verified.get(digest, (None, 0.0))
             if verified_fingerprint == fingerprint and now - verified_time < REVERIFY_SECONDS:

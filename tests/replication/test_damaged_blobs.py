@@ -7,7 +7,10 @@ from unittest.mock import Mock
 
 import pytest
 
+from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import IntegrityError
 from fedlap.replication.storage import garbage, scrub
+from fedlap.replication.storage.damaged_blobs import ReplicaBlobStore
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
 
@@ -48,41 +51,33 @@ def create_failing_mock(error_number):
 
 async def wait_for_restoration(service, blob_path):
     def recheck_files():
-        service._disk.quarantine.recheck_files(())
-        return os.listdir(blob_path.parent) == [blob_path.name]
+        service.blobs.recheck_damaged_blobs()
+        return service.blobs.has_blob(blob_path.name)
 
     await wait_until(recheck_files)
     await wait_until(lambda: not service.get_status().missing_blob_count)
     assert service.blobs.read_blob(blob_path.name) == CONTENT
 
 
-@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EIO])
-async def test_unreadable_blob_is_kept_if_its_rename_fails(
-    service, blob_path, read_errors, monkeypatch, error_number
-):
-    read_errors[blob_path.stat().st_ino] = error_number
-    monkeypatch.setattr(Path, "rename", create_failing_mock(errno.ENOSPC))
-
-    with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
-        await service._replica.verify_blob(blob_path.name)
-
-    read_errors.clear()
-    assert service.blobs.read_blob(blob_path.name) == CONTENT
+@pytest.mark.parametrize("prefix", [".corrupt-", ".corrupt-2-"])
+@pytest.mark.parametrize("replacement", [None, CONTENT[:3], CONTENT])
+def test_file_that_an_earlier_release_renamed_is_used(tmp_path, prefix, replacement):
+    (directory := tmp_path / "blobs").mkdir()
+    (directory / (prefix + (digest := compute_digest(CONTENT)))).write_bytes(CONTENT)
+    if replacement is not None:
+        (directory / digest).write_bytes(replacement)
+    assert ReplicaBlobStore(directory).read_blob(digest) == CONTENT
+    assert os.listdir(directory) == [digest]
 
 
-async def test_blob_with_another_digest_is_deleted_if_its_rename_fails(service, blob_path, monkeypatch):
+async def test_corrupt_blob_counts_as_missing(service, blob_path):
     blob_path.write_bytes(b"corrupt")
-    monkeypatch.setattr(Path, "rename", create_failing_mock(errno.ENOSPC))
-
     await service._replica.verify_blob(blob_path.name)
-
-    assert (os.listdir(blob_path.parent), service.get_status().missing_blob_count) == ([], 1)
+    assert (service.blobs.list_digests(), service.get_status().missing_blob_count) == (set(), 1)
 
 
 @pytest.mark.parametrize("error_number", [errno.EACCES, errno.EIO])
-async def test_quarantined_blob_is_restored_once_it_is_readable(
-    service, blob_path, read_errors, error_number
-):
+async def test_unreadable_blob_is_restored_once_it_is_readable(service, blob_path, read_errors, error_number):
     read_errors[blob_path.stat().st_ino] = error_number
     await service._replica.verify_blob(blob_path.name)
     await service._scrubber.scrub_files()
@@ -92,29 +87,22 @@ async def test_quarantined_blob_is_restored_once_it_is_readable(
     await wait_for_restoration(service, blob_path)
 
 
-@pytest.mark.parametrize("is_replacement_readable", [False, True])
-@pytest.mark.parametrize("is_rechecked_first", [False, True])
-async def test_unreadable_blob_outlives_truncated_replacements(
-    service, blob_path, read_errors, is_rechecked_first, is_replacement_readable
-):
+async def test_unreadable_blob_outlives_truncated_downloads(service, blob_path, read_errors):
     read_errors[blob_path.stat().st_ino] = errno.EACCES
     await service._replica.verify_blob(blob_path.name)
     for _ in range(2):
-        blob_path.write_bytes(CONTENT[:3])
-        if not is_replacement_readable:
-            read_errors[blob_path.stat().st_ino] = errno.EACCES
-        if is_rechecked_first:
-            service._disk.quarantine.recheck_files(())
+        with pytest.raises(IntegrityError):
+            service.blobs.write_chunks([CONTENT[:3]], blob_path.name)
         await service._scrubber.scrub_files()
 
     read_errors.clear()
     await wait_for_restoration(service, blob_path)
 
 
-@pytest.mark.parametrize("failing_call", ["unlink", "stat", "repair_state"])
+@pytest.mark.parametrize("failing_call", ["open", "stat", "repair_state"])
 async def test_scrub_continues_after_an_error_of_another_file(service, blob_path, monkeypatch, failing_call):
     def call_or_fail(path, *arguments, **options):
-        if path.name == failing_names[failing_call]:
+        if path.name == other_digest:
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         return call(path, *arguments, **options)
 
@@ -124,7 +112,6 @@ async def test_scrub_continues_after_an_error_of_another_file(service, blob_path
     await service._replica.verify_blob(other_digest)
     await service._replica.recheck_blobs([service.blobs.write_blob(b"other")])
     blob_path.write_bytes(b"truncated")
-    failing_names = {"unlink": f".corrupt-{other_digest}", "stat": other_digest}
 
     with monkeypatch.context() as patch:
         if failing_call == "repair_state":
@@ -133,18 +120,18 @@ async def test_scrub_continues_after_an_error_of_another_file(service, blob_path
             call = getattr(Path, failing_call)
             patch.setattr(Path, failing_call, call_or_fail)
         await service._scrubber.scrub_files()
-    assert service._replica.missing_blobs == {blob_path.name}
+    assert service._replica.missing_blobs - {other_digest} == {blob_path.name}
 
-    await service._scrubber.scrub_files()
-    assert set(os.listdir(blob_path.parent)) == {other_digest, f".corrupt-{blob_path.name}"}
+    await wait_until(lambda: service.blobs.recheck_damaged_blobs() or service.blobs.has_blob(other_digest))
+    assert service.blobs.list_digests() == {other_digest} and blob_path.exists()
 
 
 async def test_restored_blob_that_no_record_references_is_deleted(service, read_errors, monkeypatch):
     blob_path = service.blobs.get_path(service.blobs.write_blob(CONTENT))
     read_errors[blob_path.stat().st_ino] = errno.EIO
-    service._disk.quarantine.add_blob(blob_path.name)
+    assert not service.blobs.verify_blob(blob_path.name)
     read_errors.clear()
-    service._disk.quarantine.recheck_files(())
+    service.blobs.recheck_damaged_blobs()
     assert blob_path.exists()
 
     monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)

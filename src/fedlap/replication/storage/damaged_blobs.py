@@ -1,0 +1,89 @@
+"""A replica's blobs, of which a corrupt or unreadable one counts as missing. Every call blocks."""
+
+import logging
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from fedlap.replication.storage.owned_blobs import OwnedBlobStore
+from fedlap.storage.blobs import Fingerprint, compute_file_digest
+from fedlap.storage.durable import sync_files
+
+_RETRY_PAUSE_RATIO = 9
+"""The pause after a failed read is this multiple of its duration, because a bad sector is slow."""
+
+logger = logging.getLogger(__name__)
+
+
+class _Damage(NamedTuple):
+    mismatch_fingerprint: Fingerprint | None
+    """Of the file that a complete read has shown to be corrupt. None after a read error."""
+    retry_time: float = 0.0
+
+
+class ReplicaBlobStore(OwnedBlobStore):
+    """A damaged file stays in place until a verified copy replaces it, because it may be the last one."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.damaged_count = 0
+        self._damages: dict[str, _Damage] = {}
+        # Release 0.4.0 renamed a damaged file.
+        for path in sorted(directory.glob(".corrupt-*" + "[0-9a-f]" * 64), key=lambda path: len(path.name)):
+            with suppress(OSError):
+                if self.verify_blob(digest := path.name[-64:]):
+                    path.unlink()
+                elif not self.may_have_intact_copy(digest):
+                    path.replace(self.get_path(digest))
+
+    def has_blob(self, digest: str) -> bool:
+        return digest not in self._damages and super().has_blob(digest)
+
+    def list_digests(self) -> set[str]:
+        return super().list_digests().difference(self._damages.copy())
+
+    def is_damaged(self, digest: str) -> bool:
+        return digest in self._damages
+
+    def may_have_intact_copy(self, digest: str) -> bool:
+        """Return whether the blob has a file that no complete read has shown to be corrupt."""
+        damage = self._damages.get(digest)
+        return self.has_blob(digest) if damage is None else damage.mismatch_fingerprint is None
+
+    def verify_blob(self, digest: str) -> bool:
+        """After a failure, the blob counts as missing until it is written again or passes."""
+        while True:
+            start_time, fingerprint = time.monotonic(), self.read_fingerprint(digest)
+            is_intact, damage = False, None
+            try:
+                if not (is_intact := compute_file_digest(self.get_path(digest)) == digest):
+                    damage = _Damage(fingerprint)
+                elif digest in self._damages:
+                    # Another process may have completed the file.
+                    sync_files([self.get_path(digest)])
+            except FileNotFoundError:
+                is_intact = False
+            except OSError:
+                pause_seconds = _RETRY_PAUSE_RATIO * (time.monotonic() - start_time)
+                is_intact, damage = False, _Damage(None, time.monotonic() + pause_seconds)
+            if damage is None:
+                self._damages.pop(digest, None)
+                return is_intact
+            if fingerprint == self.read_fingerprint(digest):
+                if digest not in self._damages:
+                    logger.error("blob %s is corrupt or unreadable, and counts as missing", digest)
+                    self.damaged_count += 1
+                self._damages[digest] = damage
+                return False
+
+    def recheck_damaged_blobs(self) -> None:
+        """Verify the files again that were unreadable, or have changed."""
+        for digest, (fingerprint, retry_time) in self._damages.copy().items():
+            is_unchanged = fingerprint is not None and fingerprint == self.read_fingerprint(digest)
+            if time.monotonic() >= retry_time and not is_unchanged and self.verify_blob(digest):
+                logger.warning("blob %s is readable again, and matches its digest", digest)
+
+    def _publish_file(self, path: Path, digest: str) -> None:
+        super()._publish_file(path, digest)
+        self._damages.pop(digest, None)
