@@ -1,7 +1,6 @@
 """Slow disks and links cost time, and nothing else. Leaders hand over to the replica with better links."""
 
 import asyncio
-import time
 from unittest.mock import Mock
 
 import pytest
@@ -227,7 +226,7 @@ def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count, m
 
 
 def test_padded_seal_that_needs_many_stall_timeouts_ends(monkeypatch):
-    """A padded sum has 525 kB, so a round's two need 210 s. A round at one aggregator needs 40 s."""
+    """A padded sum has 525 kB, so the three of them need 315 s on this link."""
     pad_spy = Mock(wraps=attempt.generate_pad)
     monkeypatch.setattr(attempt, "generate_pad", pad_spy)
 
@@ -236,11 +235,8 @@ def test_padded_seal_that_needs_many_stall_timeouts_ends(monkeypatch):
         await cluster.wait_for_version(2)
         limit_rate(cluster, "aggregator", "coordinator", 5000)
         pad_spy.reset_mock()
-        start_time = time.monotonic()
-        await wait_for_more_versions(cluster, 3, 945.0 + 210.0 - 40.0)
+        await wait_for_more_versions(cluster, 3, 3 * 315.0)
         assert pad_spy.call_count >= 3
-        # The clients' choice of an aggregator decides whether the third round is padded too.
-        assert time.monotonic() < start_time + 945.0 or pad_spy.call_count == 6
 
     settings = Settings(
         is_masked=False, rounds=9, train_seconds=2.0, aggregator_count=2, parameter_count=2**16

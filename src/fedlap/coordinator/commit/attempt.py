@@ -39,11 +39,29 @@ class AggregatorError(UnavailableError):
         self.node_id = node_id
 
 
+class _SilenceTimer:
+    """Limits the time for which a request receives nothing, and measures the longest such time."""
+
+    def __init__(self, timeout_seconds: float) -> None:
+        self.timeout = asyncio.timeout(timeout_seconds)
+        self._timeout_seconds = timeout_seconds
+        self._progress_time = time.monotonic()
+        self._longest_seconds = 0.0
+
+    def record_progress(self) -> None:
+        self._longest_seconds, self._progress_time = self.get_longest_seconds(), time.monotonic()
+        if not self.timeout.expired():
+            self.timeout.reschedule(asyncio.get_running_loop().time() + self._timeout_seconds)
+
+    def get_longest_seconds(self) -> float:
+        return max(self._longest_seconds, time.monotonic() - self._progress_time)
+
+
 class SealAttempt:
     """The methods raise AggregatorError. `on_slow_request` is called for each request that is overdue.
 
     `short_timeout_seconds` is the stall timeout, extended on a congested link.
-    `request_timeout` carries the duration of the longest request to the next attempt.
+    `request_timeout` carries the longest silence of any request to the next attempt.
     """
 
     def __init__(
@@ -63,7 +81,7 @@ class SealAttempt:
         self._short_timeout_seconds = short_timeout_seconds
         self._request_timeout_seconds = request_timeout.get_seconds(_REQUEST_TIMEOUTS * short_timeout_seconds)
         self._request_timeout = request_timeout
-        self._longest_request_seconds = 0.0
+        self._longest_silence_seconds = 0.0
         self._on_slow_request = on_slow_request
         self._source_aggregator_ids: list[str] = []
         self._pad_seeds: list[bytes] = []
@@ -101,12 +119,17 @@ class SealAttempt:
         ]
         url = self._aggregators[node_id].address.url + api.REDUCE_PATH
         request = api.RangeRequest(self._label, start, start + sums.size)
+        silence = _SilenceTimer(self._request_timeout_seconds)
 
         async def fetch_sums() -> bytes:
             async with self._http.request(
                 "POST", url, data=encode_message(request), timeout=_REDUCE_TIMEOUT
             ) as response:
-                body = await response.read()
+                chunks = []
+                async for chunk in response.content.iter_any():
+                    chunks.append(chunk)
+                    silence.record_progress()
+            body = b"".join(chunks)
             if response.content_type == "application/json":
                 failure = decode_message(body, api.PeerFailure)
                 raise AggregatorError(failure.node_id, f"{node_id} did not get its sums: {failure.message}")
@@ -119,7 +142,7 @@ class SealAttempt:
             for seed in self._pad_seeds:
                 np.subtract(sums, generate_pad(seed, start, sums), out=sums)
 
-        encoded = await self._await_reply(node_id, fetch_sums(), self._source_aggregator_ids)
+        encoded = await self._await_reply(node_id, fetch_sums(), self._source_aggregator_ids, silence)
         await asyncio.to_thread(decode_sums, encoded)
 
     async def unfreeze_round(self) -> None:
@@ -156,12 +179,18 @@ class SealAttempt:
             request = self._http.request_json(
                 "POST", url, messages[node_id], reply_type, timeout_seconds=self._request_timeout_seconds
             )
-            return await self._await_reply(node_id, request, [node_id])
+            return await self._await_reply(
+                node_id, request, [node_id], _SilenceTimer(self._request_timeout_seconds)
+            )
 
         return dict(zip(messages, await run_all(*map(send_message, messages)), strict=True))
 
     async def _await_reply(
-        self, node_id: str, request: Coroutine[None, None, ResultT], needed_ids: Sequence[str]
+        self,
+        node_id: str,
+        request: Coroutine[None, None, ResultT],
+        needed_ids: Sequence[str],
+        silence: _SilenceTimer,
     ) -> ResultT:
         """Abandon `request` as soon as one of `needed_ids` is lost."""
 
@@ -171,9 +200,8 @@ class SealAttempt:
 
         slow_seconds = _SLOW_REQUEST_TIMEOUTS * self._stall_timeout_seconds
         timer = asyncio.get_running_loop().call_later(slow_seconds, self._on_slow_request)
-        start_time = time.monotonic()
         try:
-            async with asyncio.timeout(self._request_timeout_seconds):
+            async with silence.timeout:
                 return await run_until_first_exit(request, *map(raise_when_lost, needed_ids))
         except AggregatorError:
             raise
@@ -181,5 +209,5 @@ class SealAttempt:
             raise AggregatorError(node_id, str(error) or "the request timed out") from error
         finally:
             timer.cancel()
-            self._longest_request_seconds = max(self._longest_request_seconds, time.monotonic() - start_time)
-            self._request_timeout.record_duration(self._longest_request_seconds)
+            self._longest_silence_seconds = max(self._longest_silence_seconds, silence.get_longest_seconds())
+            self._request_timeout.record_duration(self._longest_silence_seconds)
