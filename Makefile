@@ -4,7 +4,8 @@ VENV := .venv
 PYTHON := python3
 BIN := $(VENV)/bin
 DEMO_PACKAGES := python3-venv iproute2 nftables
-TEST_PACKAGES := $(DEMO_PACKAGES) nginx-light nodejs chromium
+# Some builds of Node.js include npm, and conflict with its package.
+TEST_PACKAGES := $(DEMO_PACKAGES) nginx-light nodejs chromium $(if $(shell command -v npm),,npm)
 PACKAGES := $(DEMO_PACKAGES)
 TORCH := torch==2.13.0
 TORCH_CPU_INDEX := https://download.pytorch.org/whl/cpu
@@ -19,7 +20,7 @@ demo: install
 test:
 	@$(MAKE) --no-print-directory install PACKAGES="$(TEST_PACKAGES)"
 	$(BIN)/python -c "from fedlap.codec.warm_up import compile_kernels; compile_kernels()"
-	$(BIN)/pytest -q --numprocesses logical --maxprocesses 4
+	$(BIN)/pytest -q --numprocesses auto --dist worksteal
 
 lint: $(VENV)/installed
 	$(BIN)/ruff check .

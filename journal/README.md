@@ -76,6 +76,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Deposed leaders, backups and restores](restore.md) |
 |  | [Judging a leader by its progress](leader-progress.md) |
 |  | [A deterministic simulation of the whole service](deterministic-service.md) |
+|  | [A repeatable simulation, and a suite on all cores](repeatable-suite.md) |
 | Transport and operations | [The cost of a connection and of a request](connection-cost.md) |
 |  | [What one peer can cost the TLS server](peer-limits.md) |
 |  | [Separate roles for nodes, and what a bearer token gives away](node-roles.md) |

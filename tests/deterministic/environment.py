@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import datetime
 import errno
 import functools
 import os
 import random
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from unittest import mock
@@ -14,10 +16,17 @@ from unittest import mock
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.transport import file_response, request_body
 from fedlap.transport.tls.listener import listen_tls
+from tests.deterministic.entropy import create_entropy_replacements
 from tests.deterministic.hosts import get_current_process
 
 START_UNIX_SECONDS = 4e9
 """In the future, so that a library which reads the real clock finds no credential expired."""
+
+
+class _VirtualDatetime(datetime.datetime):
+    @classmethod
+    def now(cls, tz=None):
+        return datetime.datetime.fromtimestamp(time.time(), tz)
 
 
 @contextlib.contextmanager
@@ -32,8 +41,8 @@ def replace_everywhere(original, replacement):
 
 @contextlib.contextmanager
 def replace_environment(network, seed):
-    loop, entropy = asyncio.get_running_loop(), random.Random(f"entropy {seed}")
-    submit_to_thread, replace_file = ThreadPoolExecutor.submit, os.replace
+    loop = asyncio.get_running_loop()
+    submit_to_thread, replace_file, list_directory = ThreadPoolExecutor.submit, os.replace, os.listdir
 
     def get_unix_time():
         return START_UNIX_SECONDS + loop.time()
@@ -61,7 +70,7 @@ def replace_environment(network, seed):
             raise ConnectionResetError("the connection is closed")
         return request.transport
 
-    replacements = {
+    replacements = create_entropy_replacements(seed) | {
         "time.time": get_unix_time,
         "time.monotonic": loop.time,
         "time.thread_time": lambda: 0.0,
@@ -69,8 +78,10 @@ def replace_environment(network, seed):
         "shutil.disk_usage": lambda path: SimpleNamespace(total=2**40, used=0, free=2**40),
         "shutil.which": lambda name: None,
         "fedlap.coordinator.clock._UNIX_OFFSET_SECONDS": START_UNIX_SECONDS,
-        "os.urandom": entropy.randbytes,
-        "random._urandom": entropy.randbytes,
+        "fedlap.security.certificates.datetime": SimpleNamespace(
+            **vars(datetime) | {"datetime": _VirtualDatetime}
+        ),
+        "os.listdir": lambda *arguments: sorted(list_directory(*arguments)),
         "concurrent.futures.ThreadPoolExecutor.submit": submit_work,
         "os.fsync": count_fsync,
         "os.fdatasync": count_fsync,

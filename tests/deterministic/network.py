@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import hashlib
 import struct
 from collections import deque
 
@@ -28,7 +29,12 @@ class Network:
         """(client host, server host): its connections, open or new, carry nothing, as behind a firewall."""
         self.paths = {}
         """By (sender, receiver): a Link that only these two hosts share."""
+        self.trace = hashlib.sha256()
+        """Covers the time, the hosts and the bytes of every delivered segment."""
         self._generator = generator
+
+    def record_segment(self, sender, receiver, segment):
+        self.trace.update(f"{asyncio.get_running_loop().time()} {sender} {receiver}".encode() + segment)
 
     def draw_latency(self):
         return self._generator.uniform(0.0005, 0.004)
@@ -167,6 +173,7 @@ class Endpoint(asyncio.Transport):
             return self._call_later(RETRANSMISSION_SECONDS, self._deliver_segment, size_bytes)
         segment = bytes(self._unsent[:size_bytes])
         del self._unsent[:size_bytes]
+        self._network.record_segment(self._process.host, self.peer._process.host, segment)
         self._acknowledged_bytes += len(segment)
         self._is_sending = False
         self._is_finished = not segment and self._is_closing and not self._unsent

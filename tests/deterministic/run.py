@@ -13,6 +13,7 @@ from tests.deterministic.faults import FaultInjector
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.observers import start_observers
 from tests.replication.simulation.mutations import apply_mutation
+from tests.support.hash_seed import restart_with_fixed_hash_seed
 
 FAULT_ROUNDS = 5
 
@@ -39,10 +40,12 @@ def run_seed(seed, mutation_name=None, is_production=False):
 
 def _summarise_seed(seed, **options):
     cluster = run_seed(seed, **options)
+    cluster.log_lines.append(f"seed {seed}: trace {cluster.network.trace.hexdigest()}")
     return seed, cluster.checker.violations, cluster.event_counts, cluster.log_lines
 
 
 def main():
+    restart_with_fixed_hash_seed()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=100)
     parser.add_argument("--first-seed", type=int, default=0)

@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import heapq
+import itertools
 
 current_process = contextvars.ContextVar("current_process", default=None)
 
@@ -38,18 +39,30 @@ class Process:
             task.cancel()
 
 
+class _NumberedTask(asyncio.Task):
+    """Sets of tasks, such as a TaskGroup's, would otherwise be ordered by memory address."""
+
+    def __init__(self, coroutine, number, **options):
+        self._number = number
+        super().__init__(coroutine, **options)
+
+    def __hash__(self):
+        return self._number
+
+
 class VirtualLoop(asyncio.BaseEventLoop):
     """Runs one callback at a time, and advances the clock only when none is ready."""
 
     def __init__(self):
         super().__init__()
         self._time = 0.0
+        self._task_numbers = itertools.count()
 
     def time(self):
         return self._time
 
     def create_task(self, coroutine, **options):
-        task = super().create_task(coroutine, **options)
+        task = _NumberedTask(coroutine, next(self._task_numbers), loop=self, **options)
         if (process := current_process.get()) is not None:
             process.tasks[task] = None
             task.add_done_callback(process.tasks.pop)

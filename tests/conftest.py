@@ -1,0 +1,23 @@
+"""Process-wide settings of every test run."""
+
+import os
+
+import pytest
+
+from tests.support.hash_seed import restart_with_fixed_hash_seed
+
+
+def pytest_configure(config):
+    with config.pluginmanager.getplugin("capturemanager").global_and_fixture_disabled():
+        restart_with_fixed_hash_seed()
+
+
+def pytest_xdist_auto_num_workers():
+    """Many tests start several server processes, so a worker needs more than one core."""
+    return max(len(os.sched_getaffinity(0)) * 5 // 8, 2)
+
+
+@pytest.fixture(autouse=True, scope="session")
+def randomise_child_hash_seeds():
+    """Nodes and clients that tests start have different hash seeds, as in production."""
+    del os.environ["PYTHONHASHSEED"]
