@@ -2,7 +2,7 @@
 
 from fedlap.coordinator.diagnosis import ClusterReport, Problem, diagnose_cluster, list_node_rows
 
-__all__ = ["ClusterReport", "Problem", "diagnose_cluster", "format_report"]
+__all__ = ["ClusterReport", "Problem", "diagnose_cluster", "format_report", "list_node_rows"]
 
 
 def format_report(report: ClusterReport) -> str:

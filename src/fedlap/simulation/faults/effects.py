@@ -16,7 +16,7 @@ from fedlap.simulation.host.servers import Server
 from fedlap.simulation.host.workers import Fleet
 from fedlap.simulation.network.faults import ConnectionCut, SlowLink
 from fedlap.simulation.results import FaultObserved
-from fedlap.simulation.scenario import Fault
+from fedlap.simulation.scenario import SERVER_ACTIONS, Fault
 
 _REFILL_SECONDS = 0.02
 
@@ -37,7 +37,7 @@ class FaultEffects:
     async def affect_phones(self, fleet: Fleet, client_ids: Sequence[str]) -> AsyncIterator[None]:
         """The workers record the effects on their phones."""
         fault = self.fault
-        assert fault.action not in ("slow_link", "hang_fsync")
+        assert fault.action not in SERVER_ACTIONS
         if fault.action != "partition":
             fleet.send_fault(
                 ClientFault(

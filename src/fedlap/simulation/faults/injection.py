@@ -12,13 +12,14 @@ from fedlap.simulation.audit.masking import list_sum_ranges
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS, UploadOrder
 from fedlap.simulation.faults import disks, schedule
 from fedlap.simulation.faults.effects import FaultEffects, get_old_disk_path
+from fedlap.simulation.faults.rolling_restart import restart_in_turn
 from fedlap.simulation.faults.schedule import FaultGroup
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.host.job_monitor import JobMonitor
 from fedlap.simulation.host.launcher import Trigger
 from fedlap.simulation.host.servers import Server
 from fedlap.simulation.host.workers import Fleet
-from fedlap.simulation.results import FaultStarted
+from fedlap.simulation.results import FaultObserved, FaultStarted
 from fedlap.simulation.scenario import Fault
 from fedlap.simulation.scenario.plan import RunPlan
 
@@ -122,6 +123,9 @@ class FaultInjector:
             if fault.target == "clients":
                 target_ids = await self._choose_phones(fault, generator)
                 contexts = [effects.affect_phones(self._fleet, target_ids)]
+            elif fault.action == "rolling_restart":
+                self._tasks.create_task(self._restart_servers(index, target_ids))
+                target_ids, contexts = [node_id for node_id in target_ids if node_id in self._servers], []
             else:
                 target_ids = [node_id for node_id in target_ids if node_id in self._servers]
                 contexts = [self._affect_server(effects, self._servers[name]) for name in target_ids]
@@ -143,11 +147,26 @@ class FaultInjector:
         client_ids.sort(key=lambda client_id: client_id not in active_ids)
         return client_ids[: -(-fault.count * len(client_ids) // self._plan.scenario.fleet.population)]
 
+    async def _restart_servers(self, fault_index: int, node_ids: Sequence[str]) -> None:
+        async def restart_if_local(node_id: str) -> None:
+            if (server := self._servers.get(node_id)) is not None:
+                async with self._track_fault(server):
+                    await server.terminate_process()
+                self._writer.write_record(FaultObserved(time.time(), fault_index, 1))
+
+        targets = [server for server in self._plan.servers if server.node_id in node_ids]
+        delay_seconds = _OBSERVATION_DELAY_SECONDS if self._plan.host_addresses else 0.0
+        await restart_in_turn(targets, self._monitor, restart_if_local, delay_seconds)
+
     @contextlib.asynccontextmanager
     async def _affect_server(self, effects: FaultEffects, server: Server) -> AsyncIterator[None]:
-        server.fault_count += 1
-        async with effects.affect_server(server):
+        async with self._track_fault(server), effects.affect_server(server):
             yield
+
+    @contextlib.asynccontextmanager
+    async def _track_fault(self, server: Server) -> AsyncIterator[None]:
+        server.fault_count += 1
+        yield
         server.fault_count -= 1
         # A supervisor would also restart a server that a full or hung disk has ended.
         if server.pid is None and not server.fault_count:

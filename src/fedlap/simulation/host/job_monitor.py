@@ -5,6 +5,10 @@ import contextlib
 import time
 from collections.abc import AsyncGenerator, Mapping
 
+import aiohttp
+from prometheus_client.parser import text_string_to_metric_families
+
+from fedlap.operations.diagnosis import ClusterReport, diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, JobStatus, JobSubmission
@@ -12,7 +16,7 @@ from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.results import LeaderObserved
 from fedlap.simulation.run_directory import RunDirectory
-from fedlap.simulation.scenario.plan import JOB_ID, RunPlan, ServerRole
+from fedlap.simulation.scenario.plan import JOB_ID, RunPlan, ServerPlan, ServerRole
 
 _POLL_SECONDS, _SLOW_POLL_SECONDS = 0.5, 5.0
 _START_TIMEOUT_SECONDS = 120.0
@@ -45,6 +49,20 @@ class JobMonitor:
                 f"no leading {role} with {aggregator_count} aggregators "
                 f"within {self._start_timeout_seconds:g} s"
             ) from None
+
+    async def diagnose_cluster(self) -> ClusterReport:
+        return diagnose_cluster(await self._operator.get_node_statuses())
+
+    async def read_start_time(self, server: ServerPlan) -> float | None:
+        """Return when the server's process started, or None unless it is ready."""
+        http, timeout = self._operators.get(server.role, self._operator).http, aiohttp.ClientTimeout(3.0)
+        try:
+            async with http.request("GET", f"{server.url}/metrics", timeout=timeout) as response:
+                families = text_string_to_metric_families(await response.text())
+        except UnavailableError:
+            return None
+        values = {sample.name: sample.value for family in families for sample in family.samples}
+        return values["process_start_time_seconds"] if values["fedlap_ready"] else None
 
     async def record_leaders(self, writer: HistoryWriter) -> None:
         """Record each epoch that a coordinator leads, until cancelled."""

@@ -84,6 +84,12 @@ class ChildProcess:
                 while process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
                     await asyncio.sleep(0.01)
 
+    async def terminate_process(self) -> None:
+        """Send SIGTERM to the process alone, as systemd does, and wait for its exit."""
+        if (process := self._process) is not None and self.pid is not None:
+            process.terminate()
+            await process.wait()
+
     async def stop_process(self, timeout_seconds: float) -> None:
         """Close the process's input, and kill it if it outlasts the timeout."""
         self._is_stopping = True

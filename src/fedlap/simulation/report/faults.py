@@ -3,11 +3,11 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from fedlap.simulation.audit.ledger import find_announcements
+from fedlap.simulation.audit.ledger import find_announcements, load_ledger
 from fedlap.simulation.history import AssignmentReceived
 from fedlap.simulation.history_files import History
 from fedlap.simulation.results import FaultObserved, FaultStarted
@@ -36,19 +36,37 @@ class FiredFault(msgspec.Struct, frozen=True):
     """The other faults that hit the same rounds. The run cannot show which of them caused the delay."""
     baseline_seconds: float | None = None
     """The median period of the rounds without a fault, or T if there is none."""
+    uncounted_update_count: int = 0
+    """The valid updates of the fault's rounds and the next one that no version counts, for any reason."""
 
 
 def _find_baseline(
-    faults: Sequence[Fault], starts: Sequence[FaultStarted], periods: Sequence[RoundPeriod]
+    durations: Mapping[int, float], starts: Sequence[FaultStarted], periods: Sequence[RoundPeriod]
 ) -> float | None:
     """Return the median period of the rounds that overlap no fault."""
 
     def is_hit(period: RoundPeriod, start: FaultStarted) -> bool:
-        repair_time = start.time + (faults[start.index].duration_seconds or math.inf)
+        repair_time = start.time + durations[start.index]
         return start.time < period.end_time and period.end_time - period.seconds < repair_time
 
     seconds = [item.seconds for item in periods if not any(is_hit(item, start) for start in starts)]
     return statistics.median(seconds) if seconds else None
+
+
+def _count_uncounted_updates(history: History) -> Counter[int]:
+    """Return, for each committed round, how many clients created a valid update and did not contribute."""
+    if (ledger := load_ledger(history)) is None:
+        return Counter()
+    counted_ids = {
+        number: {item.client_id for item in contributors.contributions}
+        for number, contributors in ledger.list_rounds()
+    }
+    created = {(item.round, item.client_id) for item in ledger.updates.values() if item.defect is None}
+    return Counter(
+        number
+        for number, client_id in created
+        if number in counted_ids and client_id not in counted_ids[number]
+    )
 
 
 def list_fired_faults(
@@ -64,7 +82,14 @@ def list_fired_faults(
         effect_counts[observation.index] += observation.effect_count
     starts = history.get_records(FaultStarted)
     fired_starts = [start for start in starts if effect_counts[start.index]]
-    baseline_seconds = _find_baseline(faults, fired_starts, periods) or train_seconds
+    end_times = {observation.index: observation.time for observation in history.get_records(FaultObserved)}
+    durations = {
+        start.index: end_times[start.index] - start.time
+        if faults[start.index].action == "rolling_restart"
+        else faults[start.index].duration_seconds or math.inf
+        for start in fired_starts
+    }
+    baseline_seconds = _find_baseline(durations, fired_starts, periods) or train_seconds
     assignments, first = history.get_records(AssignmentReceived), find_announcements(history).get(1)
     if assignments and first is not None:
         periods = [RoundPeriod(1, first.time - assignments[0].time, first.time), *periods]
@@ -75,7 +100,7 @@ def list_fired_faults(
         next_time = min(
             (start.time for start in starts if faults[start.index].round > fault.round), default=math.inf
         )
-        stop_time = start_time + (fault.duration_seconds or math.inf) + baseline_seconds
+        stop_time = start_time + durations[index] + baseline_seconds
         delays_by_fault[index] = {
             period.round: period.seconds / baseline_seconds - 1
             for period in periods
@@ -83,7 +108,7 @@ def list_fired_faults(
             # A round that the next fault also hits belongs to that one, unless this one started in it.
             if period.end_time < next_time or period.end_time - period.seconds < start_time
         }
-    fired_faults = []
+    fired_faults, uncounted_counts = [], _count_uncounted_updates(history)
     for index, delays in delays_by_fault.items():
         own_starts = [start for start in starts if start.index == index]
         # Faults that share a round, directly or through others, have one total.
@@ -104,6 +129,9 @@ def list_fired_faults(
                 total_delay_periods=max(0.0, sum(group_delays.values())) if delays else None,
                 concurrent_indexes=tuple(sorted(set(group) - {index})),
                 baseline_seconds=baseline_seconds,
+                uncounted_update_count=sum(
+                    uncounted_counts[number] for number in (*delays, max(delays, default=-1) + 1)
+                ),
             )
         )
     return fired_faults

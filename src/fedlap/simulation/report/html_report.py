@@ -104,6 +104,7 @@ def _render_faults(report: Report, plan: RunPlan) -> str:
     fired_faults, rows = {fired.index: fired for fired in report.faults}, []
     for index, fault in enumerate(plan.scenario.faults):
         duration = f"for {fault.duration_seconds:g} s" if fault.duration_seconds else "permanently"
+        duration = "" if fault.action == "rolling_restart" else duration
         detail, cost = f"round {fault.round}, {fault.phase}", "Did not fire"
         if (fired := fired_faults.get(index)) is not None:
             target_ids = list(dict.fromkeys(fired.target_ids))

@@ -4,7 +4,7 @@ import math
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Final, Literal
 
 import msgspec
 
@@ -27,6 +27,7 @@ FaultAction = Literal[
     "restore_old_disk",
     "corrupt_disk",
     "fill_disk",
+    "rolling_restart",
 ]
 FaultTarget = Literal[
     "leader",
@@ -39,6 +40,8 @@ FaultTarget = Literal[
     "all_servers",
     "clients",
 ]
+SERVER_ACTIONS: Final = ("slow_link", "hang_fsync", "rolling_restart")
+"""These do not apply to clients."""
 CutDirection = Literal["both", "outgoing", "incoming"]
 
 SYNTHETIC_COMMON_DEVIATION, SYNTHETIC_OWN_DEVIATION = 1e-4, 2.5e-4
@@ -106,7 +109,7 @@ class Fault(_Table, frozen=True):
     target: FaultTarget = "leader"
     count: _PositiveCount = 1
     duration_seconds: _NonNegative = 10.0
-    """Time until the target is restarted, resumed or healed. 0 is never."""
+    """Time until the target is restarted, resumed or healed. 0 is never. A rolling_restart ignores it."""
     peer: FaultTarget | None = None
     """For partition and slow_link: whose traffic with the target is affected. None is everyone's."""
     direction: CutDirection = "both"
@@ -119,7 +122,7 @@ class Fault(_Table, frozen=True):
             raise ValueError(f'peer needs action = "partition" or "slow_link", not "{self.action}"')
         if self.direction != "both" and self.action != "partition":
             raise ValueError(f'direction needs action = "partition", not "{self.action}"')
-        if self.action in (("slow_link", "hang_fsync") if self.target == "clients" else ("hang_load",)):
+        if self.action in (SERVER_ACTIONS if self.target == "clients" else ("hang_load",)):
             raise ValueError(f'action "{self.action}" does not apply to target "{self.target}"')
 
     def describe_action(self) -> str:
