@@ -8,7 +8,7 @@ RUN apt-get update \
 
 RUN --mount=type=bind,target=/source pip install --no-cache-dir /source
 
-# Compiled kernels are cached here, because the installation is read-only.
+# The installation has compiled the kernels. A processor for which they are too new caches its own here.
 ENV NUMBA_CACHE_DIR=/tmp/numba
 USER 1000:1000
 ENTRYPOINT ["fedlap"]

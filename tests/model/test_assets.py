@@ -40,7 +40,7 @@ def update_config(directory, **fields):
 def repository(tmp_path, monkeypatch):
     """The directory of the hub repository owner/model."""
 
-    def download_snapshot(name, revision, allow_patterns, ignore_patterns):
+    def download_snapshot(name, revision, allow_patterns, **options):
         (snapshot := tmp_path / "0123abc").mkdir(exist_ok=True)
         for path in (tmp_path / "repository").iterdir():
             if any(fnmatch.fnmatchcase(path.name, pattern) for pattern in allow_patterns):

@@ -5,12 +5,15 @@ import shutil
 from unittest.mock import Mock
 
 import pytest
+import tokenizers
+import transformers
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import InvalidInputError, UnavailableError
 from fedlap.training.chats import read_chats
 from fedlap.training.evaluation import create_baseline, evaluate_model
+from fedlap.training.tokenizer import load_tokenizer
 from tests.support.checkpoints import create_checkpoint, create_tokenizer, write_chats
 
 
@@ -87,3 +90,31 @@ def test_a_hub_name_is_no_job(original, chat_path, monkeypatch):
     assert result.exit_code == 0, result.output
     evaluations = json.loads(result.stdout)
     assert evaluations["owner/model"] == evaluations[str(original)]
+
+
+def test_a_hybrid_model_without_an_attention_layer_generates_replies(tmp_path, chat_path):
+    sizes = {"hidden_size": 32, "intermediate_size": 64, "num_attention_heads": 2, "num_key_value_heads": 2}
+    mamba_sizes = {"mamba_n_heads": 2, "mamba_d_head": 32, "mamba_d_state": 8, "mamba_chunk_size": 8}
+    config = transformers.BambaConfig(vocab_size=264, num_hidden_layers=2, **sizes, **mamba_sizes)
+    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(tmp_path / "model")
+    create_tokenizer().save_pretrained(tmp_path / "model")
+
+    evaluation, replies = evaluate_directory(tmp_path / "model", chat_path)
+
+    assert len(evaluation.samples) == 2 and len(replies) == 1
+
+
+@pytest.mark.parametrize("lost_text", [" ", "\n", "é"])
+def test_a_tokenizer_class_that_loses_text_of_its_file_is_refused(original, monkeypatch, lost_text):
+    tokenizer = create_tokenizer()
+    tokenizer.backend_tokenizer.normalizer = tokenizers.normalizers.Replace(lost_text, "")
+    monkeypatch.setattr("transformers.AutoTokenizer.from_pretrained", lambda *_, **options: tokenizer)
+    with pytest.raises(InvalidInputError, match="tokenizer_class"):
+        load_tokenizer(original)
+
+
+def test_a_tokenizer_file_may_normalise_text(original):
+    tokenizer = create_tokenizer()
+    tokenizer.backend_tokenizer.normalizer = tokenizers.normalizers.Lowercase()
+    tokenizer.save_pretrained(original)
+    assert load_tokenizer(original).tokenize("Hi") == ["h", "i"]

@@ -38,8 +38,10 @@ def run_client(
 
     access_profile = load_access_profile(profile, enrolment)
     require_extra("train", "transformers")
+    from fedlap.training.threads import limit_threads
     from fedlap.training.trainer import TransformersTrainer
 
+    limit_threads()
     trainer = TransformersTrainer(data, data_client_id, directory / "training.json")
     run_until_signalled(
         serve_client(

@@ -2,6 +2,7 @@
 
 import io
 import os
+import signal
 import sys
 from typing import Annotated
 
@@ -47,7 +48,26 @@ def parse_global_options(
     """Federated fine-tuning with transfers hidden behind training."""
 
 
+def _open_closed_streams() -> None:
+    """Otherwise the next file that is opened gets a standard stream's descriptor, and with it the logs."""
+    for descriptor, name in enumerate(("stdin", "stdout", "stderr")):
+        if getattr(sys, name) is None:
+            os.dup2(os.open(os.devnull, os.O_RDWR), descriptor)
+            os.set_inheritable(descriptor, True)
+            setattr(sys, name, os.fdopen(descriptor, "w" if descriptor else "r", encoding="utf-8"))
+
+
+def _exit_on_signal(signal_number: int, _frame: object) -> None:
+    """Unwind as on Ctrl-C, so that the command deletes its partial output. A second signal kills it."""
+    signal.signal(signal_number, signal.SIG_DFL)
+    sys.exit(128 + signal_number)
+
+
 def main() -> None:
+    _open_closed_streams()
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) == signal.SIG_DFL:
+            signal.signal(signal_number, _exit_on_signal)
     # Names and chats can hold characters that the terminal's encoding lacks. stderr escapes them already.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")

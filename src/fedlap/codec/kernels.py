@@ -15,10 +15,13 @@ from typing import Any, Protocol, TypeVar, cast
 import numba
 import numpy as np
 from numba.core import types
-from numba.core.caching import FunctionCache
+from numba.core.caching import FunctionCache, NullCache
+from numba.core.compiler import CompileResult
 from numba.core.runtime.nrt import rtsys
 from numba.extending import intrinsic
 from numpy.typing import NDArray
+
+from fedlap.codec import precompiled
 
 Bits = NDArray[np.uint16]
 Bytes = NDArray[np.uint8]
@@ -28,6 +31,9 @@ Buffer = bytes | bytearray | memoryview | mmap | Bytes
 
 _FunctionT = TypeVar("_FunctionT", bound=Callable[..., Any])
 _ScalarT = TypeVar("_ScalarT", bound=np.generic)
+
+KERNELS: list[Any] = []
+"""Every kernel of the imported modules."""
 
 logger = logging.getLogger(__name__)
 
@@ -40,33 +46,43 @@ class Sliceable(Protocol):
     def __getitem__(self, extent: slice, /) -> Buffer: ...
 
 
-class _OptionalCache(FunctionCache):
-    """Treats a damaged file as a miss and ignores a failed write. Numba's own cache raises for both."""
+class _KernelCache(NullCache):
+    """The package's bundles, then Numba's cache. A damaged file is a miss, and a failed write no error."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self._function = function
+        self._cache: Any = NullCache()
+        with suppress(RuntimeError):  # No cache directory is writable.
+            self._cache = FunctionCache(function)
 
     def load_overload(self, signature: Any, target_context: Any) -> Any:
+        # Numba's method first imports its whole compiler. Machine code needs only the runtime.
+        rtsys.initialize(target_context)
         try:
-            # Numba's method first imports its whole compiler. Machine code needs only the runtime.
-            rtsys.initialize(target_context)
-            return FunctionCache._load_overload(self, signature, target_context)
+            if stored_result := precompiled.read_kernel(self._function, signature):
+                return CompileResult._rebuild(target_context, *stored_result)
         except Exception as error:  # Unpickling damaged bytes can raise any type.
-            logger.warning("the kernel cache in %s is unreadable: %r", self.cache_path, error)
+            logger.warning("the kernels in %s are unreadable: %r", precompiled.DIRECTORY, error)
+        try:
+            return self._cache._load_overload(signature, target_context) if self._cache.cache_path else None
+        except Exception as error:
+            logger.warning("the kernel cache in %s is unreadable: %r", self._cache.cache_path, error)
         with suppress(OSError):
-            FunctionCache.flush(self)
+            self._cache.flush()
         return None
 
     def save_overload(self, signature: Any, result: Any) -> None:
         try:
-            FunctionCache.save_overload(self, signature, result)
+            self._cache.save_overload(signature, result)
         except Exception as error:  # A save first reads the index, which a full disk keeps damaged.
-            logger.warning("the kernel cache in %s is not writable: %r", self.cache_path, error)
+            logger.warning("the kernel cache in %s is not writable: %r", self._cache.cache_path, error)
 
 
 def compile_kernel(function: _FunctionT) -> _FunctionT:
-    """Compile `function` on first use, cache it on disk, and release the GIL while it runs."""
+    """Load or compile `function` on first use, cache it on disk, and release the GIL while it runs."""
     kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
-    # Without a writable cache directory, each process compiles for itself.
-    with suppress(RuntimeError):
-        kernel._cache = _OptionalCache(function)  # type: ignore[no-untyped-call]
+    kernel._cache = _KernelCache(function)
+    KERNELS.append(kernel)
     return cast(_FunctionT, kernel)
 
 

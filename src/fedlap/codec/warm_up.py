@@ -1,12 +1,16 @@
 """Loads the kernels ahead of the first round, which compilation would otherwise delay."""
 
+import sys
+from pathlib import Path
+
 import numpy as np
 
 from fedlap.codec.floats import add_scaled_delta, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.grid import Segment
-from fedlap.codec.kernels import view_bytes, view_read_only
+from fedlap.codec.kernels import KERNELS, view_bytes, view_read_only
 from fedlap.codec.patch import apply_patch, encode_patch
+from fedlap.codec.precompiled import write_bundle
 from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
 from fedlap.codec.sampling import add_candidate_samples, add_samples, combine_draws, locate_samples
 from fedlap.codec.simd import GROUP_PARAMETERS
@@ -37,3 +41,9 @@ def compile_kernels() -> None:
     add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
     for grid in ((), (Segment(0, block.size, quantum=1.0),)):
         apply_patch(block, encode_patch(block, block, "bfloat16", grid), block.size, "bfloat16")
+
+
+if __name__ == "__main__":
+    compile_kernels()
+    if len(sys.argv) > 1:
+        write_bundle(KERNELS, Path(sys.argv[1]))

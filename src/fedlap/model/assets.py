@@ -75,6 +75,12 @@ DOWNLOAD_PATTERNS = (
     *("*" + "".join(f"[{letter}{letter.upper()}]" for letter in word) + "*" for word in _LICENCE_WORDS),
 )
 """They match every asset in a hub repository."""
+ESSENTIAL_PATTERNS = (
+    *(CONFIG_FILE_NAME, GENERATION_CONFIG_FILE_NAME, _ADAPTER_CONFIG_FILE_NAME),
+    *(TOKENIZER_CONFIG_FILE_NAME, "tokenizer.json", TEMPLATE_FILE_NAME, _NAMED_TEMPLATE_PATTERN),
+    *("added_tokens.json", "special_tokens_map.json"),
+)
+"""The assets that Transformers always downloads. Without one of them, a job could silently differ."""
 
 logger = logging.getLogger(__name__)
 

@@ -1,6 +1,8 @@
 """The files of a Hugging Face checkpoint: where they are, and which tensors they hold."""
 
+import contextlib
 import glob
+import logging
 import re
 from collections.abc import Sequence
 from pathlib import Path
@@ -8,7 +10,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from fedlap.model.assets import CONFIG_FILE_NAME, DOWNLOAD_PATTERNS, read_json_object
+from fedlap.model.assets import CONFIG_FILE_NAME, DOWNLOAD_PATTERNS, ESSENTIAL_PATTERNS, read_json_object
 from fedlap.model.tensor_file import StoredTensor, list_tensors
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
@@ -21,6 +23,8 @@ PROVENANCE_FILE_NAME = "fedlap_provenance.json"
 """Only an export has it."""
 
 _HUB_REFERENCE = re.compile(r"(?P<name>\w[\w.-]*(/\w[\w.-]*)?)(@(?P<revision>\w[\w./-]*))?")
+
+logger = logging.getLogger(__name__)
 
 
 class _ShardIndex(msgspec.Struct):
@@ -37,18 +41,33 @@ def _read_weight_map(directory: Path) -> dict[str, str]:
     return decode_message((directory / INDEX_FILE_NAME).read_bytes(), _ShardIndex).weight_map
 
 
-def _download_files(name: str, revision: str | None, patterns: Sequence[str]) -> Path:
+def _download_files(
+    name: str, revision: str | None, patterns: Sequence[str], essential_patterns: Sequence[str]
+) -> Path:
+    """If the hub does not answer, a cached snapshot needs only the files of `essential_patterns`."""
     import huggingface_hub  # Slow to import, and not needed for a directory.
 
-    try:
-        snapshot = huggingface_hub.snapshot_download(
-            name, revision=revision, allow_patterns=list(patterns), ignore_patterns="original/*"
+    def find_snapshot(patterns: Sequence[str], is_offline: bool) -> Path:
+        return Path(
+            huggingface_hub.snapshot_download(
+                name,
+                revision=revision,
+                allow_patterns=list(patterns),
+                ignore_patterns="original/*",
+                local_files_only=is_offline,
+            )
         )
+
+    try:
+        return find_snapshot(patterns, is_offline=False)
     except Exception as error:  # The errors of its HTTP and Xet clients share no other base class.
-        raise NotFoundError(
-            f"model {name!r} is not a directory, and its download failed: {type(error).__name__}: {error}"
-        ) from error
-    return Path(snapshot)
+        cause = f"{type(error).__name__}: {error}"
+        with contextlib.suppress(Exception):
+            directory = find_snapshot(essential_patterns, is_offline=True)
+            if any(directory.glob("*.safetensors")):
+                logger.warning("using the cached files of %s, which may lack its licence: %s", name, cause)
+                return directory
+        raise NotFoundError(f"model {name!r} is not a directory, and its download failed: {cause}") from error
 
 
 def locate_checkpoint(name_or_directory: str | Path) -> Checkpoint:
@@ -59,11 +78,13 @@ def locate_checkpoint(name_or_directory: str | Path) -> Checkpoint:
     if directory.exists() or not (reference := _HUB_REFERENCE.fullmatch(name)):
         raise NotFoundError(f"model {name!r} is neither a directory nor a hub name")
     patterns = [WEIGHTS_FILE_NAME, INDEX_FILE_NAME, PROVENANCE_FILE_NAME, *DOWNLOAD_PATTERNS]
-    directory = _download_files(reference["name"], reference["revision"], patterns)
+    essential_patterns = [WEIGHTS_FILE_NAME, PROVENANCE_FILE_NAME, *ESSENTIAL_PATTERNS]
+    directory = _download_files(reference["name"], reference["revision"], patterns, essential_patterns)
     commit = directory.name
     if (directory / INDEX_FILE_NAME).is_file() and not (directory / WEIGHTS_FILE_NAME).is_file():
         shard_names = sorted(set(_read_weight_map(directory).values()))
-        _download_files(reference["name"], commit, list(map(glob.escape, shard_names)))
+        shard_patterns = list(map(glob.escape, shard_names))
+        _download_files(reference["name"], commit, shard_patterns, shard_patterns)
     return Checkpoint(directory, f"{reference['name']}@{commit}")
 
 

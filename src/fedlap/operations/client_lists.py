@@ -13,6 +13,8 @@ from fedlap.protocol.encoding import IDENTIFIER_SYNTAX, Identifier
 from fedlap.protocol.errors import InvalidInputError
 
 _DELIMITERS = ",;\t"
+# A first line that tells Excel the delimiter.
+_DELIMITER_DECLARATION = re.compile(r'\s*"?sep *= *([^\w"\n])"?\1*\s*', re.IGNORECASE)
 _ID_COLUMN_NAME = re.compile(r"(client|device)[ _-]?id", re.IGNORECASE)
 # Beside other columns these could also be a row's number, a model or a telephone number.
 _ONLY_COLUMN_NAME = re.compile(r"(client|device|phone|subject)([ _-]?(id|name))?s?|ids?", re.IGNORECASE)
@@ -53,9 +55,9 @@ def _refuse_totals(path: Path, number: int, cells: list[str], client_id: str) ->
             )
 
 
-def _find_id_column(path: Path, lines: list[str], start: int) -> tuple[int, str] | None:
+def _find_id_column(path: Path, lines: list[str], start: int, delimiters: str) -> tuple[int, str] | None:
     """Return the index of the column of ids, and the delimiter, if `lines[start]` is such a header."""
-    for delimiter in _DELIMITERS:
+    for delimiter in delimiters:
         header = next(csv.reader([lines[start][: csv.field_size_limit()]], delimiter=delimiter))
         names = [name.strip().lower() for name in header]
         columns = [index for index, name in enumerate(names) if name == "client_id"] or [
@@ -115,14 +117,16 @@ def _read_id_column(path: Path) -> dict[int, str]:
         raise InvalidInputError(
             f"{path} has NUL bytes, as UTF-16 text and workbooks do; save it as UTF-8 text"
         )
-    lines = list(io.StringIO(text))
+    lines, delimiters = list(io.StringIO(text)), _DELIMITERS
+    if lines and (declaration := _DELIMITER_DECLARATION.fullmatch(lines[0])):
+        lines[0], delimiters = "\n", declaration[1]
     preamble = itertools.takewhile(
-        lambda line: _is_comment(line) or not line.strip(_DELIMITERS + " \n"), lines
+        lambda line: _is_comment(line) or not line.strip(delimiters + " \n"), lines
     )
     # A header can start with #, the name of a column of row numbers.
     for start in range(min(len(list(preamble)) + 1, len(lines)))[::-1]:
-        if (not _is_comment(lines[start]) or re.match(rf"#[{_DELIMITERS}]", lines[start])) and (
-            found := _find_id_column(path, lines, start)
+        if (not _is_comment(lines[start]) or re.match(rf"#[{re.escape(delimiters)}]", lines[start])) and (
+            found := _find_id_column(path, lines, start, delimiters)
         ):
             return _read_table(path, list(_iterate_rows(path, lines, start, found[1])), found[0])
     return _read_list(path, lines)

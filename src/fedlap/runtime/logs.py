@@ -90,12 +90,21 @@ def _is_reportable(record: logging.LogRecord) -> bool:
     return not (isinstance(error, RuntimeError) and "<TCPTransport closed=True" in str(error))
 
 
+def _read_log_level() -> int:
+    """A misspelt level is reported, and does not keep a node from starting."""
+    value = os.environ.get("FEDLAP_LOG_LEVEL", "").strip() or "info"
+    level = int(value) if value.isdecimal() else logging.getLevelNamesMapping().get(value.upper())
+    if level is None:
+        logging.warning("FEDLAP_LOG_LEVEL is %r, not debug, info, warning or error; using info", value)
+    return logging.INFO if level is None else level
+
+
 def configure_logging() -> None:
     """Log at the level in FEDLAP_LOG_LEVEL (default info), unless the process already has a handler."""
     if not logging.getLogger().handlers:
         logging.basicConfig(level=logging.WARNING, handlers=[BackgroundHandler(_STANDARD_ERROR_DESCRIPTOR)])
     logging.getLogger("asyncio").addFilter(_is_reportable)
-    logging.getLogger("fedlap").setLevel(os.environ.get("FEDLAP_LOG_LEVEL", "info").upper())
+    logging.getLogger("fedlap").setLevel(_read_log_level())
 
 
 def flush_logs() -> None:

@@ -99,6 +99,7 @@ async def _supervise_runner(
             *command,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            env=os.environ | {"no_proxy": "*"},  # No proxy can reach the emulated network.
             process_group=0,
             limit=_MAX_PROGRESS_BYTES,
         )

@@ -1,6 +1,7 @@
 """Temporary directories that do not outlast a killed process: the next one with their prefix deletes them."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
@@ -39,6 +40,7 @@ def delete_orphaned_directories(parent: Path, prefix: str) -> None:
 @contextlib.contextmanager
 def open_scratch_directory(parent: Path | None = None, prefix: str = "fedlap-scratch-") -> Iterator[Path]:
     """Yield an empty directory that only this user can reach. The default `parent` follows TMPDIR."""
+    hint = "" if parent else "; set TMPDIR to a directory with more space"
     parent = parent or Path(tempfile.gettempdir())
     delete_orphaned_directories(parent, prefix)
     lock_file = None
@@ -49,5 +51,9 @@ def open_scratch_directory(parent: Path | None = None, prefix: str = "fedlap-scr
         with lock_file:
             (directory / "files").mkdir()
             yield directory / "files"
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise OSError(error.errno, f"{error.strerror} in {parent}{hint}") from error
+        raise
     finally:
         shutil.rmtree(directory, ignore_errors=True)

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from fedlap.training.record_fields import DECODER, Fields, quote_name, restore_number_texts
+from fedlap.training.record_fields import DECODER, Fields, iterate_leaves, quote_name, restore_number_texts
 
 Message = dict[str, Any]
 """`role` and `content`, and if present `tool_calls`, `tool_call_id`, `name` and `reasoning_content`."""
@@ -61,6 +61,16 @@ def _read_target_flags(fields: Fields) -> bool:
     for name in (name for name, flag in flags.items() if flag is not None):
         del fields.unread[name]
     return weight != 0 and False not in flags.values()
+
+
+def _find_lost_text(fields: Fields, ignored_names: dict[str, None] | None = None) -> str | None:
+    """Describe the first unread field with input. Add the names of earlier fields to `ignored_names`."""
+    for name, has_lost_text in fields.iterate_unread_fields():
+        if has_lost_text:
+            return f"the field {quote_name(name)} is not supported; move it into a message or `metadata`"
+        if ignored_names is not None:
+            ignored_names[name] = None
+    return None
 
 
 def _read_call(parent: Fields, values: _Object) -> _Object:
@@ -136,10 +146,13 @@ def _read_turn(record: Fields, values: _Object) -> _Turn:
     }
     if optional_fields["reasoning_content"] and not (text.strip() or calls):
         problem = problem or "a message has `reasoning_content` and no `content`"
+    is_target = _read_target_flags(fields)
     if role == "user" and not text.strip():
-        problem = problem or "the `content` of a user's message is empty"
+        has_content = any(iterate_leaves(values.get("content", values.get("value")), ["type"]))
+        absence = "has no `text`" if has_content else "is empty"
+        problem = problem or _find_lost_text(fields) or f"the `content` of a user's message {absence}"
     message = {"role": role, "content": text} | {k: value for k, value in optional_fields.items() if value}
-    return _Turn(message, fields, _read_target_flags(fields), problem)
+    return _Turn(message, fields, is_target, problem)
 
 
 def _read_turns(record: Fields, role: str, value: str | _Object | list[_Object] | None) -> list[_Turn]:
@@ -278,18 +291,10 @@ def parse_chat(line: bytes, line_number: int) -> Chat:
     if isinstance(client_id, float):  # pandas writes 7 as 7.0 if a value is missing.
         client_id = str(client_id).removesuffix(".0")
     ignored_fields: dict[str, None] = {}
-
-    def find_lost_text(fields: Fields) -> str | None:
-        for name, has_lost_text in fields.iterate_unread_fields():
-            if has_lost_text:
-                return f"the field {quote_name(name)} is not supported; move it into a message or `metadata`"
-            ignored_fields[name] = None
-        return None
-
-    reply_indexes, problem = [], find_lost_text(record)
+    reply_indexes, problem = [], _find_lost_text(record, ignored_fields)
     for index, turn in enumerate(turns):
         # A reply to input that the model does not see would teach it to invent that input.
-        problem = problem or turn.unsupported_input or find_lost_text(turn.fields)
+        problem = problem or turn.unsupported_input or _find_lost_text(turn.fields, ignored_fields)
         message = turn.message
         is_reply = message["role"] == "assistant" and (message["content"].strip() or "tool_calls" in message)
         if is_reply and is_target and turn.is_target and index and not problem:

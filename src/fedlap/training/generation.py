@@ -1,11 +1,13 @@
 """Greedy replies, so that equal models give equal text."""
 
+import contextlib
 import itertools
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
 
+from fedlap.protocol.errors import InvalidInputError, describe_error
 from fedlap.training.causal_model import limit_max_length
 from fedlap.training.examples import Example, ExampleEncoder
 
@@ -13,6 +15,18 @@ _MAX_REPLY_TOKENS = 48
 _MAX_PROMPT_TOKENS = 512
 # A decoding step reads every weight, so a batch costs little more than one prompt.
 _BATCH_SIZE = 12
+
+
+def _generate_tokens(model: Any, **options: Any) -> Any:
+    """Training needs no cache, so a model may have none that works, such as a hybrid without attention."""
+    with contextlib.suppress(Exception):
+        return model.generate(do_sample=False, **options)
+    try:
+        return model.generate(do_sample=False, use_cache=False, **options)
+    except Exception as error:  # A model can fail in any way.
+        raise InvalidInputError(
+            f"{type(model).__name__} cannot generate a reply: {describe_error(error)}"
+        ) from error
 
 
 def generate_replies(model: Any, encoder: ExampleEncoder, prompts: Sequence[list[int]]) -> Iterator[Example]:
@@ -31,11 +45,11 @@ def generate_replies(model: Any, encoder: ExampleEncoder, prompts: Sequence[list
             torch.nn.utils.rnn.pad_sequence(tensors, batch_first=True, padding_side="left")
             for tensors in (batch, list(map(torch.ones_like, batch)))
         )
-        output_ids = model.generate(
-            input_ids,
+        output_ids = _generate_tokens(
+            model,
+            inputs=input_ids,
             attention_mask=attention_mask,
             max_new_tokens=reply_length,
-            do_sample=False,
             eos_token_id=stop_token_ids,
             pad_token_id=stop_token_ids[0],
         )

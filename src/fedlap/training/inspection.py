@@ -2,7 +2,6 @@
 
 import json
 import math
-import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -13,6 +12,7 @@ from fedlap.model.importer import Inspection
 from fedlap.model.tensor_file import StoredTensor
 from fedlap.protocol.errors import FedlapError, InvalidInputError, describe_error
 from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.storage.scratch import open_scratch_directory
 from fedlap.training.causal_model import (
     limit_max_length,
     list_eos_token_ids,
@@ -44,8 +44,7 @@ _TRIAL_CHAT = Chat(
 def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) -> Inspection:
     """Return what to train and the assets to publish, or raise InvalidInputError with the cause."""
     limit_threads_to_idle_cores()
-    with tempfile.TemporaryDirectory(prefix="fedlap-inspect-") as name:
-        directory = Path(name)
+    with open_scratch_directory() as directory:
         for file_name, content in assets.items():
             (directory / file_name).write_bytes(content)
         names = resolve_tensor_names(directory, {tensor.name: tensor.shape for tensor in tensors})

@@ -1,17 +1,32 @@
-"""PyTorch's thread count in commands that share a machine. See journal/real-input.md."""
+"""PyTorch's thread count in commands that share a machine. See journal/real-input.md.
+
+Each operation waits for its slowest thread, so one without a core slows all of them tenfold.
+"""
 
 import os
 
 import psutil
 import torch
 
-# One chat is too small for more than 8 threads.
-_MAX_THREAD_COUNT = min(torch.get_num_threads(), 8)
+from fedlap.runtime.cpus import count_usable_cpus
+
+_DEFAULT_THREAD_COUNT = torch.get_num_threads()
+# One chat is too small for more threads.
+_MAX_COMMAND_THREAD_COUNT = 8
 _SAMPLE_SECONDS = 0.1
 
 
+def limit_threads(max_thread_count: int = _DEFAULT_THREAD_COUNT) -> None:
+    """Stay within the affinity mask and the CPU quota, unless OMP_NUM_THREADS has a value."""
+    if not os.environ.get("OMP_NUM_THREADS", "").strip():
+        torch.set_num_threads(max(min(max_thread_count, _DEFAULT_THREAD_COUNT, count_usable_cpus()), 1))
+
+
 def limit_threads_to_idle_cores() -> None:
-    """Each operation waits for its slowest thread, so one without a core slows all of them tenfold."""
-    if "OMP_NUM_THREADS" not in os.environ:
-        idle_count = sum(1 - percent / 100 for percent in psutil.cpu_percent(_SAMPLE_SECONDS, percpu=True))
-        torch.set_num_threads(min(max(round(idle_count), 1), _MAX_THREAD_COUNT))
+    permitted_cpus = os.sched_getaffinity(0)
+    idle_count = sum(
+        1 - percent / 100
+        for cpu, percent in enumerate(psutil.cpu_percent(_SAMPLE_SECONDS, percpu=True))
+        if cpu in permitted_cpus
+    )
+    limit_threads(min(round(idle_count), _MAX_COMMAND_THREAD_COUNT))

@@ -18,6 +18,7 @@ from fedlap.protocol.errors import InvalidInputError, describe_error
 
 _PROBE_TEXT = "The ferry leaves at nine"
 _COMPARISON_TEXT = "  The ferry's 1,234 seats:\n\n\tÉtÉ, 日本語 🙂 </s> <|user|>"
+_ROUND_TRIP_TEXT = "The ferry leaves at 9:30.\nCafé 日本語"
 _SETTINGS_FILE_NAMES = (TOKENIZER_CONFIG_FILE_NAME, "special_tokens_map.json")
 # Settings become arguments of the tokenizer's class. These are the ones whose text no class opens as a path.
 _TEXT_SETTING_NAME = re.compile(
@@ -36,6 +37,24 @@ def _remove_path_settings(settings: dict[str, Any]) -> dict[str, Any]:
     }
 
 
+def _loses_text(tokenizer: Any, definition_path: Path) -> bool:
+    """Return whether it drops spaces, or anything that its file keeps. A file may normalise on purpose."""
+
+    def encode_text(text: str) -> Any:
+        return tokenizer.encode(text, add_special_tokens=False)
+
+    decoded_text = tokenizer.decode(encode_text(_ROUND_TRIP_TEXT), clean_up_tokenization_spaces=False)
+    if decoded_text.strip() == _ROUND_TRIP_TEXT:
+        return False
+    if encode_text(_PROBE_TEXT) == encode_text(_PROBE_TEXT.replace(" ", "")):
+        return True
+    if not definition_path.is_file():
+        return False
+    definition = transformers.PreTrainedTokenizerFast(tokenizer_file=str(definition_path))
+    token_ids = definition.encode(_ROUND_TRIP_TEXT, add_special_tokens=False)
+    return str(definition.decode(token_ids)).strip() == _ROUND_TRIP_TEXT
+
+
 def _create_tokenizer(directory: Path) -> Any:
     try:
         tokenizer = transformers.AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
@@ -45,6 +64,13 @@ def _create_tokenizer(directory: Path) -> Any:
     # Without its files, Transformers builds a tokenizer that has only special tokens.
     if set(token_ids) <= set(tokenizer.all_special_ids):
         raise InvalidInputError("the tokenizer has no vocabulary; add its files, such as tokenizer.json")
+    if _loses_text(tokenizer, directory / "tokenizer.json"):
+        token_ids = tokenizer.encode(_ROUND_TRIP_TEXT, add_special_tokens=False)
+        raise InvalidInputError(
+            f"the tokenizer, as {type(tokenizer).__name__} of Transformers {transformers.__version__}, turns "
+            f"{_ROUND_TRIP_TEXT!r} into {tokenizer.decode(token_ids)!r}; upgrade Transformers, or set "
+            f'tokenizer_class in {TOKENIZER_CONFIG_FILE_NAME} to "PreTrainedTokenizerFast"'
+        )
     return tokenizer
 
 
