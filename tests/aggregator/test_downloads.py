@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import shutil
+from unittest.mock import create_autospec
 
 import numpy as np
 import pytest
@@ -38,17 +39,18 @@ async def test_blob_is_fetched_once_for_many_clients(leader):
 async def test_raw_full_and_jump_revisions_are_exact_and_built_once(leader, monkeypatch):
     history = await commit_rounds(leader, 8)
     digest, bits = history[-1]
-    builds = []
-    encode_patch = RevisionStreams.encode_patch
-    monkeypatch.setattr(
-        RevisionStreams, "encode_patch", lambda *inputs: builds.append(inputs) or encode_patch(*inputs)
-    )
+    builders = [
+        create_autospec(item, side_effect=item)
+        for item in (RevisionStreams.encode_patch, RevisionStreams.encode_stripes)
+    ]
+    for builder in builders:
+        monkeypatch.setattr(RevisionStreams, builder.__name__, builder)
     for source, old_bits in [("full", None), *history]:
         path = REVISION_PATH.format(digest=digest, source=source)
         for patch in await asyncio.gather(*(leader.download_path(path) for _ in range(3))):
             np.testing.assert_array_equal(apply_patch(old_bits, patch, len(bits), DTYPE), bits)
     # The patch from the previous revision is the round's own.
-    assert len(builds) == len(history)
+    assert sum(builder.call_count for builder in builders) == len(history)
     for digest, bits in history:
         assert await leader.download_path(REVISION_PATH.format(digest=digest, source="raw")) == bits.tobytes()
 

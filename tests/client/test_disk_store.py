@@ -117,7 +117,7 @@ async def test_unreadable_files_count_as_damaged(tmp_path: Path, monkeypatch) ->
         assert await store.load_job() is None and await store.load_updates() == []
         assert (await store.load_record()).ledger.spent_cost == UNKNOWN_COST
         with pytest.raises(IntegrityError, match="unreadable"):
-            store.map_block(digest, BITS.size)
+            store.open_revision(digest, BITS.size)
 
 
 async def test_raw_download_is_verified_and_needs_no_space_for_a_copy(tmp_path: Path, monkeypatch) -> None:

@@ -18,12 +18,12 @@ from fedlap.protocol.encoding import Count, Digest, Message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.privacy import RoundRanges
+from fedlap.protocol.privacy import STRIPE_COUNT, RoundRanges
 
 UNKNOWN_COST = sys.float_info.max
 """The spent_cost of a ledger that was lost. It leaves no budget in any job."""
 
-DownloadKind = Literal["blob", "patch", "jump", "full", "raw"]
+DownloadKind = Literal["blob", "patch", "jump", "stripes", "full", "raw"]
 
 
 class Download(Message, frozen=True, kw_only=True):
@@ -36,7 +36,9 @@ class Download(Message, frozen=True, kw_only=True):
     max_size_bytes: int
     """The client refuses a longer body."""
     source_digest: Digest | None = None
-    """For "patch" and "jump": the revision in the store to which the patch applies."""
+    """The revision in the store to which the patch applies. For "stripes" it gives only the other values."""
+    stripe_count: int = STRIPE_COUNT
+    """The result differs from the source only in this many leading stripes."""
     patch_digest: Digest | None = None
     """For "patch": the digest of the body."""
     block: int = -1
@@ -49,7 +51,13 @@ class Download(Message, frozen=True, kw_only=True):
     def path(self) -> str:
         if self.kind in ("blob", "patch"):
             return BLOB_PATH.format(digest=self.patch_digest or self.digest)
-        return REVISION_PATH.format(digest=self.digest, source=self.source_digest or self.kind)
+        source = f"stripes-{self.stripe_count}" if self.kind == "stripes" else self.source_digest or self.kind
+        return REVISION_PATH.format(digest=self.digest, source=source)
+
+    @property
+    def has_all_trained_values(self) -> bool:
+        """It replaces a block without reading any stored value that the job trains."""
+        return self.kind in ("stripes", "full", "raw")
 
 
 class DownloadSink(Protocol):
@@ -166,7 +174,8 @@ class ModelStore(Protocol):
     async def verify_blob(self, digest: str) -> bool:
         """Return whether the blob's stored bytes still match `digest`."""
 
-    async def delete_blobs(self, digests: Collection[str]) -> None: ...
+    async def delete_blobs(self, digests: Collection[str]) -> None:
+        """The store may keep a blob from which it builds one that stays."""
 
     async def open_download(self, download: Download) -> DownloadSink:
         """Return the sink of the unfinished download if it equals `download`, else replace that sink."""

@@ -36,7 +36,7 @@ class FileValues:
 
     def read_values(self, start: int, output: Bits) -> None:
         """A bad sector fails a read with EIO, but would end the process through a mapping."""
-        buffer, offset = output.data.cast("B"), self._offset_bytes + start * BYTES_PER_PARAMETER
+        buffer, offset = output.view(np.uint8).data, self._offset_bytes + start * BYTES_PER_PARAMETER
         with convert_read_errors(self._name):
             while buffer:
                 if not (size_bytes := os.preadv(self.file.fileno(), [buffer], offset)):
@@ -50,6 +50,17 @@ class ArrayValues:
 
     def read_values(self, start: int, output: Bits) -> None:
         output[:] = self.bits[start : start + output.size]
+
+
+@dataclass(frozen=True)
+class OffsetValues:
+    """The values of `source` from `offset` on."""
+
+    source: ValueSource
+    offset: int
+
+    def read_values(self, start: int, output: Bits) -> None:
+        self.source.read_values(self.offset + start, output)
 
 
 @dataclass(frozen=True)

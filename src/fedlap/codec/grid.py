@@ -13,6 +13,7 @@ from fedlap.codec.kernels import Bits, Floats
 from fedlap.codec.stripes import TrainedValues, get_block_values, get_trained_values
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype, BlockLayout
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 # The quality that a grid costs grows with quantum / weight RMS. See journal/revision-grid.md.
 _MAX_QUANTUM_PER_WEIGHT_RMS = 1 / 16
@@ -121,12 +122,15 @@ def _infer_quantum(bits: Bits, dtype: BlockDtype) -> float:
     return quantum if is_coarse and quantum >= min_quantum else 0.0
 
 
-def infer_grid(block: BlockLayout, start: int, bits: Bits, dtype: BlockDtype) -> Grid:
-    """Return the grid of `bits`, the block's values from `start`, relative to `start`. No job affects it."""
+def infer_grid(
+    block: BlockLayout, start: int, bits: Bits, dtype: BlockDtype, stripe_count: int = STRIPE_COUNT
+) -> Grid:
+    """Return the grid of `bits`, the trained values from position `start`. No job affects it."""
+    count_before = get_trained_values(block.parameter_count, stripe_count).count_before
     segments: list[Segment] = []
     previous_key = None
     for tensor, (first, last) in zip(block.tensors, list_tensor_ranges(block), strict=True):
-        first, last = max(first - start, 0), min(last - start, bits.size)
+        first, last = max(count_before(first) - start, 0), min(count_before(last) - start, bits.size)
         if first < last:
             is_matrix = len(tensor.shape) > 1
             quantum = _infer_quantum(bits[first:last], dtype) if is_matrix else 0.0

@@ -28,7 +28,7 @@ _STRIPE_FORMAT = 3
 # Format, whether there is a source, and whether there is a stripe count.
 _VALID_KINDS = {
     *itertools.product((_FULL_PRECISION_FORMAT, _GRID_FORMAT), (0, 1), [False]),
-    (_STRIPE_FORMAT, 1, True),
+    *itertools.product([_STRIPE_FORMAT], (0, 1), [True]),
 }
 _HEADER = struct.Struct("<4sBBBBI")
 _FRAME = struct.Struct("<I")
@@ -64,7 +64,11 @@ def _encode_segment(source: Bits, new: Bits, dtype: BlockDtype, quantum: float) 
     return _SEGMENT.pack(new.size, body.size, 0) + body.tobytes()
 
 
-def _encode_chunk(source: Bits, new: Bits, dtype: BlockDtype, grid: Grid) -> bytes:
+def encode_chunk(old: Bits | None, new: Bits, dtype: BlockDtype, grid: Grid) -> bytes:
+    """Return the frame of one chunk's trained values."""
+    if not new.size:
+        return _FRAME.pack(0)
+    source, new = _view_source(old, new.size), view_read_only(new, np.uint16)
     if grid:
         body = b"".join(
             _encode_segment(source[start:stop], new[start:stop], dtype, quantum)
@@ -79,7 +83,7 @@ def _encode_chunk(source: Bits, new: Bits, dtype: BlockDtype, grid: Grid) -> byt
 class PatchEncoder:
     """Encodes a patch of a block range by range. Calls may run concurrently.
 
-    With fewer than all stripes, the patch needs a source and holds only the trained values.
+    With fewer than all stripes, the patch holds only the trained values.
     """
 
     def __init__(
@@ -103,7 +107,7 @@ class PatchEncoder:
 
         `start` is a multiple of PATCH_CHUNK_PARAMETERS.
         """
-        source, new = _view_source(old, new.size), view_read_only(new, np.uint16)
+        source = _view_source(old, new.size)
         positions = [
             self.trained.count_before(index) for index in (*range(start, stop, PATCH_CHUNK_PARAMETERS), stop)
         ]
@@ -112,9 +116,7 @@ class PatchEncoder:
         chunks = []
         for first, last in itertools.pairwise(positions):
             part, grid = slice(first - positions[0], last - positions[0]), slice_grid(self._grid, first, last)
-            chunks.append(
-                _encode_chunk(source[part], new[part], self._dtype, grid) if first < last else _FRAME.pack(0)
-            )
+            chunks.append(encode_chunk(None if old is None else source[part], new[part], self._dtype, grid))
         return b"".join(chunks)
 
 
@@ -199,22 +201,29 @@ class PatchDecoder:
 
     def decode_chunk(self, old: Bits | None, output: Bits | None = None) -> Bits:
         """Return the next chunk of the new revision, in `output` if given. `old` is that of the source."""
+        start, trained = self._start, self._trained
+        if output is None:
+            output = np.empty(min(PATCH_CHUNK_PARAMETERS, self._parameter_count - start), np.uint16)
+        if trained.is_whole_block:
+            self.decode_trained_chunk(old, output)
+            return output
+        if old is None:
+            raise InvalidInputError("patch needs a source revision, but old is None")
+        output[:] = _view_source(old, output.size)
+        old_values = trained.gather(old, start)
+        self.decode_trained_chunk(old_values, values := np.empty(old_values.size, np.uint16))
+        trained.scatter(values, output, start)
+        return output
+
+    def decode_trained_chunk(self, old: Bits | None, output: Bits) -> None:
+        """Like decode_chunk, for arrays that hold only the chunk's trained values."""
         start = self._start
         self._start = min(start + PATCH_CHUNK_PARAMETERS, self._parameter_count)
         if self._has_source and old is None:
             raise InvalidInputError("patch needs a source revision, but old is None")
-        output = np.empty(self._start - start, np.uint16) if output is None else output
-        source = _view_source(old if self._has_source else None, output.size)
-        if self._trained.is_whole_block:
-            self._decode_frame(start, source, output)
-        else:
-            trained_source = view_read_only(self._trained.gather(source, start), np.uint16)
-            self._decode_frame(start, trained_source, trained := np.empty(trained_source.size, np.uint16))
-            output[:] = source
-            self._trained.scatter(trained, output, start)
+        self._decode_frame(start, _view_source(old if self._has_source else None, output.size), output)
         if self._start == self._parameter_count and self._read_bytes(1):
             raise InvalidInputError(f"patch continues past the block's {self._parameter_count} values")
-        return output
 
     def _decode_frame(self, start: int, source: Bits, output: Bits) -> None:
         frame = self._read_bytes(_FRAME.size)

@@ -5,12 +5,15 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedlap.codec.kernels import Bits
 from fedlap.codec.patch import apply_patch
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.layout import ModelBase
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import STRIPE_COUNT
 
 SNAPSHOT_INTERVAL = 8
@@ -38,6 +41,15 @@ def require_version(chain: ManifestChain, version: int) -> None:
         raise NotFoundError(
             f"job {chain.descriptor.job_id} has versions 0 to {chain.latest_version}, not {version}"
         )
+
+
+def create_continued_model(chain: ManifestChain, version: int) -> ImportedModel:
+    """Return `version` as the model of another job, with the base that the clients of this job hold."""
+    require_version(chain, version)
+    job = chain.descriptor
+    base = job.layout.base or ModelBase(chain.manifests[0].blocks, 0)
+    base = replace(base, stripe_count=max(base.stripe_count, job.stripe_count if version else 0))
+    return ImportedModel(replace(job.layout, base=base), chain.manifests[version].blocks)
 
 
 def verify_chunks(chunks: Iterable[bytes | memoryview], expected_digest: str, description: str) -> None:

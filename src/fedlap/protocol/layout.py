@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedlap.protocol.encoding import Count, Digest, Message
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 BlockDtype = Literal["bfloat16", "float16"]
 BYTES_PER_PARAMETER = 2
@@ -39,6 +40,13 @@ class Asset(Message, frozen=True):
     size_bytes: Count
 
 
+class ModelBase(Message, frozen=True):
+    """Blocks that a client may already hold, and that differ from version 0's only in the leading stripes."""
+
+    blocks: tuple[Digest, ...]
+    stripe_count: Annotated[int, msgspec.Meta(ge=0, le=STRIPE_COUNT)]
+
+
 class ModelLayout(Message, frozen=True):
     source: str
     """Hub name or directory name of the imported checkpoint, for provenance."""
@@ -51,3 +59,11 @@ class ModelLayout(Message, frozen=True):
     """JOB@VERSION, if the checkpoint is an export. No new account covers the training of that job."""
     noise_sensitivity: Annotated[float, msgspec.Meta(gt=0)] | None = None
     """The loss that noise on every matrix, times its rate_factor, adds per unit of variance, if measured."""
+    base: ModelBase | None = None
+    """For a continuation: the model that the first of its jobs imported."""
+
+    def __post_init__(self) -> None:
+        if self.base is not None and len(self.base.blocks) != len(self.blocks):
+            raise ValueError(
+                f"base lists {len(self.base.blocks)} blocks, but the model has {len(self.blocks)}"
+            )

@@ -14,8 +14,11 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from fedlap.client.revision import OffsetValues, Revision, ValueSource
+from fedlap.codec.grid import list_tensor_ranges
 from fedlap.model.tensor_file import StoredTensor
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.layout import BlockLayout
 from fedlap.training.causal_model import load_causal_model
 from fedlap.training.examples import Example
 from fedlap.training.loss import (
@@ -64,15 +67,33 @@ _DTYPES = {
 
 @dataclass(frozen=True)
 class TensorData:
-    data: NDArray[np.generic]
+    data: NDArray[np.generic] | ValueSource
     """Flat, with any element type."""
     dtype: torch.dtype
     shape: tuple[int, ...]
 
     def copy_values(self) -> torch.Tensor:
+        if not isinstance(self.data, np.ndarray):
+            bits = np.empty(math.prod(self.shape) * self.dtype.itemsize, np.uint8).view(np.uint16)
+            self.data.read_values(0, bits)
+            return view_as_tensor(bits, self.dtype).view(self.shape)
         values = view_as_tensor(self.data.copy(), self.dtype).view(self.shape)
         release_pages(self.data)
         return values
+
+
+def split_block(
+    layout: BlockLayout, dtype: torch.dtype, bits: NDArray[np.uint16] | Revision
+) -> dict[str, TensorData]:
+    """Return the tensors of a block by name, without reading them."""
+    return {
+        tensor.name: TensorData(
+            OffsetValues(bits.source, start) if isinstance(bits, Revision) else bits[start:stop],
+            dtype,
+            tensor.shape,
+        )
+        for tensor, (start, stop) in zip(layout.tensors, list_tensor_ranges(layout), strict=True)
+    }
 
 
 def map_tensors(tensors: Iterable[StoredTensor]) -> dict[str, TensorData]:
@@ -175,14 +196,12 @@ class StoredModel:
         return self.get_parameter(name).detach().view(-1)[self._ranges[name]]
 
     def write_tensor(self, name: str, tensor: TensorData) -> None:
-        """Use the values of `tensor`. Unless they map a file, the caller may change them afterwards."""
+        """Use the values of `tensor`. The caller may afterwards change an array that maps no file."""
         if name not in self._tiles:
             self._view_resident_values(name).copy_(tensor.copy_values().view(-1))
             return
-        words = tensor.data.view(np.uint64).reshape(math.prod(tensor.shape[:-1]), -1)
         for tile in self._tiles[name]:
-            first_row = tile.offset // tensor.shape[-1]
-            tile.assign_words(words[first_row : first_row + tile.rows.stop - tile.rows.start])
+            tile.assign_tensor(tensor.data)
 
     def iterate_bits(self, name: str, dtype: torch.dtype) -> Iterator[NDArray[np.uint16]]:
         """Yield what training reads of a tensor, unverified, as `dtype`. Any thread may call it."""
@@ -190,7 +209,7 @@ class StoredModel:
             yield self._view_resident_values(name).to(dtype).view(torch.uint16).numpy()
         for tile in self._tiles.get(name, ()):
             yield tile.read_unverified_words().reshape(-1).view(np.uint16)
-            release_pages(tile.words)
+            tile.release_pages()
 
     def add_stored_values(self, working_copy: WorkingCopy, factor: float) -> None:
         """Add `factor` times the verified stored values to `working_copy`."""
@@ -199,8 +218,8 @@ class StoredModel:
             if name not in self._tiles:
                 add_values(name, 0, self._view_resident_values(name))
             for tile in self._tiles.get(name, ()):
-                add_values(name, tile.offset, view_as_tensor(tile.read_rows(), tile.dtype))
-                release_pages(tile.words)
+                add_values(name, tile.offset, view_as_tensor(tile.read_words(), tile.dtype))
+                tile.release_pages()
 
     def compute_mean_loss(self, examples: Iterable[Example]) -> float:
         with self._run_pass():

@@ -12,6 +12,8 @@ import numpy as np
 from fedlap.codec.grid import Grid, Segment, infer_grid
 from fedlap.codec.kernels import Bits
 from fedlap.codec.patch import PATCH_CHUNK_PARAMETERS, PatchDecoder, PatchEncoder
+from fedlap.codec.stripes import get_trained_values
+from fedlap.codec.trained_patch import encode_trained_values
 from fedlap.model.history import DeltaChain
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER, BlockDtype, BlockLayout
@@ -49,24 +51,29 @@ class RevisionStreams:
         if checksum.hexdigest() != digest:
             raise IntegrityError(f"the rebuilt revision has digest {checksum.hexdigest()}, expected {digest}")
 
+    def encode_stripes(self, target: Iterable[Bits], stripe_count: int) -> Iterator[bytes]:
+        """Yield the patch without a source of the leading `stripe_count` stripes."""
+        gather = get_trained_values(self.parameter_count, stripe_count).gather
+        chunks = itertools.starmap(gather, zip(target, self._list_starts(), strict=True))
+        return encode_trained_values(self.block, self.dtype, stripe_count, chunks)
+
     def encode_patch(
-        self, source: Iterable[Bits] | None, target: Iterable[Bits], grid: Grid | None, stripe_count: int
+        self, source: Iterable[Bits], target: Iterable[Bits], grid: Grid | None, stripe_count: int
     ) -> Iterator[bytes]:
         """With `grid` None, the patch has all stripes, and each chunk's grid follows from its values."""
-        chunks = zip(self._list_starts(), source or self._read_base(None), target, strict=True)
+        chunks = zip(self._list_starts(), source, target, strict=True)
         if grid is None:
             encoder = PatchEncoder(self.parameter_count, self.dtype, (Segment(0, self.parameter_count, 0.0),))
-            yield encoder.encode_header(source is not None)
+            yield encoder.encode_header(has_source=True)
             for start, old, new in chunks:
                 encoder = PatchEncoder(new.size, self.dtype, infer_grid(self.block, start, new, self.dtype))
                 yield encoder.encode_range(0, new.size, old, new)
             return
         encoder = PatchEncoder(self.parameter_count, self.dtype, grid, stripe_count)
         gather = encoder.trained.gather
-        yield encoder.encode_header(source is not None)
+        yield encoder.encode_header(has_source=True)
         for start, old, new in chunks:
-            old_values = None if old is None else gather(old, start)
-            yield encoder.encode_range(start, start + new.size, old_values, gather(new, start))
+            yield encoder.encode_range(start, start + new.size, gather(old, start), gather(new, start))
 
     def _list_starts(self) -> range:
         return range(0, self.parameter_count, PATCH_CHUNK_PARAMETERS)

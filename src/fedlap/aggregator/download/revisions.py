@@ -47,10 +47,24 @@ class RevisionBuilder:
         self, catalog: JobCatalog, source: Revision | None, target: Revision, client_id: str
     ) -> Entry:
         """Open the patch from `source` to `target`. Without `source` it holds the whole block."""
+        if source is None:
+            return self.open_stripes(catalog, target, STRIPE_COUNT, client_id)
         if stored_digest := catalog.find_stored_patch(source, target):
             return self.open_blob(stored_digest)
-        key = f"{target.digest}-{source.digest if source else 'full'}"
+        key = f"{target.digest}-{source.digest}"
         return self._open_build(key, functools.partial(self._build_patch, catalog, source, target), client_id)
+
+    def open_stripes(self, catalog: JobCatalog, target: Revision, stripe_count: int, client_id: str) -> Entry:
+        """Open the patch without a source of the leading `stripe_count` stripes."""
+        delta_chain = find_delta_chain(catalog.chain, target.block, target.version)
+
+        def iterate_chunks(streams: RevisionStreams) -> Iterable[bytes]:
+            return streams.encode_stripes(streams.iterate_revision(target.digest, delta_chain), stripe_count)
+
+        build = functools.partial(
+            self._write_file, catalog, target, delta_chain.list_digests(), iterate_chunks
+        )
+        return self._open_build(f"{target.digest}-{stripe_count}", build, client_id)
 
     @contextlib.asynccontextmanager
     async def _open_build(self, key: str, build: Producer, client_id: str) -> AsyncIterator[CacheEntry]:
@@ -82,27 +96,25 @@ class RevisionBuilder:
 
         return await self._write_file(catalog, revision, delta_chain.list_digests(), iterate_chunks)
 
-    async def _build_patch(self, catalog: JobCatalog, source: Revision | None, target: Revision) -> str:
+    async def _build_patch(self, catalog: JobCatalog, source: Revision, target: Revision) -> str:
         chain = catalog.chain
-        source_chain = (
-            find_delta_chain(chain, source.block, source.version) if source else DeltaChain(None, ())
-        )
+        source_chain = find_delta_chain(chain, source.block, source.version)
         target_chain = find_delta_chain(chain, target.block, target.version)
         # A path names no job, so a patch that another job can serve too must not depend on this one.
         grid, stripe_count = None, STRIPE_COUNT
-        if source and source.block == target.block and source != target:
+        if source.block == target.block and source != target:
             # Revisions of one block differ only in its trained values.
             grid, stripe_count = get_block_grid(catalog.job, target.block), catalog.job.stripe_count
         continues_source = False
-        if source and source.block == target.block and source.version < target.version:
+        if source.block == target.block and source.version < target.version:
             changes = chain.list_changes(target.block, source.version, target.version)
             if continues_source := len(changes) <= len(target_chain.list_digests()):
                 patches = (PatchReference(version, change.patch) for version, change in changes)
                 target_chain = DeltaChain(None, tuple(patches))
 
         def iterate_chunks(streams: RevisionStreams) -> Iterable[bytes]:
-            old, base = streams.iterate_revision(source.digest, source_chain) if source else None, None
-            if old and continues_source:
+            old, base = streams.iterate_revision(source.digest, source_chain), None
+            if continues_source:
                 old, base = itertools.tee(old)
             return streams.encode_patch(
                 old, streams.iterate_revision(target.digest, target_chain, base), grid, stripe_count

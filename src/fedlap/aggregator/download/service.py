@@ -14,8 +14,11 @@ from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.failpoints import reach_step
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import get_identity
+
+_STRIPE_COUNTS = {f"stripes-{count}": count for count in range(1, STRIPE_COUNT)} | {"full": STRIPE_COUNT}
 
 
 class DownloadService:
@@ -65,7 +68,7 @@ class DownloadService:
 
     async def _handle_revision(self, request: web.Request) -> web.StreamResponse:
         digest, source_name = request.match_info["digest"], request.match_info["source"]
-        digests = {digest} if source_name in ("raw", "full") else {digest, source_name}
+        digests = {digest} if source_name == "raw" or source_name in _STRIPE_COUNTS else {digest, source_name}
         client_id = get_identity(request).subject
         with self._admission.admit_request(client_id):
             catalog = await self._find_catalog(lambda item: digests <= item.revisions.keys())
@@ -77,12 +80,15 @@ class DownloadService:
                 return await self._send_entry(
                     request, self._builder.open_raw(catalog, target, client_id), "raw"
                 )
+            if source is None:
+                entry = self._builder.open_stripes(catalog, target, _STRIPE_COUNTS[source_name], client_id)
+                return await self._send_entry(request, entry, source_name.partition("-")[0])
             blocks = catalog.job.layout.blocks
             # Blocks with identical content share one catalog entry, so sizes are compared, not indexes.
-            if source and blocks[source.block].parameter_count != blocks[target.block].parameter_count:
+            if blocks[source.block].parameter_count != blocks[target.block].parameter_count:
                 raise NotFoundError(f"{source_name} and {digest} are revisions of different blocks")
             entry = self._builder.open_patch(catalog, source, target, client_id)
-            return await self._send_entry(request, entry, "jump" if source else "full")
+            return await self._send_entry(request, entry, "jump")
 
     async def _find_catalog(self, has_file: Callable[[JobCatalog], bool]) -> JobCatalog:
         """Return the catalog that has the file, or else the current one."""

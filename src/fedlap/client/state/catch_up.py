@@ -8,6 +8,7 @@ from fedlap.client.interfaces import Download, DownloadKind
 from fedlap.codec.patch import compute_max_patch_size
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 _FULL_BITS_PER_PARAMETER = 11.0
 _FULL_GRID_BITS_PER_PARAMETER = 6.6
@@ -30,6 +31,10 @@ class _History:
     versions: list[int] = field(default_factory=list)
     source_digest: str | None = None
 
+    @property
+    def newest_version(self) -> int:
+        return self.versions[0] if self.versions else 0
+
 
 def has_version(chain: ManifestChain, version: int, stored: Set[str]) -> bool:
     return all(digest in stored for digest in chain.manifests[version].blocks) and all(
@@ -37,10 +42,13 @@ def has_version(chain: ManifestChain, version: int, stored: Set[str]) -> bool:
     )
 
 
-def plan_catch_up(chain: ManifestChain, version: int, stored: Set[str], stale: Set[int]) -> list[BlockPlan]:
-    """Plan the missing assets, then the missing blocks of `version`, furthest next change first.
+def plan_catch_up(
+    chain: ManifestChain, version: int, stored: Set[str], stale: Set[int], mismatched: Set[int] = frozenset()
+) -> list[BlockPlan]:
+    """Plan the missing assets and bases, then the missing blocks of `version`, furthest next change first.
 
-    The blocks in `stale` are downloaded in full, whatever the store holds.
+    Whatever the store holds, the blocks in `stale` get every trained value, and those that are also in
+    `mismatched` all other values too.
     """
     job = chain.descriptor
     plans = [
@@ -52,8 +60,11 @@ def plan_catch_up(chain: ManifestChain, version: int, stored: Set[str], stale: S
     ]
     histories = _trace_histories(chain, version, stored, stale)
     for block in _sort_blocks(chain, version, histories):
-        plans.append(_plan_block(chain, block, histories[block]))
-    return plans
+        if block in mismatched:
+            plans.append(_plan_full_block(chain, block, histories[block].newest_version))
+        else:
+            plans.append(_plan_block(chain, block, histories[block], stored))
+    return sorted(plans, key=lambda plan: plan.download.version > 0)
 
 
 def plan_reference(chain: ManifestChain, version: int, stored: Set[str]) -> BlockPlan | None:
@@ -66,7 +77,7 @@ def plan_reference(chain: ManifestChain, version: int, stored: Set[str]) -> Bloc
         return None
     block = _sort_blocks(chain, version, histories)[0]
     # The revisions between successive patches would not be kept.
-    plans = [_plan_block(chain, block, histories[block], max_patch_count=1)]
+    plans = [_plan_block(chain, block, histories[block], stored, max_patch_count=1)]
     if histories[block].versions:
         patch_sizes = []
         for later_version, change in chain.list_changes(block, version, chain.latest_version):
@@ -75,21 +86,30 @@ def plan_reference(chain: ManifestChain, version: int, stored: Set[str]) -> Bloc
                 size_bytes = _estimate_jump_bytes(chain, block, patch_sizes)
                 plans.append(
                     _create_plan(
-                        chain, block, histories[block].versions[0], "jump", size_bytes, source_digest
+                        chain, block, histories[block].newest_version, "jump", size_bytes, source_digest
                     )
                 )
                 break
     return min(plans, key=lambda plan: plan.size_bytes)
 
 
+def list_bases(chain: ManifestChain) -> list[tuple[str, ...]]:
+    """Return the block digests of the models from which every version differs in only some stripes."""
+    job, base = chain.descriptor, chain.descriptor.layout.base
+    bases = [base.blocks] if base is not None and base.stripe_count < STRIPE_COUNT else []
+    has_own_base = job.stripe_count < STRIPE_COUNT and job.spec.download != "raw"
+    return bases + [manifest.blocks for manifest in chain.manifests[:1] if has_own_base]
+
+
 def list_required_blobs(
     chain: ManifestChain, installed_version: int, stored: Set[str], reference_versions: Collection[int] = ()
 ) -> set[str]:
-    """Return the blobs to keep: the installed version, its parent, and the newest revision of each block.
+    """Return the blobs to keep: the bases, the installed version, its parent, and each newest revision.
 
     A reference is kept too, and unless it is version 0, so are the versions after it: later references.
     """
     required = {chain.descriptor_digest, *(asset.digest for asset in chain.descriptor.layout.assets)}
+    required.update(*list_bases(chain))
     first_version = min((max(installed_version - 1, 0), *filter(None, reference_versions)))
     for manifest in chain.manifests[first_version : installed_version + 1]:
         required.update(manifest.blocks)
@@ -139,6 +159,7 @@ def _create_plan(
     kind: DownloadKind,
     size_bytes: float,
     source_digest: str | None = None,
+    stripe_count: int | None = None,
 ) -> BlockPlan:
     layout, change = chain.descriptor.layout, chain.manifests[version].change
     parameter_count = layout.blocks[block].parameter_count
@@ -147,6 +168,7 @@ def _create_plan(
         digest=chain.manifests[version].blocks[block],
         max_size_bytes=compute_max_patch_size(parameter_count),
         source_digest=source_digest,
+        stripe_count=stripe_count or chain.descriptor.stripe_count,
         patch_digest=change.patch if change and kind == "patch" else None,
         block=block,
         version=version,
@@ -164,25 +186,53 @@ def _estimate_jump_bytes(chain: ManifestChain, block: int, patch_sizes: Collecti
     )
 
 
-def _plan_block(
-    chain: ManifestChain, block: int, history: _History, max_patch_count: float = math.inf
-) -> BlockPlan:
+def _plan_full_block(chain: ManifestChain, block: int, version: int) -> BlockPlan:
     job = chain.descriptor
-    layout = job.layout.blocks[block]
-    version = history.versions[0] if history.versions else 0
+    is_on_grid = job.quanta and version and job.stripe_count == STRIPE_COUNT
+    bits = _FULL_GRID_BITS_PER_PARAMETER if is_on_grid else _FULL_BITS_PER_PARAMETER
+    return _create_plan(chain, block, version, "full", job.layout.blocks[block].parameter_count * bits / 8)
+
+
+def _plan_trained_values(chain: ManifestChain, block: int, version: int, stored: Set[str]) -> BlockPlan:
+    """Plan a revision without a patch. A missing base comes first: references and later jobs need it."""
+    job, base = chain.descriptor, chain.descriptor.layout.base
+    stripe_count = job.stripe_count
+    source_digest = next(
+        (item.blocks[block] for item in chain.manifests if item.blocks[block] in stored), None
+    )
+    if source_digest is None and base is not None and base.blocks[block] in stored:
+        source_digest, stripe_count = (
+            base.blocks[block],
+            max(base.stripe_count, stripe_count if version else 1),
+        )
+    if stripe_count == STRIPE_COUNT:
+        return _plan_full_block(chain, block, version)
+    bits = _FULL_GRID_BITS_PER_PARAMETER if job.quanta else _FULL_BITS_PER_PARAMETER
+    size_bytes = job.layout.blocks[block].parameter_count * stripe_count / STRIPE_COUNT * bits / 8
+    if source_digest is not None:
+        return _create_plan(chain, block, version, "stripes", size_bytes, source_digest, stripe_count)
+    base_plan = _plan_full_block(chain, block, 0)
+    return BlockPlan(base_plan.download, base_plan.size_bytes + (math.ceil(size_bytes) if version else 0))
+
+
+def _plan_block(
+    chain: ManifestChain, block: int, history: _History, stored: Set[str], max_patch_count: float = math.inf
+) -> BlockPlan:
+    job, version = chain.descriptor, history.newest_version
     if job.spec.download == "raw":
-        return _create_plan(chain, block, version, "raw", layout.size_bytes)
-    trained = get_block_values(job, block)
-    is_on_grid = job.quanta and version and trained.is_whole_block
-    full_bits = _FULL_GRID_BITS_PER_PARAMETER if is_on_grid else _FULL_BITS_PER_PARAMETER
-    full_plan = _create_plan(chain, block, version, "full", layout.parameter_count * full_bits / 8)
+        return _create_plan(chain, block, version, "raw", job.layout.blocks[block].size_bytes)
+    if history.source_digest is not None and len(history.versions) == 1:
+        change = chain.manifests[version].change
+        assert change is not None
+        return _create_plan(chain, block, version, "patch", change.patch_size_bytes, history.source_digest)
+    full_plan = _plan_trained_values(chain, block, version, stored)
     if history.source_digest is None:
         return full_plan
     changes = (chain.manifests[item].change for item in history.versions)
     patch_sizes = [change.patch_size_bytes for change in changes if change]
     jump_size_bytes = _estimate_jump_bytes(chain, block, patch_sizes)
     are_patches_smallest = sum(patch_sizes) <= min(jump_size_bytes, full_plan.size_bytes)
-    if len(patch_sizes) == 1 or (are_patches_smallest and len(patch_sizes) <= max_patch_count):
+    if are_patches_smallest and len(patch_sizes) <= max_patch_count:
         return _create_plan(
             chain, block, history.versions[-1], "patch", sum(patch_sizes), history.source_digest
         )

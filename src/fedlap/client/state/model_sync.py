@@ -1,5 +1,6 @@
 """The download path: catch-up, resync, install and the collection of superseded blobs."""
 
+import logging
 from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
@@ -8,6 +9,7 @@ from fedlap.client.interfaces import Download, StoredJob
 from fedlap.client.state.catch_up import (
     BlockPlan,
     has_version,
+    list_bases,
     list_required_blobs,
     plan_catch_up,
     plan_reference,
@@ -25,6 +27,8 @@ from fedlap.client.state.operations import (
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.errors import FedlapError, IntegrityError
 from fedlap.runtime.retry import Backoff
+
+logger = logging.getLogger(__name__)
 
 _MAX_TIMEOUT_FACTOR = 8
 
@@ -54,7 +58,10 @@ class ModelSync:
         self.operation: Operation | None = None
         self.installed_version = stored_job.installed_version
         self.stale_blocks = frozenset(stale_blocks)
-        """Blocks that must be downloaded in full."""
+        """Blocks whose trained values must all be downloaded again."""
+        self._mismatched_blocks: frozenset[int] = frozenset()
+        """Their trained values and an intact base have repeatedly given a wrong checksum."""
+        self._mismatched_download: Download | None = None
         self._chain = stored_job.chain
         self._reference_operation: Operation | None = None
         """The last download of a reference, or wait for its retry. Any other work cancels it."""
@@ -85,13 +92,15 @@ class ModelSync:
         )
 
     def list_plans(self, target: SyncTarget, stored: Set[str]) -> list[BlockPlan]:
-        plans = plan_catch_up(self._chain, target.version, stored, self.stale_blocks)
+        plans = plan_catch_up(self._chain, target.version, stored, self.stale_blocks, self._mismatched_blocks)
         return [plan for plan in plans if plan.download.block != target.deferred_block]
 
     def evict_blobs(self, stored: Set[str]) -> Set[str]:
         """Return what a full disk should lose: the stale blocks, and the references until a restart."""
         chain, self._keeps_references = self._chain, False
         stale = stored & {item.blocks[block] for block in self.stale_blocks for item in chain.manifests}
+        installed = chain.manifests[self.installed_version].blocks if self.installed_version >= 0 else ()
+        stale -= {digest for blocks in list_bases(chain) for digest in blocks if digest not in installed}
         revisions = stored & {digest for item in chain.manifests for digest in item.blocks}
         return stale | (revisions - list_required_blobs(chain, self.installed_version, stored))
 
@@ -144,9 +153,10 @@ class ModelSync:
         result = ended.get_result()
         match operation:
             case FetchBlob(download=download):
-                self._failure_count, self._has_garbage = 0, True
+                self._failure_count, self._has_garbage, self._mismatched_download = 0, True, None
                 self._backoff.reset()
-                if self._resync and download.source_digest is None and download.block in self.stale_blocks:
+                self._mismatched_blocks -= {download.block}
+                if self._resync and self._is_block_replaced(download):
                     self.stale_blocks -= {download.block}
                     self._resync.replaced_blocks.add(download.block)
             case SaveJob(job=StoredJob(chain=chain, installed_version=version)):
@@ -154,13 +164,20 @@ class ModelSync:
                 blocks = chain.manifests[version].blocks
                 self._report_event(VersionInstalled(version, chain.digests[version], blocks))
             case DeleteCorruptBlobs():
-                revisions = (pair for item in self._chain.manifests for pair in enumerate(item.blocks))
+                models = (*list_bases(self._chain), *(item.blocks for item in self._chain.manifests))
+                revisions = (pair for digests in models for pair in enumerate(digests))
                 corrupt_blocks = {block for block, digest in revisions if digest in result}
                 if self._resync is None:
                     return corrupt_blocks
                 self._resync.is_verification_pending = False
                 self.stale_blocks |= corrupt_blocks
         return set()
+
+    def _is_block_replaced(self, download: Download) -> bool:
+        """A base replaces a stale block only if no round has changed that block."""
+        if download.block not in self.stale_blocks or not download.has_all_trained_values:
+            return False
+        return download.version > 0 or download.digest in self._chain.manifests[self._fetched_version].blocks
 
     def _choose_store_operation(
         self, target: SyncTarget, stored: Set[str], pinned_digests: Collection[str], contributed_rounds: int
@@ -223,11 +240,14 @@ class ModelSync:
             return download.digest not in stored and any(item.digest == download.digest for item in assets)
         if download.version > target.version or download.digest not in manifests[download.version].blocks:
             return False
+        digests = {item.blocks[download.block] for item in manifests[download.version : target.version + 1]}
         if download.block in self.stale_blocks:
-            return download.source_digest is None
-        digests = (item.blocks[download.block] for item in manifests[download.version : target.version + 1])
-        has_source = download.source_digest is None or download.source_digest in stored
-        return has_source and stored.isdisjoint(digests)
+            if not download.has_all_trained_values:
+                return False
+            digests.discard(download.digest)
+        return (download.source_digest is None or download.source_digest in stored) and stored.isdisjoint(
+            digests
+        )
 
     def _record_failure(
         self, fetch: FetchBlob, error: FedlapError, snapshot: Snapshot, servers: ServerDirectory
@@ -239,3 +259,11 @@ class ModelSync:
             self._retry_delay_seconds = self._backoff.compute_delay(retry_after_seconds)
         if isinstance(error, IntegrityError) and (source := fetch.download.source_digest):
             self.operation = DeleteCorruptBlobs((source,))
+            if fetch.download.kind == "stripes" and fetch.download == self._mismatched_download:
+                logger.warning(
+                    "block %d does not fit its base, and is downloaded in full: %s",
+                    fetch.download.block,
+                    error,
+                )
+                self._mismatched_blocks |= {fetch.download.block}
+            self._mismatched_download = fetch.download

@@ -1,15 +1,12 @@
 """The unfinished download on disk."""
 
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from fedlap.client.interfaces import Download
-from fedlap.codec.patch import iterate_patch
+from fedlap.client.store.model_files import ModelFiles
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
 from fedlap.storage.blobs import convert_read_errors
-
-if TYPE_CHECKING:
-    from fedlap.client.store.disk_store import DiskStore
 
 _BUFFER_BYTES = 256 * 1024
 
@@ -17,10 +14,14 @@ _BUFFER_BYTES = 256 * 1024
 class FileSink:
     """The body is not synced: the digest of the result detects bytes that a power loss damaged."""
 
-    def __init__(self, store: "DiskStore", download: Download, path: Path) -> None:
+    def __init__(
+        self, files: ModelFiles, run_in_order: Callable[..., Awaitable[None]], download: Download, path: Path
+    ) -> None:
+        """`run_in_order` calls a function on the thread that changes `files`."""
         self.download = download
         self.size_bytes = path.stat().st_size if path.exists() else 0
-        self._store = store
+        self._files = files
+        self._run_in_order = run_in_order
         self._path = path
         self._buffer = bytearray()
 
@@ -28,15 +29,15 @@ class FileSink:
         self._buffer += data
         self.size_bytes += len(data)
         if len(self._buffer) >= _BUFFER_BYTES:
-            await self._store.run_in_order(self.append_to_file, self.take_buffer())
+            await self._run_in_order(self.append_to_file, self.take_buffer())
 
     async def finish(self) -> None:
         self.size_bytes = 0
-        await self._store.run_in_order(self._build_blob, self.take_buffer())
+        await self._run_in_order(self._build_blob, self.take_buffer())
 
     async def discard(self) -> None:
         self.size_bytes, self._buffer = 0, bytearray()
-        await self._store.run_in_order(self._path.unlink, True)
+        await self._run_in_order(self._path.unlink, True)
 
     def take_buffer(self) -> bytearray:
         data, self._buffer = self._buffer, bytearray()
@@ -53,16 +54,14 @@ class FileSink:
             raise
 
     def _build_blob(self, tail: bytearray) -> None:
-        download, store = self.download, self._store
+        download = self.download
         try:
             self.append_to_file(tail)
             if download.kind in ("blob", "raw"):
-                store.move_blob(self._path, download.digest)
+                self._files.move_blob(self._path, download.digest)
                 return
             with convert_read_errors(download.digest), self._path.open("rb") as body:
-                count, digest = download.parameter_count, download.source_digest
-                source = store.map_block(digest, count) if digest else None
-                store.add_blob(iterate_patch(source, body, count, download.dtype), download.digest)
+                self._files.apply_patch(download, body)
         except (InvalidInputError, NotFoundError) as error:
             raise IntegrityError(f"{download.path} cannot be applied: {error}") from error
         finally:

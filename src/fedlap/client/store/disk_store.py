@@ -3,7 +3,8 @@
     job.json   the installed version; replacing this file is the install
     record.json the order of replies, an unfinished resync and the privacy ledger
     record.json.unreadable-ledger  a record.json whose read failed, until its ledger is recovered
-    blobs/     revisions, assets and the descriptor, by digest
+    blobs/     the base, assets, the descriptor, and revisions of a job that trains every value; by digest
+    values/    the trained values of other revisions
     manifests/ the verified manifests, by digest
     download/  the unfinished download
     updates/   updates whose round is open
@@ -22,7 +23,6 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
 import msgspec
-import numpy as np
 
 from fedlap.client.interfaces import (
     UNKNOWN_COST,
@@ -32,29 +32,27 @@ from fedlap.client.interfaces import (
     PrivacyLedger,
     StoredJob,
 )
-from fedlap.client.revision import FileValues, Revision
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.client.store.disk_download import FileSink
 from fedlap.client.store.disk_updates import UpdateDirectory
 from fedlap.client.store.foreign_files import clear_asset_directory, require_no_foreign_records
-from fedlap.client.trainer import BlockBits
+from fedlap.client.store.model_files import ModelFiles
 from fedlap.protocol.encoding import Count, Digest, decode_message
 from fedlap.protocol.errors import (
     FedlapError,
     IntegrityError,
     NotFoundError,
 )
-from fedlap.protocol.layout import BYTES_PER_PARAMETER, Asset
+from fedlap.protocol.layout import Asset
 from fedlap.protocol.manifest import Manifest, ManifestChain
-from fedlap.storage.blobs import BlobStore, convert_read_errors, verify_file
-from fedlap.storage.durable import SECRET_FILE_MODE, sync_directory, sync_files, write_file_durably
+from fedlap.storage.blobs import BlobStore
+from fedlap.storage.durable import sync_directory, write_file_durably
 from fedlap.storage.locks import lock_directory
 
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
-_READ_BYTES = 256 * 1024
 _KEPT_RECORD_NAME = "record.json.unreadable-ledger"
 """It exists only while no charge has been saved since it was record.json, so its ledger is current."""
 
@@ -85,11 +83,11 @@ class DiskStore:
     """Implements ModelStore. As a context manager it locks the directory."""
 
     def __init__(self, directory: Path) -> None:
-        self.blobs = BlobStore(directory / "blobs")
+        self._files = files = ModelFiles(directory)
+        self.blobs, self.add_blob, self.open_revision = files.blobs, files.add_blob, files.open_revision
         self._directory = directory
         self._manifests = BlobStore(directory / "manifests")
         self._updates = UpdateDirectory(directory / "updates")
-        self._digests: Set[str] = frozenset()
         self._saved_manifest_digests: set[str] = set()
         self._sink: FileSink | None = None
         self._executor = ThreadPoolExecutor(1, "fedlap-store")
@@ -129,14 +127,14 @@ class DiskStore:
         return ManifestChain(await self.run_in_order(self.blobs.read_blob, descriptor_digest))
 
     def get_blob_digests(self) -> Set[str]:
-        return self._digests
+        return self._files.digests
 
     async def verify_blob(self, digest: str) -> bool:
-        return await self.run_in_order(self.blobs.verify_blob, digest)
+        return await self.run_in_order(self._files.verify_blob, digest)
 
     async def delete_blobs(self, digests: Collection[str]) -> None:
         if digests:
-            await self.run_in_order(self._delete_blobs, frozenset(digests))
+            await self.run_in_order(self._files.delete_blobs, frozenset(digests))
 
     async def open_download(self, download: Download) -> FileSink:
         # Also waits for a `finish` whose caller was cancelled.
@@ -155,19 +153,6 @@ class DiskStore:
     async def delete_update(self, update: PendingUpdate) -> None:
         await asyncio.to_thread(self._updates.delete_update, update.payload.digest)
 
-    def open_revision(self, digest: str, parameter_count: int) -> Revision:
-        """Blocks."""
-        return Revision(digest, parameter_count, FileValues(self.blobs.get_path(digest)))
-
-    def map_block(self, digest: str, parameter_count: int) -> BlockBits:
-        """Map a revision, unverified, without keeping a copy. Blocks."""
-        path, buffer = self.blobs.get_path(digest), bytearray(_READ_BYTES)
-        with convert_read_errors(digest), path.open("rb", buffering=0) as file:
-            # A bad sector fails a read with EIO, but an access to the mapping with SIGBUS.
-            if sum(iter(lambda: file.readinto(buffer), 0)) != parameter_count * BYTES_PER_PARAMETER:
-                raise IntegrityError(f"blob {digest} does not hold {parameter_count} parameters")
-            return np.asarray(np.memmap(path, np.uint16, mode="c"))
-
     def verify_assets(self, assets: Iterable[Asset]) -> None:
         """Raise IntegrityError unless the blob of each asset is intact. Blocks."""
         for asset in assets:
@@ -184,27 +169,6 @@ class DiskStore:
             (directory / asset.file_name).symlink_to(blob_directory / asset.digest)
         return directory
 
-    def add_blob(self, chunks: Iterable[Any], expected_digest: str | None = None) -> str:
-        """Store the concatenated buffers durably and return their digest. Blocks."""
-        digest = self.blobs.write_chunks(map(memoryview, chunks), expected_digest)
-        self._digests = self._digests | {digest}
-        return digest
-
-    def move_blob(self, path: Path, digest: str) -> None:
-        """Make the file `path` a durable blob, without the disk space for a copy. Blocks."""
-        if not verify_file(path, digest):
-            raise IntegrityError(f"the download does not match the digest {digest}")
-        path.chmod(SECRET_FILE_MODE)
-        sync_files([path])
-        path.replace(self.blobs.get_path(digest))
-        sync_directory(self.blobs.directory)
-        self._digests = self._digests | {digest}
-
-    def _delete_blobs(self, digests: Set[str]) -> None:
-        self._digests = self._digests - digests
-        for digest in digests:
-            self.blobs.delete_blob(digest)
-
     def _open_sink(self, download: Download) -> FileSink:
         if self._sink is None or self._sink.download != download:
             self._sink, directory = None, self._directory / "download"
@@ -212,7 +176,7 @@ class DiskStore:
             for name in ("download.json", "body"):
                 (directory / name).unlink(missing_ok=True)
             (directory / "download.json").write_bytes(encode_with_checksum(download))
-            self._sink = FileSink(self, download, directory / "body")
+            self._sink = FileSink(self._files, self.run_in_order, download, directory / "body")
         return self._sink
 
     def _read_record(self) -> ClientRecord:
@@ -251,10 +215,10 @@ class DiskStore:
                 sync_directory(self._directory)
 
     def _read_job(self) -> StoredJob | None:
-        self._digests = frozenset(self.blobs.list_digests())
+        self._files.load_index()
         with contextlib.suppress(NotFoundError, IntegrityError):
             download, _ = read_checked_file(self._directory / "download/download.json", Download)
-            self._sink = FileSink(self, download, self._directory / "download/body")
+            self._sink = FileSink(self._files, self.run_in_order, download, self._directory / "download/body")
         if not (path := self._directory / "job.json").exists():
             return None
         try:
@@ -264,9 +228,18 @@ class DiskStore:
             logger.warning("the stored job is unreadable, so its manifests are fetched again: %s", error)
             return None
         self._saved_manifest_digests = set(chain.digests)
-        return StoredJob(
-            chain, min(record.installed_version, chain.latest_version), record.contributed_rounds
-        )
+        job = StoredJob(chain, min(record.installed_version, chain.latest_version), record.contributed_rounds)
+        self._mark_superseded_revisions(job)
+        return job
+
+    def _mark_superseded_revisions(self, job: StoredJob) -> None:
+        """The installed version's parent can still be the base version of a round."""
+        descriptor, manifests = job.chain.descriptor, job.chain.manifests
+        self._files.superseded_revisions = {
+            manifests[version].blocks[block]: descriptor.layout.blocks[block]
+            for version, block in enumerate(descriptor.schedule[: max(job.installed_version - 1, 0)])
+            if manifests[version].blocks[block] != manifests[job.installed_version].blocks[block]
+        }
 
     def _read_chain(self, record: _JobRecord) -> ManifestChain:
         chain = ManifestChain(self.blobs.read_blob(record.descriptor_digest))
@@ -291,6 +264,7 @@ class DiskStore:
         )
         write_file_durably(self._directory / "job.json", encode_with_checksum(record))
         self._saved_manifest_digests = set(manifest_digests)
+        self._mark_superseded_revisions(job)
         if is_new_job:
             for digest in self._manifests.list_digests() - self._saved_manifest_digests:
                 self._manifests.delete_blob(digest)

@@ -21,7 +21,7 @@ from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS
 from fedlap.coordinator.state.service_state import JobRecord, add_job, require_queue_slot
-from fedlap.model.history import find_delta_chain, rebuild_revision, require_version
+from fedlap.model.history import create_continued_model, find_delta_chain, rebuild_revision
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -62,8 +62,7 @@ class Submission:
         message, model, chain = self._message, self._message.model, None
         if message.origin is not None:
             chain = await self._blobs.load_chain(self._store.state.get_job(message.origin.job_id))
-            require_version(chain, message.origin.version)
-            model = ImportedModel(chain.descriptor.layout, chain.manifests[message.origin.version].blocks)
+            model = create_continued_model(chain, message.origin.version)
         assert model is not None
         _check_layout(model)
         descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)

@@ -35,9 +35,7 @@ class Recorder:
             case events.ManifestVerified():
                 write_record(history.ManifestAccepted(now, client_id, event.manifest.version, event.digest))
             case events.DownloadEnded(download=download):
-                full_block = (
-                    download.block if event.is_complete and download.kind in ("full", "raw") else None
-                )
+                full_block = download.block if event.is_complete and download.has_all_trained_values else None
                 start_time = now - event.duration_seconds
                 write_record(
                     history.DownloadFinished(now, client_id, start_time, event.size_bytes, full_block)

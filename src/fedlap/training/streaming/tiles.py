@@ -1,19 +1,25 @@
 """Tiles of a stored tensor, which are checked at every read and resident only while they are used."""
 
 import contextlib
+import math
 import mmap
 from collections.abc import Hashable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from queue import Empty, SimpleQueue
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from fedlap.client.revision import ValueSource
 from fedlap.protocol.errors import IntegrityError
 
 # A page fault also maps the cached pages around it, up to the size of a huge page.
 _FAULT_AROUND_BYTES = 2**21
 _PREFETCH_TILE_COUNT = 4
+WORD_BYTES = 8
+
+Words = NDArray[np.uint64]
 
 
 def _find_mapping(data: NDArray[np.generic]) -> mmap.mmap | None:
@@ -26,10 +32,6 @@ def _find_mapping(data: NDArray[np.generic]) -> mmap.mmap | None:
     return None
 
 
-def is_file_mapping(data: NDArray[np.generic]) -> bool:
-    return _find_mapping(data) is not None
-
-
 def release_pages(data: NDArray[np.generic]) -> None:
     """Remove the pages of `data` from the resident set, if it maps a file. The page cache may keep them."""
     if (mapping := _find_mapping(data)) is not None and data.size:
@@ -39,46 +41,62 @@ def release_pages(data: NDArray[np.generic]) -> None:
 
 
 class Tile:
-    """Consecutive rows of a stored tensor, with the checksum of each row from when they were assigned."""
+    """Consecutive rows of a stored tensor, with the checksum of each row from its first read."""
 
-    def __init__(self, tensor_name: str, dtype: torch.dtype, offset: int, rows: slice) -> None:
+    def __init__(
+        self, tensor_name: str, dtype: torch.dtype, offset: int, rows: slice, row_length: int
+    ) -> None:
         """`offset` is its first element in the stored tensor, and `rows` its range in the parameter."""
         self.tensor_name, self.dtype, self.offset, self.rows = tensor_name, dtype, offset, rows
-        self.words: NDArray[np.uint64] = np.empty((0, 0), np.uint64)
-        self._changes: tuple[NDArray[np.intp], NDArray[np.uint64]] | None = None
-        """The flat indexes and the values of the words that differ from the mapped file's."""
-        self._checksums: NDArray[np.uint64]
+        self.row_length = row_length
+        self.shape = (rows.stop - rows.start, row_length * dtype.itemsize // WORD_BYTES)
+        self._data: Words | ValueSource
+        self._checksums: Words | None = None
 
-    def assign_words(self, words: NDArray[np.uint64]) -> None:
-        """Keep `words` if it maps a file. Otherwise copy it, or only its differences from the last mapping.
-
-        A provisional block differs from its revision only in the trained values.
-        """
-        self._checksums, self._changes = words.sum(axis=1), None
-        if is_file_mapping(words):
-            self.words = words
-        elif is_file_mapping(self.words):
-            indexes = np.flatnonzero(words != self.words)
-            if 2 * indexes.nbytes < words.nbytes:
-                self._changes = indexes, words.take(indexes)
-            else:
-                release_pages(self.words)
-                self.words = words.copy()
+    def assign_tensor(self, data: NDArray[np.generic] | ValueSource) -> None:
+        """Use the tile's rows of a flat tensor. They are copied only from an array that maps no file."""
+        if isinstance(data, np.ndarray):
+            words = data.view(np.uint64).reshape(-1, self.shape[1])[self.offset // self.row_length :][
+                : self.shape[0]
+            ]
+            self._data, self._checksums = words if _find_mapping(words) else words.copy(), words.sum(axis=1)
+            release_pages(words)
         else:
-            self.words = words.copy()
-        release_pages(self.words)
+            self._data, self._checksums = data, None
 
-    def read_unverified_words(self) -> NDArray[np.uint64]:
-        if self._changes is None:
-            return self.words
-        words = self.words.copy()
-        words.put(*self._changes)
+    def read_unverified_words(self, buffer: Words | None = None) -> Words:
+        """Return all rows, possibly in the flat `buffer`."""
+        if isinstance(self._data, np.ndarray):
+            return self._data
+        words = np.ndarray(self.shape, np.uint64, buffer)
+        self._read_source_rows(self._data, 0, words)
+        if self._checksums is None:  # The caller of the first read verifies it against the manifest.
+            self._checksums = words.sum(axis=1)
         return words
 
-    def read_rows(self, indexes: NDArray[np.int64] | slice = slice(None)) -> NDArray[np.uint64]:
-        """Return the verified rows at `indexes`. The checksums detect faults, not forgery."""
-        words = self.read_unverified_words()[indexes]
-        if not np.array_equal(words.sum(axis=1), self._checksums[indexes]):
+    def read_words(self, buffer: Words | None = None) -> Words:
+        return self._verify_rows(self.read_unverified_words(buffer), slice(None))
+
+    def read_rows(self, indexes: NDArray[np.int64]) -> Words:
+        if isinstance(self._data, np.ndarray) or self._checksums is None:
+            return self._verify_rows(self.read_unverified_words()[indexes], indexes)
+        words = np.empty((indexes.size, self.shape[1]), np.uint64)
+        for index, row in zip(indexes.tolist(), words, strict=True):
+            self._read_source_rows(self._data, index, row)
+        return self._verify_rows(words, indexes)
+
+    def release_pages(self) -> None:
+        if isinstance(self._data, np.ndarray):
+            release_pages(self._data)
+
+    def _read_source_rows(self, source: ValueSource, first_row: int, output: Words) -> None:
+        offset_bytes = (self.offset + first_row * self.row_length) * self.dtype.itemsize
+        bits = output.reshape(-1).view(np.uint16)
+        source.read_values(offset_bytes // bits.itemsize, bits)
+
+    def _verify_rows(self, words: Words, indexes: NDArray[np.int64] | slice) -> Words:
+        """The checksums detect faults, not forgery."""
+        if self._checksums is None or not np.array_equal(words.sum(axis=1), self._checksums[indexes]):
             raise IntegrityError(f"tensor {self.tensor_name} has changed since it was verified")
         return words
 
@@ -90,7 +108,9 @@ class TileReader:
         self._executor = ThreadPoolExecutor(1, "fedlap-weights")
         self._successors: dict[tuple[Tile, Hashable], tuple[Tile, Hashable]] = {}
         self._previous_access: tuple[Tile, Hashable] | None = None
-        self._prefetches: dict[Tile, Future[NDArray[np.uint64]]] = {}
+        self._prefetches: dict[Tile, Future[tuple[Words, Words]]] = {}
+        self._free_buffers: SimpleQueue[Words] = SimpleQueue()
+        """Reusing them within a pass avoids page faults."""
 
     @contextlib.contextmanager
     def open_tile(self, tile: Tile, phase: Hashable) -> Iterator[NDArray[np.uint64]]:
@@ -107,18 +127,33 @@ class TileReader:
         self._cancel_prefetches(next_tiles)
         for next_tile in next_tiles:
             if next_tile is not tile and next_tile not in self._prefetches:
-                self._prefetches[next_tile] = self._executor.submit(next_tile.read_rows)
+                self._prefetches[next_tile] = self._executor.submit(self._read_tile, next_tile)
         try:
-            yield future.result() if future else tile.read_rows()
+            words, buffer = future.result() if future else self._read_tile(tile)
+            yield words
+            self._free_buffers.put(buffer)
         finally:
-            release_pages(tile.words)
+            tile.release_pages()
 
     def finish_pass(self) -> None:
         """Drop the unused prefetches, whose verification would be outdated by the next pass."""
         self._previous_access = None
         self._cancel_prefetches([])
+        # A running read would otherwise race with the next assignment to its tile.
+        self._executor.submit(lambda: None).result()
+        self._free_buffers = SimpleQueue()
+
+    def _read_tile(self, tile: Tile) -> tuple[Words, Words]:
+        """Return the verified words and their buffer. A mapped tile never touches the buffer's pages."""
+        try:
+            buffer = self._free_buffers.get_nowait()
+        except Empty:
+            buffer = np.empty(0, np.uint64)
+        if buffer.size < (word_count := math.prod(tile.shape)):
+            buffer = np.empty(word_count, np.uint64)
+        return tile.read_words(buffer), buffer
 
     def _cancel_prefetches(self, retained_tiles: list[Tile]) -> None:
         for tile in self._prefetches.keys() - retained_tiles:
             if not self._prefetches.pop(tile).cancel():
-                self._executor.submit(release_pages, tile.words)
+                self._executor.submit(tile.release_pages)

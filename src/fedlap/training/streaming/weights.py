@@ -14,11 +14,10 @@ from numpy.typing import NDArray
 from torch.utils._pytree import tree_map_only
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.streaming.tiles import Tile, TileReader, release_pages
+from fedlap.training.streaming.tiles import WORD_BYTES, Tile, TileReader
 from fedlap.training.working_copy import WorkingCopy
 
 _TILE_BYTES = 16 * 2**20
-_WORD_BYTES = 8
 _EXPERT_ROW_MULTIPLE = 32
 # PyTorch for x86 gives float32 products to MKL, which on AMD processors has half of oneDNN's rate.
 _PREFERS_ONEDNN = torch.backends.mkl.is_available() and torch.backends.mkldnn.is_available()
@@ -58,7 +57,7 @@ def view_as_tensor(data: NDArray[np.generic], dtype: torch.dtype) -> torch.Tenso
 
 
 def supports_streaming(shape: tuple[int, ...], stored_dtype: torch.dtype) -> bool:
-    return len(shape) > 1 and math.prod(shape) > 0 and shape[-1] * stored_dtype.itemsize % _WORD_BYTES == 0
+    return len(shape) > 1 and math.prod(shape) > 0 and shape[-1] * stored_dtype.itemsize % WORD_BYTES == 0
 
 
 def create_tiles(
@@ -76,7 +75,7 @@ def create_tiles(
         first + row for first in range(0, row_count, matrix_rows) for row in range(0, matrix_rows, tile_rows)
     ]
     return [
-        Tile(name, stored_dtype, start * shape[-1], slice(first_row + start, first_row + stop))
+        Tile(name, stored_dtype, start * shape[-1], slice(first_row + start, first_row + stop), shape[-1])
         for start, stop in itertools.pairwise([*starts, row_count])
     ]
 
@@ -111,7 +110,7 @@ class StreamedWeight(torch.Tensor):
 
     @property
     def row_length(self) -> int:
-        return int(self.tiles[0].words[0].nbytes) // self.tiles[0].dtype.itemsize
+        return self.tiles[0].row_length
 
     def is_whole_matrix(self) -> bool:
         shape = (self.tiles[-1].rows.stop, self.row_length)
@@ -139,7 +138,7 @@ class StreamedWeight(torch.Tensor):
             if (is_inside := (flat_indexes >= tile.rows.start) & (flat_indexes < tile.rows.stop)).any():
                 words = tile.read_rows(flat_indexes[is_inside] - tile.rows.start)
                 output[is_inside] = view_as_tensor(words, tile.dtype).view(len(words), -1).to(self.dtype)
-                release_pages(tile.words)
+                tile.release_pages()
         return output.view(*indexes.shape, self.row_length)
 
     def copy_values(self) -> torch.Tensor:

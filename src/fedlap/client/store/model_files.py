@@ -1,0 +1,162 @@
+"""The client's blobs by digest. A revision is a whole file, or trained values on such a base."""
+
+import hashlib
+import logging
+import threading
+from collections.abc import Iterable, Iterator, Mapping, Set
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from fedlap.client.interfaces import Download
+from fedlap.client.revision import FileValues, MergedValues, Revision
+from fedlap.client.store.values_file import ValuesHeader, iterate_compressed_file, open_values, read_header
+from fedlap.codec.kernels import Bits
+from fedlap.codec.patch import PATCH_CHUNK_PARAMETERS, PatchDecoder, iterate_patch
+from fedlap.protocol.encoding import compute_chunks_digest
+from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.layout import BlockLayout
+from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.storage.blobs import BlobStore, verify_file
+from fedlap.storage.durable import SECRET_FILE_MODE, sync_directory, sync_files
+
+logger = logging.getLogger(__name__)
+
+
+class ModelFiles:
+    """Every method blocks. One thread makes all changes, and any may call open_revision."""
+
+    def __init__(self, directory: Path) -> None:
+        self.blobs = BlobStore(directory / "blobs")
+        self.digests: Set[str] = frozenset()
+        """Of all blobs, whichever way they are stored."""
+        self.superseded_revisions: Mapping[str, BlockLayout] = {}
+        """Training does not read these, so their values are compressed before others are added."""
+        self._values = BlobStore(directory / "values")
+        self._entries: dict[str, tuple[Path, ValuesHeader]] = {}
+        """The files of trained values, by the digest of their revision."""
+        self._lock = threading.Lock()
+
+    def load_index(self) -> None:
+        """Delete the trained values that are unreadable, lack their base, or have a second copy."""
+        digests, entries = self.blobs.list_digests(), dict[str, tuple[Path, ValuesHeader]]()
+        for path in map(self._values.get_path, sorted(self._values.list_digests())):
+            try:
+                header = read_header(path)
+                if header.base_digest in digests and header.digest not in digests | entries.keys():
+                    entries[header.digest] = path, header
+                    continue
+            except IntegrityError as error:
+                logger.warning("deleted unreadable trained values: %s", error)
+            path.unlink()
+        self._entries, self.digests = entries, frozenset(digests.union(entries))
+
+    def open_revision(self, digest: str, parameter_count: int) -> Revision:
+        with self._lock:
+            if digest not in self._entries:
+                return Revision(digest, parameter_count, FileValues(self.blobs.get_path(digest)))
+            path, header = self._entries[digest]
+            if header.parameter_count != parameter_count:
+                raise IntegrityError(f"blob {digest} does not hold {parameter_count} parameters")
+            base = FileValues(self.blobs.get_path(header.base_digest))
+            return Revision(
+                digest, parameter_count, MergedValues(base, header.trained, open_values(path, header))
+            )
+
+    def verify_blob(self, digest: str) -> bool:
+        """Trained values are intact only if their whole base is too."""
+        if digest not in self._entries:
+            return self.blobs.verify_blob(digest)
+        _, header = self._entries[digest]
+        try:
+            chunks = self.open_revision(digest, header.parameter_count).iterate_chunks()
+            is_intact = compute_chunks_digest(chunk.data for chunk in chunks) == digest
+        except (IntegrityError, NotFoundError):
+            return False
+        return is_intact and self.verify_blob(header.base_digest)
+
+    def add_blob(self, chunks: Iterable[Any], expected_digest: str | None = None) -> str:
+        """Store the concatenated buffers durably and return their digest."""
+        digest = self.blobs.write_chunks(map(memoryview, chunks), expected_digest)
+        self._publish_blob(digest, None)
+        return digest
+
+    def move_blob(self, path: Path, digest: str) -> None:
+        """Make the file `path` a durable blob, without the disk space for a copy."""
+        if not verify_file(path, digest):
+            raise IntegrityError(f"the download does not match the digest {digest}")
+        path.chmod(SECRET_FILE_MODE)
+        sync_files([path])
+        path.replace(self.blobs.get_path(digest))
+        sync_directory(self.blobs.directory)
+        self._publish_blob(digest, None)
+
+    def apply_patch(self, download: Download, patch: BinaryIO) -> None:
+        """Store the revision that `download` names, and verify the checksum of its whole block."""
+        count, source_digest = download.parameter_count, download.source_digest
+        if source_digest is None:
+            self.add_blob(iterate_patch(None, patch, count, download.dtype), download.digest)
+            return
+        self._compress_superseded_revisions()
+        decoder = PatchDecoder(patch, count, download.dtype)
+        chunks = self.open_revision(source_digest, count).iterate_chunks(PATCH_CHUNK_PARAMETERS)
+        base_digest, stripe_count = source_digest, download.stripe_count
+        if source_digest in self._entries:
+            _, source = self._entries[source_digest]
+            base_digest, stripe_count = source.base_digest, max(stripe_count, source.stripe_count)
+        if stripe_count == STRIPE_COUNT:
+            self.add_blob(map(decoder.decode_chunk, chunks), download.digest)
+            return
+        header = ValuesHeader(download.digest, base_digest, count, stripe_count, download.dtype)
+        path = self._values.get_path(self._values.write_chunks(_iterate_values_file(header, decoder, chunks)))
+        if download.digest in self.digests - self._entries.keys():
+            path.unlink()  # The resync of a block that no round has changed.
+        else:
+            self._publish_blob(download.digest, (path, header))
+
+    def delete_blobs(self, digests: Set[str]) -> None:
+        """A base stays as long as any trained values need it."""
+        digests -= {
+            header.base_digest for _, header in self._entries.values() if header.digest not in digests
+        }
+        self.digests = self.digests - digests
+        for digest in digests:
+            self._replace_entry(digest, None)
+            self.blobs.delete_blob(digest)
+
+    def _compress_superseded_revisions(self) -> None:
+        for digest, (path, header) in list(self._entries.items()):
+            if not header.is_compressed and (block := self.superseded_revisions.get(digest)):
+                try:
+                    self.open_revision(digest, block.parameter_count)
+                    chunks = iterate_compressed_file(path, header, block)
+                    compressed_path = self._values.get_path(self._values.write_chunks(chunks))
+                    self._replace_entry(digest, (compressed_path, read_header(compressed_path)))
+                except (IntegrityError, NotFoundError):
+                    self.delete_blobs({digest})
+
+    def _publish_blob(self, digest: str, entry: tuple[Path, ValuesHeader] | None) -> None:
+        self._replace_entry(digest, entry)
+        self.digests = self.digests | {digest}
+
+    def _replace_entry(self, digest: str, entry: tuple[Path, ValuesHeader] | None) -> None:
+        with self._lock:
+            previous = self._entries.pop(digest, None)
+            if entry is not None:
+                self._entries[digest] = entry
+            if previous is not None and (entry is None or previous[0] != entry[0]):
+                previous[0].unlink(missing_ok=True)
+
+
+def _iterate_values_file(
+    header: ValuesHeader, decoder: PatchDecoder, source_chunks: Iterable[Bits]
+) -> Iterator[bytes | memoryview]:
+    """The checksum covers what a read of the file will give, even if the patch changes other values too."""
+    trained, checksum = header.trained, hashlib.sha256()
+    yield header.encode_header()
+    for index, chunk in enumerate(source_chunks):
+        values = trained.gather(decoder.decode_chunk(chunk), index * PATCH_CHUNK_PARAMETERS)
+        trained.scatter(values, chunk, index * PATCH_CHUNK_PARAMETERS)
+        checksum.update(chunk.data)
+        yield values.data
+    if checksum.hexdigest() != header.digest:
+        raise IntegrityError(f"the block has digest {checksum.hexdigest()}, expected {header.digest}")
