@@ -17,13 +17,14 @@ import time
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import tokenizers
 import torch
 import transformers
 from safetensors.torch import save_file
 
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.client.revision import FileValues, MergedValues, Revision
+from fedlap.codec.stripes import get_block_values
 from fedlap.model.importer import import_checkpoint
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
@@ -124,13 +125,24 @@ def run_steps(arguments: argparse.Namespace, chat_path: Path) -> None:
         rounds=300, clients_per_round=2000, max_length=arguments.tokens, batch_size=arguments.batch_size
     )
     job = create_descriptor("benchmark", spec, model.layout)
-    paths = [arguments.store / "blobs" / digest for digest in model.block_digests]
+    if not arguments.dense:
+        job = add_masking(job, PrivacyPolicy(), BLANK_KEY, enrolled_count=20_000)
+
+    def open_revision(block: int) -> Revision:
+        """Return the block as a client stores it after a round: a base, and a file of trained values."""
+        trained = get_block_values(job, block)
+        base = Revision(
+            None, trained.parameter_count, FileValues(arguments.store / "blobs" / model.block_digests[block])
+        )
+        if trained.is_whole_block:
+            return base
+        with (path := chat_path.with_name(f"values-{block}")).open("wb") as file:
+            for index, chunk in enumerate(base.iterate_chunks(2**20)):
+                file.write(trained.gather(chunk, index * 2**20))
+        return Revision(None, trained.parameter_count, MergedValues(base.source, trained, FileValues(path)))
+
     trainer = TransformersTrainer(chat_path)
-    trainer.load_model(
-        job if arguments.dense else add_masking(job, PrivacyPolicy(), BLANK_KEY, enrolled_count=20_000),
-        arguments.store,
-        lambda block: np.asarray(np.memmap(paths[block], np.uint16, mode="c")),
-    )
+    trainer.load_model(job, arguments.store, open_revision)
     for block in arguments.blocks:
         trainer.start_round(block, seed=0)
         seconds, cpu_seconds = [], []

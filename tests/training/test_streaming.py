@@ -1,6 +1,9 @@
 """Streamed weights, on a tiny model whose size thresholds are lowered."""
 
+import io
+import shutil
 import tracemalloc
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
@@ -9,7 +12,13 @@ import pytest
 import torch
 import transformers
 
+from fedlap.client.compute.blocks import TrainerBlocks
+from fedlap.client.interfaces import Download
+from fedlap.client.store.disk_store import DiskStore
+from fedlap.codec.patch import encode_patch
+from fedlap.codec.stripes import get_block_values
 from fedlap.model.tensor_file import list_tensors
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training import stored_model
@@ -144,29 +153,83 @@ def test_activation_budget_leaves_memory_for_the_tokenizer_process(
     assert {call.args[2] for call in spy.call_args_list} == {expected_bytes}
 
 
-def test_a_provisional_block_costs_only_its_changed_values(tmp_path):
-    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
-    paths = [job.store.get_path(digest) for digest in job.chain.manifests[0].blocks]
-    trainers = [TransformersTrainer(write_chats(tmp_path / "chats.jsonl")) for _ in range(2)]
-    job.load_trainer(trainers[0])
-    trainers[1].load_model(
-        job.descriptor, job.asset_directory, lambda block: np.memmap(paths[block], np.uint16, "c")
+@pytest.fixture
+def stored_job(tmp_path):
+    """A trainer behind TrainerBlocks on version 1, whose changed block is a base plus trained values."""
+    job = ImportedJob(
+        create_checkpoint(tmp_path / "source"), tmp_path, PrivacyPolicy(min_sum_size=2), upload_bits=2
     )
-    provisional, retained_bytes = job.blocks[1].copy(), []
-    provisional[::500] = 0x4000
+    descriptor, block = job.descriptor, job.descriptor.get_block(1)
+    bits, trained = job.blocks[block], get_block_values(descriptor, block)
+    job.blocks[block] = bits.copy()
+    trained.scatter(trained.gather(bits) ^ 0x8000, job.blocks[block])
+    digests = list(job.chain.manifests[0].blocks)
+    download = Download(
+        kind="jump",
+        digest=compute_digest(job.blocks[block].tobytes()),
+        max_size_bytes=0,
+        source_digest=digests[block],
+        stripe_count=trained.stripe_count,
+        block=block,
+        parameter_count=bits.size,
+    )
+    digests[block] = download.digest
+    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+    shutil.copytree(job.store.directory, tmp_path / "client" / "blobs")
+    with DiskStore(tmp_path / "client") as store:
+        patch = encode_patch(bits, job.blocks[block], "bfloat16", (), trained.stripe_count)
+        store._files.apply_patch(download, io.BytesIO(patch))
+        (blocks := TrainerBlocks(trainer, store)).load_model(descriptor, digests)
+        yield SimpleNamespace(job=job, trainer=trainer, blocks=blocks, download=download, store=store)
+        blocks.unload_model()
 
-    for trainer in trainers:
-        tracemalloc.start()
-        trainer.write_block(1, provisional)
-        arrays = tracemalloc.take_snapshot().filter_traces(
-            [tracemalloc.DomainFilter(True, np.lib.tracemalloc_domain)]
-        )
-        tracemalloc.stop()
-        retained_bytes.append(sum(trace.size for trace in arrays.traces))
-        np.testing.assert_array_equal(np.concatenate(list(trainer.read_block(1))), provisional)
 
-    assert retained_bytes[1] < provisional.nbytes / 4 < retained_bytes[0]
-    assert trainers[0].evaluate_held_out() == trainers[1].evaluate_held_out()
+def compute_loss(trainer):
+    return trainer.model.compute_mean_loss(create_batch())
+
+
+def test_base_plus_trained_values_give_the_losses_of_whole_blocks(stored_job):
+    trainer, download = stored_job.trainer, stored_job.download
+    trainer.evaluate_held_out = lambda: compute_loss(trainer)
+    pair = stored_job.blocks.evaluate_pair({download.block: download.source_digest})
+    expected_losses = []
+    base = np.fromfile(stored_job.store.blobs.get_path(download.source_digest), np.uint16)
+    for bits in (stored_job.job.blocks[download.block], base):
+        trainer.write_block(download.block, bits)
+        expected_losses.append(compute_loss(trainer))
+    assert list(pair) == expected_losses and pair.candidate != pair.reference
+
+
+@pytest.mark.parametrize("is_base", [False, True])
+def test_base_or_trained_value_that_changes_on_disk_stops_the_pass(stored_job, tmp_path, is_base):
+    (path,) = (tmp_path / "client" / "values").iterdir()
+    if is_base:
+        path = stored_job.store.blobs.get_path(stored_job.download.source_digest)
+    np.memmap(path, np.uint8, "r+")[2000:2300] ^= 1
+    with pytest.raises(IntegrityError, match=rf"layers\.{stored_job.download.block}"):
+        compute_loss(stored_job.trainer)
+
+
+def test_a_provisional_block_costs_only_its_changed_values(stored_job):
+    trained, old_bits = get_block_values(stored_job.job.descriptor, 1), stored_job.job.blocks[1]
+    delta = np.ones(trained.count, np.float32)
+    tracemalloc.start()
+    stored_job.blocks.write_provisional_block(1, delta)
+    arrays = tracemalloc.take_snapshot().filter_traces(
+        [tracemalloc.DomainFilter(True, np.lib.tracemalloc_domain)]
+    )
+    tracemalloc.stop()
+    assert sum(trace.size for trace in arrays.traces) < old_bits.nbytes / 4
+
+    provisional, loss = (
+        np.concatenate(list(stored_job.trainer.read_block(1))),
+        compute_loss(stored_job.trainer),
+    )
+    assert (
+        (provisional != old_bits).sum() == (trained.gather(provisional) != trained.gather(old_bits)).sum() > 0
+    )
+    stored_job.trainer.write_block(1, provisional)
+    assert compute_loss(stored_job.trainer) == loss
 
 
 def test_no_page_of_a_streamed_file_stays_resident(tmp_path):

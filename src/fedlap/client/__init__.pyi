@@ -7,6 +7,7 @@ from .compute.learner import TrainerLearner as TrainerLearner
 from .interfaces import Availability as Availability
 from .interfaces import Learner as Learner
 from .interfaces import ModelStore as ModelStore
+from .revision import Revision as Revision
 from .runner import run_client as run_client
 from .runner import serve_client as serve_client
 from .store.disk_store import DiskStore as DiskStore

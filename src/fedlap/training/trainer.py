@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
+from fedlap.client.revision import Revision
 from fedlap.client.trainer import BlockBits, ModelLoadError, RoundResult, StepTimes
 from fedlap.model.checkpoint import FROZEN_FILE_NAME
 from fedlap.model.tensor_file import list_tensors
@@ -26,7 +27,7 @@ from fedlap.training.first_losses import MIN_DIVERGENCE_NATS, FirstLosses
 from fedlap.training.history import HistoryWriter, TrainingHistory, load_history
 from fedlap.training.isolated_encoder import IsolatedEncoder
 from fedlap.training.step_meter import StepMeter
-from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
+from fedlap.training.stored_model import StoredModel, map_tensors, split_block
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 from fedlap.training.working_copy import WorkingCopy
 
@@ -50,10 +51,11 @@ class _Round:
 class TransformersTrainer:
     """Trains the job's stripes of one decoder layer at a time, on a chat file's assistant tokens.
 
-    Blocks that are file mappings are not copied: their large tensors are read, and verified, at every use.
+    Revisions and file mappings are not copied: their large tensors are read, and verified, at every use.
     A method that reads a tensor which has changed since it was written raises IntegrityError.
     """
 
+    reads_revisions = True
     model: StoredModel
     dataset: ClientDataset
 
@@ -76,7 +78,7 @@ class TransformersTrainer:
         self._isolated_encoder: IsolatedEncoder | None = None
 
     def load_model(
-        self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits]
+        self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits | Revision]
     ) -> int:
         self._job = job
         self._block_dtype: torch.dtype = getattr(torch, job.layout.dtype)
@@ -148,11 +150,11 @@ class TransformersTrainer:
         if vars(self).pop("model", None) is not None:
             gc.collect()  # Its modules have reference cycles.
 
-    def _build_model(self, asset_directory: Path, read_block: Callable[[int], BlockBits]) -> None:
+    def _build_model(self, asset_directory: Path, read_block: Callable[[int], BlockBits | Revision]) -> None:
         job = self._job
         tensors = map_tensors(list_tensors(asset_directory / FROZEN_FILE_NAME))
         for block in range(len(job.layout.blocks)):
-            tensors |= self._split_bits(block, read_block(block))
+            tensors |= split_block(job.layout.blocks[block], self._block_dtype, read_block(block))
         compute_dtype = choose_compute_dtype(job.layout.dtype)
         activation_factor = 1.0 if job.guarantee is None else _PRIVATE_ACTIVATION_FACTOR
         self.model = StoredModel(asset_directory, compute_dtype, tensors, activation_factor=activation_factor)
@@ -171,8 +173,8 @@ class TransformersTrainer:
         self._chat_file.refresh_index()
         return int(np.count_nonzero(self._chat_file.index["reply_count"]))
 
-    def write_block(self, block: int, bits: BlockBits) -> None:
-        for name, tensor in self._split_bits(block, bits).items():
+    def write_block(self, block: int, bits: BlockBits | Revision) -> None:
+        for name, tensor in split_block(self._job.layout.blocks[block], self._block_dtype, bits).items():
             self.model.write_tensor(name, tensor)
 
     def read_block(self, block: int) -> Iterator[BlockBits]:
@@ -276,11 +278,3 @@ class TransformersTrainer:
         if first_loss < min_initial_loss and self.model.compute_mean_loss(examples[-1:]) < min_initial_loss:
             return math.inf
         return float(sum(losses) / sum(len(example.target_positions) for example in examples))
-
-    def _split_bits(self, block: int, bits: BlockBits) -> dict[str, TensorData]:
-        tensors = self._job.layout.blocks[block].tensors
-        parts = np.split(bits, np.cumsum([math.prod(tensor.shape) for tensor in tensors])[:-1])
-        return {
-            tensor.name: TensorData(part, self._block_dtype, tensor.shape)
-            for tensor, part in zip(tensors, parts, strict=True)
-        }
