@@ -1,6 +1,5 @@
 """The configuration of a node."""
 
-import os
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -9,6 +8,7 @@ import msgspec
 from fedlap.protocol.encoding import Count, Identifier
 from fedlap.protocol.key_holder_messages import CredentialSummary
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.runtime.cpus import count_usable_cpus
 from fedlap.security.roles import NodeRole
 from fedlap.storage.toml_files import convert_document, read_toml_file, write_toml_file
 from fedlap.transport.config import HttpsUrl
@@ -110,7 +110,7 @@ class NodeConfig(NodeSettings, frozen=True, kw_only=True):
 
     @property
     def thread_count(self) -> int:
-        return self.thread_limit or len(os.sched_getaffinity(0))
+        return self.thread_limit or count_usable_cpus()
 
     @property
     def ca_path(self) -> Path:

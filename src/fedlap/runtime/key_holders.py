@@ -94,7 +94,7 @@ class KeyHolderClient:
                 verifier or TokenVerifier(()), profile.ca_certificate, node_ids
             )
             context = create_client_context(profile.ca_certificate)
-            self._http = HttpClient(context, profile.token, request_class=request_class)
+            self._http = HttpClient(context, profile.token, request_class=request_class, uses_proxy=False)
             self._leader_finder = LeaderFinder(urls, "key holder")
 
     @property

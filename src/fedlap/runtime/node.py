@@ -85,6 +85,7 @@ def create_node_client(
             functools.partial(bind_token, credentials.token, credentials.proof_private_key)
         ),
         request_class=create_request_class(verifier, credentials.authority_certificates, node_ids),
+        uses_proxy=False,
     )
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import ssl
+import urllib.request
 from collections.abc import AsyncIterator, Callable
 from typing import Any, Self, overload
 
@@ -14,12 +15,13 @@ from fedlap.protocol import errors
 from fedlap.protocol.encoding import MessageT, decode_message, encode_message
 from fedlap.protocol.errors import ErrorReply, FedlapError, InvalidInputError, UnavailableError
 from fedlap.storage.blobs import BlobStore, BlobWriter
+from fedlap.transport.proxy import ProxySettings
 from fedlap.transport.resolver import SHARED_RESOLVER
 from fedlap.transport.streams import copy_to_blob, read_limited
 
 # Below the servers' idle timeout, so that a pooled connection is not reused while it is being closed.
 _KEEPALIVE_SECONDS = 60.0
-_STREAM_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0, sock_read=60.0)
+_STREAM_TIMEOUT = aiohttp.ClientTimeout(connect=60.0, sock_connect=10.0, sock_read=60.0)
 _MAX_ERROR_SIZE_BYTES = 64 * 2**10
 _MAX_REPLY_SIZE_BYTES = 64 * 2**20
 JSON_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
@@ -60,6 +62,7 @@ class HttpClient:
     """Connection errors, timeouts and server failures (5xx) all raise UnavailableError.
 
     `token` can be a function, which is called with the origin of every request.
+    With `uses_proxy`, requests follow HTTPS_PROXY and NO_PROXY.
     """
 
     def __init__(
@@ -70,12 +73,15 @@ class HttpClient:
         local_address: str | None = None,
         socket_factory: aiohttp.SocketFactoryType | None = None,
         request_class: type[aiohttp.ClientRequest] = aiohttp.ClientRequest,
+        uses_proxy: bool = True,
     ) -> None:
         self._ssl_context = ssl_context
         self._token = token
         self._local_address = local_address
         self._socket_factory = socket_factory
         self._request_class = request_class
+        self._uses_proxy = uses_proxy
+        self._proxy_settings = ProxySettings(urllib.request.getproxies_environment() if uses_proxy else {})
         self._session: aiohttp.ClientSession | None = None
 
     async def __aenter__(self) -> Self:
@@ -92,6 +98,7 @@ class HttpClient:
             local_address=self._local_address,
             socket_factory=self._socket_factory,
             request_class=self._request_class,
+            uses_proxy=self._uses_proxy,
         )
 
     @property
@@ -110,7 +117,10 @@ class HttpClient:
             self._session = aiohttp.ClientSession(
                 connector=connector,
                 request_class=self._request_class,
-                middlewares=[self._add_token],
+                middlewares=[
+                    self._add_token,
+                    *([self._proxy_settings.route_request] if self._proxy_settings.is_set else []),
+                ],
                 skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 timeout=_STREAM_TIMEOUT,
@@ -143,7 +153,8 @@ class HttpClient:
                     raise await _read_error(response)
                 yield response
         except (aiohttp.ClientError, ConnectionError, TimeoutError, ssl.SSLError) as error:
-            raise UnavailableError(f"{method} {url} failed: {str(error) or type(error).__name__}") from error
+            cause = (str(error) or type(error).__name__) + self._proxy_settings.describe_route(url)
+            raise UnavailableError(f"{method} {url} failed: {cause}") from error
 
     @overload
     async def request_json(

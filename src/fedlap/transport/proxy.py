@@ -57,9 +57,9 @@ class ProxySettings:
             f"{url.host_subcomponent}:{url.port}", {"no": names}
         )
 
-    def describe_route(self, url: URL) -> str:
+    def describe_route(self, url: str) -> str:
         """Return a suffix for the error of a request to `url`. It has no password."""
-        if not self.covers_url(url):
+        if not (self.is_set and self.covers_url(URL(url))):
             return ""
         if self._url is None:
             return f" ({self._variable_name} is not used, because it is not of the form http://HOST:PORT)"

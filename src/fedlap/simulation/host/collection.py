@@ -137,7 +137,7 @@ class RecordSender:
         self._directory, self._host_index = run.results_directory, host_index
         self._url = f"https://{plan.host_addresses[0]}:{COLLECTOR_PORT}"
         context = create_client_context(load_authority(run.cluster_directory).ca_certificate)
-        self._http = HttpClient(context, _get_token_path(run).read_text())
+        self._http = HttpClient(context, _get_token_path(run).read_text(), uses_proxy=False)
         self._offsets: dict[Path, int] = {}
         self._stage: RunStage = "starting"
 
