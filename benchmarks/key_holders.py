@@ -16,6 +16,7 @@ import numpy as np
 import psutil
 
 from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
+from fedlap.aggregation.evaluation_sets import compute_set_index
 from fedlap.aggregation.masked_format import (
     FIRST_STATISTICS_SUM,
     FULL_TIME_SHARE,
@@ -61,7 +62,8 @@ class ZeroUpdates:
             mask_seed, seed = secrets.token_bytes(16), secrets.token_bytes(16)
             content, key = EnvelopeContent(mask_seed.hex(), credential), masking.envelope_key.public_key
             prefix = header.encode() + seal_envelope(content, key, digest, header.encode())
-            sample, name = sample_mask(header, seed, mask_seed), compute_digest(prefix)
+            set_index = compute_set_index(masking, digest, credential)
+            sample, name = sample_mask(header, seed, content, set_index), compute_digest(prefix)
             self.queries.append(
                 api.RangeQuery(name, prefix, seed, sample.sums.tobytes(), sample.check_digest)
             )

@@ -18,7 +18,7 @@ from benchmarks.quality.parties import (
 )
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
-    FIRST_STATISTICS_SUM,
+    FIRST_VALUE_SUM,
     FIRST_VALUE_WORD,
     HEADER_SIZE_BYTES,
     MaskedHeader,
@@ -94,7 +94,7 @@ def create_payload(parties, number, delta, attack, rms_factor, generator):
         payload[HEADER_SIZE_BYTES:] = generator.bytes(len(payload) - HEADER_SIZE_BYTES)
     elif attack == "random bytes":
         words = generator.integers(0, 2**32, BLINDING_WORD_COUNT + MaskedHeader.parse(payload).sum_count)
-        words[BLINDING_WORD_COUNT:][:FIRST_STATISTICS_SUM] = 0
+        words[BLINDING_WORD_COUNT:][:FIRST_VALUE_SUM] = 0
         return replace_words(parties, payload, words)
     return payload
 

@@ -19,6 +19,7 @@ from fedlap.aggregation.update_hash import hash_update
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.statistics import ClientStatistics
 from fedlap.simulation.audit.sampling import get_upload_order
 from fedlap.simulation.fleet import misbehaviour
 from fedlap.simulation.fleet.evidence import PayloadArchive, describe_update
@@ -114,7 +115,6 @@ class RawClient:
                 "upload_bytes_per_second": self._random.choice((1, 1e12)),
                 "download_bytes_per_second": self._random.choice((1, 1e12)),
                 "contributed_rounds": self._random.choice((0, 2**53)),
-                "losses": [{"round": last_round, "train_loss": 1e308, "is_diverged": True}],
             }
         return request
 
@@ -155,7 +155,7 @@ class RawClient:
             allowed_step_count=step_count,
             weight=self._random.randint(1, job.max_update_weight),
             credential=self._credential,
-            train_loss=1e308 if self._has_extreme_reports else 1.0,
+            statistics=ClientStatistics(train_loss=1e308 if self._has_extreme_reports else 1.0),
         )
         order = get_upload_order(job.count_parameters(number), job.masking and job.stripe_count)
         delta = np.random.default_rng().normal(0, SYNTHETIC_UPDATE_RMS, order.value_count).astype(np.float32)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.envelope import certify_envelope_key, open_envelope, seal_envelope
+from fedlap.aggregation.evaluation_sets import list_set_digests
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
@@ -55,11 +56,14 @@ def open_mask_seed(payload):
     return bytes.fromhex(open_content(payload).mask_seed)
 
 
-def encode_unchecked_words(header, content, words, public_key, descriptor_digest=_DIGEST):
+def encode_unchecked_words(header, content, words, public_key, descriptor_digest=_DIGEST, set_index=0):
     """Return a well-formed update whose unmasked words are `words`, as a harmful client can."""
     seed, dtype = bytes.fromhex(content.mask_seed), get_word_dtype(header.ring_bits)
     masks = generate_words(seed, 0, BLINDING_WORD_COUNT + header.sum_count, dtype)
-    packed, tag_table = pack_words(masks + words.astype(dtype), header.ring_bits), b""
+    masked_words = masks + words.astype(dtype)
+    packed, tag_table = pack_words(masked_words, header.ring_bits), b""
+    set_digest = list_set_digests(masked_words[BLINDING_WORD_COUNT:], header.ring_bits)[set_index]
+    content = replace(content, set_digest=set_digest)
     if header.commitment:
         commitment = hash_update(bytes(PREFIX_SIZE_BYTES) + packed + bytes(TAG_TABLE_SIZE_BYTES)).commitment
         header = dataclasses.replace(header, commitment=commitment)
@@ -73,20 +77,19 @@ def run_range_check(payload, generator):
     sampler = RangeSampler(generator.bytes(32))
     sampler.feed(payload)
     query = sampler.create_query(_DIGEST)
-    return query, sample_mask(MaskedHeader.parse(payload), query.seed, open_mask_seed(payload))
+    return query, sample_mask(MaskedHeader.parse(payload), query.seed, open_content(payload), 0)
 
 
 class Parties:
     def __init__(self, job):
         self.job, self.scheme = job, create_scheme(job, _DIGEST)
 
-    def encode_update(self, round_number, delta, generator, train_loss=None):
+    def encode_update(self, round_number, delta, generator):
         metadata = UpdateMetadata(
             terms=UpdateTerms(round=round_number, base_digest=_DIGEST),
             width=self.scheme.widths[0],
             step_count=self.job.spec.local_steps,
             weight=self.job.max_update_weight,
-            train_loss=train_loss,
         )
         encoder = self.scheme.create_encoder(metadata, generator.bytes(32))
         return encoder.encode_update(np.asarray(delta, np.float32))

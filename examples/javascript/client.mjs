@@ -275,18 +275,18 @@ export class Client extends EventEmitter {
     job.trainedRounds.add(assignment.round);
     const delta = weights.map((value, index) => value - base[index]);
     if (!delta.every(Number.isFinite) || !Number.isFinite(trainLoss ?? 0)) {
-      // Under a guarantee the absence of an update must not depend on the client's data.
-      if (!job.budget) return;
+      // Only its update can report that a round has diverged.
       delta.fill(0);
       trainLoss = Infinity;
     }
     job.budget?.chargeRound(assignment.round);
     const { masking } = descriptor;
-    const header = { stepCount, baseDigest: assignment.base_digest, round: assignment.round };
+    const statistics = { trainLoss, shares: Array(3).fill(stepCount / maxStepCount) };
+    const header = { stepCount, baseDigest: assignment.base_digest, round: assignment.round, statistics };
     let payload;
     if (masking) {
       const timeShare = Math.max(Math.round((16 * stepCount) / maxStepCount), 1);
-      Object.assign(header, { stripeCount: masking.max_stripes, timeShare, trainLoss });
+      Object.assign(header, { stripeCount: masking.max_stripes, timeShare });
       payload = encodeMaskedUpdate(delta, header, job.chain, this.#privacy.credential);
     } else {
       header.bits = uploadBits === "auto" ? 4 : uploadBits;

@@ -1,16 +1,17 @@
 // The encoder of masked updates (docs/formats.md, "Masked update").
 
-import { randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 
 import { addValues, computeCandidateSums, computeTagTable, computeWorstRms, generateKeystream, GROUP_SIZE, SUM_COUNT } from "./candidates.mjs";
 import { sealEnvelope } from "./envelope.mjs";
 import { hashUpdate, PREFIX_BYTES, TAG_TABLE_BYTES } from "./hash.mjs";
-import { encodeLosses } from "./losses.mjs";
+import { computeSetIndex, encodeStatistics, FIELD_COUNT, SET_COUNT, SET_WORD_COUNT } from "./statistics.mjs";
 import { arrangeForUpload, listTrainedIndices } from "./stripes.mjs";
 
 const HEADER_BYTES = 88;
 const FULL_NORM_FACTOR = 65536;
-const CHECK_WORDS = 64;
+const CHECK_WORDS = 14;
+const SALT_WORDS = 8;
 const SUM_DEVIATION = Math.sqrt((1024 * 2) / 3);
 
 const computeBlindingFactor = (masking) => Math.max(1.5, 3 * masking.noise_multiplier);
@@ -92,35 +93,42 @@ function packWords(words, ringBits) {
   return packed;
 }
 
-/** Return the header, and the bytes after the envelope. A committed update also has its candidate sums. */
-export function encodeWords(fields, { blinding, statistics, levels }, maskSeed, isCommitted) {
-  const words = Int32Array.from([...blinding, ...new Int32Array(CHECK_WORDS), ...statistics, ...levels]);
+/** Return the header, the bytes after the envelope, and the own set's digest. A committed update also has its candidate sums. */
+export function encodeWords(fields, { blinding, setIndex, salt, statistics, levels }, maskSeed, isCommitted) {
+  const words = Int32Array.from([...blinding, ...new Int32Array(CHECK_WORDS + SET_COUNT * (SALT_WORDS + SET_WORD_COUNT)), ...levels]);
+  const saltStart = SUM_COUNT + CHECK_WORDS + setIndex * SALT_WORDS;
+  const statisticsStart = SUM_COUNT + CHECK_WORDS + SET_COUNT * SALT_WORDS + setIndex * SET_WORD_COUNT;
+  words.set(salt, saltStart);
+  words.set(statistics, statisticsStart);
   const maskedWords = maskWords(words, fields.ringBits, maskSeed);
+  const readWords = (start, count) => maskedWords.subarray(start, start + count);
+  const setWords = [...readWords(saltStart, SALT_WORDS), ...readWords(statisticsStart, SET_WORD_COUNT)];
+  const setDigest = createHash("sha256").update(packWords(setWords, 32)).digest("hex").slice(0, 32);
   const packed = packWords(maskedWords, fields.ringBits);
-  if (!isCommitted) return { header: encodeHeader(fields), body: packed };
+  if (!isCommitted) return { header: encodeHeader(fields), body: packed, setDigest };
   const { commitment } = hashUpdate(Buffer.concat([Buffer.alloc(PREFIX_BYTES), packed, Buffer.alloc(TAG_TABLE_BYTES)]));
   const header = encodeHeader(fields, commitment);
   const [sums, maskedSums] = computeCandidateSums(header, [words, maskedWords]);
   const body = Buffer.concat([packed, computeTagTable(maskedSums, fields.ringBits, maskSeed)]);
-  return { header, body, sums };
+  return { header, body, setDigest, sums };
 }
 
-/** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the losses. */
-export function encodeMaskedUpdate(delta, fields, { descriptor: { masking, spec }, descriptorDigest }, credential) {
+/** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the statistics. */
+export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, descriptorDigest }, credential) {
   fields = { ...fields, ringBits: masking.ring_bits, parameterCount: delta.length };
   const maskSeed = randomBytes(16);
   const maxNorm = masking.clip_level * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
   const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, masking);
-  const losses = [fields.trainLoss ?? null];
-  if ((fields.round - 1) % Math.ceil(100 / spec.local_steps) === 0) losses.push(fields.heldOutLoss ?? null);
-  const statistics = encodeLosses(losses, masking, masking.guarantee ? drawUniforms(2) : undefined);
+  const statistics = encodeStatistics(fields.statistics ?? {}, masking, drawUniforms(FIELD_COUNT));
+  const setIndex = computeSetIndex(masking, descriptorDigest, credential);
+  const salt = drawUniforms(SALT_WORDS).map((uniform) => Math.floor(uniform * 2 ** 32));
   let encoded;
   do {
-    const words = { blinding: computeBlinding(masking, drawNormals(SUM_COUNT)), statistics, levels };
+    const words = { blinding: computeBlinding(masking, drawNormals(SUM_COUNT)), setIndex, salt, statistics, levels };
     encoded = encodeWords(fields, words, maskSeed, Boolean(masking.guarantee));
   } while (masking.guarantee && !passesEverySelection(encoded.sums, masking));
   const envelope = sealEnvelope(
-    { mask_seed: maskSeed.toString("hex"), credential },
+    { mask_seed: maskSeed.toString("hex"), credential, set_digest: encoded.setDigest },
     { publicKey: masking.envelope_key.public_key, descriptorDigest, header: encoded.header },
   );
   return Buffer.concat([encoded.header, envelope, encoded.body]);

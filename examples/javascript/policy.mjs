@@ -30,7 +30,7 @@ function hasValidParameters(masking) {
     typeof account === "string" &&
     isWithin(correlation, 0, 0.99) &&
     isWithin(share, 1e-3, 0.5) &&
-    isWithin(masking.guarantee?.held_out_share ?? 0.5, 0.5, 0.8)
+    [1, 3].includes(masking.evaluation_set_count ?? 1)
   );
 }
 
@@ -68,12 +68,15 @@ function findMechanismViolation({ spec, layout, schedule, masking }) {
     return "the job's schedule does not repeat one order of the blocks";
   }
   if (!(masking.max_level <= 8 * masking.clip_level)) return "the job's max_level exceeds 8 x clip_level";
-  if (!masking.guarantee) return null;
+  if (!masking.guarantee) {
+    const minCohortSize = (masking.evaluation_set_count ?? 1) * masking.min_sum_size;
+    return spec.clients_per_round >= minCohortSize ? null : `without noise, clients_per_round must be at least ${minCohortSize}`;
+  }
   const { noise_correlation: correlation = 0, statistics_share: share = 0.5 } = masking.guarantee;
   const parameterCount = Math.max(...layout.blocks.map((block) => block.parameter_count));
   const valueCount = listTrainedIndices(0, parameterCount, masking.max_stripes).length;
   const valueVariance = (masking.clip_level ** 2 * valueCount * (1 + correlation ** 2)) / (1 - correlation ** 2);
-  const variance = Math.max(valueVariance / (1 - share), (32 * masking.max_level ** 2) / share);
+  const variance = Math.max(valueVariance / (1 - share), (112 * Math.floor(masking.max_level / 8) ** 2) / share);
   const deviation = masking.noise_multiplier * Math.sqrt(variance);
   return deviation <= 2 ** 24 && 7 * deviation < 2 ** (masking.ring_bits - 1)
     ? null

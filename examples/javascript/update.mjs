@@ -1,13 +1,14 @@
 // The update encoder (docs/formats.md, "Update").
 
 import { decodeFloat, encodeFloat } from "./floats.mjs";
+import { encodeStatistics } from "./statistics.mjs";
 
-const HEADER_BYTES = 64;
+const HEADER_BYTES = 96;
 const CHUNK_VALUES = 65536;
 const GROUP_VALUES = 128;
 
 /** Encode the Float32Array `delta`. `drawUniform` returns numbers in [0, 1). */
-export function encodeUpdate(delta, { bits, stepCount, weight, baseDigest, round }, drawUniform = Math.random) {
+export function encodeUpdate(delta, { bits, stepCount, weight, baseDigest, round, statistics = {} }, drawUniform = Math.random) {
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
   header.writeUInt8(1, 4);
@@ -17,6 +18,7 @@ export function encodeUpdate(delta, { bits, stepCount, weight, baseDigest, round
   header.writeBigInt64LE(BigInt(weight), 16);
   header.write(baseDigest, 24, "hex");
   header.writeUInt32LE(round, 56);
+  header.set(encodeStatistics(statistics), 60);
   const chunks = splitValues(delta, CHUNK_VALUES).map((chunk) =>
     bits === 16 ? encodePlainChunk(chunk) : encodeQuantisedChunk(chunk, bits, drawUniform),
   );

@@ -25,6 +25,7 @@ from fedlap.aggregation.range_check import (
 )
 from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.update import InvalidUpdateError
+from fedlap.protocol.statistics import ClientStatistics
 from tests.support.masking import MaskedJob, create_range_query
 
 PARAMETER_COUNT = 3000
@@ -38,8 +39,8 @@ def unmask_candidates(job, payload):
 
 
 def query_payload(job, payload):
-    query, seed = create_range_query(payload, "0" * 64), bytes.fromhex(job.open_envelope(payload).mask_seed)
-    return query, sample_mask(MaskedHeader.parse(payload), query.seed, seed)
+    query = create_range_query(payload, "0" * 64)
+    return query, sample_mask(MaskedHeader.parse(payload), query.seed, job.open_envelope(payload), 0)
 
 
 def validate_payload(job, payload):
@@ -54,7 +55,9 @@ def validate_payload(job, payload):
 def test_key_holders_see_the_candidates_that_the_client_has_checked(ring_bits):
     job = MaskedJob(PARAMETER_COUNT, privacy_epsilon=8)
     job.set_descriptor(replace(job.descriptor, masking=replace(job.masking, ring_bits=ring_bits)))
-    payload, _ = job.encode_update(DELTA, train_loss=2.0, width=job.scheme.widths[-1])
+    payload, _ = job.encode_update(
+        DELTA, statistics=ClientStatistics(train_loss=2.0), width=job.scheme.widths[-1]
+    )
     sums = unmask_candidates(job, payload)
     for _ in range(10):
         query, sample = query_payload(job, payload)

@@ -18,11 +18,13 @@ from fedlap.aggregation.masked_format import (
 )
 from fedlap.aggregation.noise import compute_max_norm, generate_noise
 from fedlap.aggregation.range_check import RangeSampler, sample_mask
+from fedlap.aggregation.statistics import SET_WORD_COUNT
 from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.ring import centre_words, gather_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.statistics import ClientStatistics
 from tests.support.masking import UPDATE_RMS, MaskedJob, create_range_query
 
 PRODUCTION = {
@@ -181,7 +183,9 @@ def test_envelope_opens_only_with_its_header_and_job():
 def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
     job, zeros = MaskedJob(**PRODUCTION), np.zeros(70_000, np.float32)
     first, second = (
-        job.encode_update(zeros, step_count=count, weight=count, train_loss=loss, held_out_loss=loss)[0]
+        job.encode_update(
+            zeros, step_count=count, weight=count, statistics=ClientStatistics(train_loss=loss)
+        )[0]
         for count, loss in ((3, None), (17, 2.0))
     )
     # The commitment is a digest of masked words.
@@ -189,7 +193,9 @@ def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
     for payload in (first, second):
         header = MaskedHeader.parse(payload)
         assert header.commitment == hash_update(payload).commitment
-    assert replace(job.open_envelope(first), mask_seed="") == replace(job.open_envelope(second), mask_seed="")
+    assert replace(job.open_envelope(first), mask_seed="", set_digest="") == replace(
+        job.open_envelope(second), mask_seed="", set_digest=""
+    )
 
 
 @pytest.mark.parametrize(
@@ -211,9 +217,8 @@ def test_validator_names_the_reason(offset, value, reason):
 
 
 def check_range(job, payload):
-    seed = bytes.fromhex(job.open_envelope(payload).mask_seed)
-    query = create_range_query(payload, "0" * 64)
-    return sample_mask(MaskedHeader.parse(payload), query.seed, seed).is_in_range(query, job.masking)
+    content, query = job.open_envelope(payload), create_range_query(payload, "0" * 64)
+    return sample_mask(MaskedHeader.parse(payload), query.seed, content, 0).is_in_range(query, job.masking)
 
 
 def add_levels(job, payload, levels, first_sum=FIRST_VALUE_SUM):
@@ -232,8 +237,9 @@ def add_levels(job, payload, levels, first_sum=FIRST_VALUE_SUM):
 def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
     job = MaskedJob(2**16, **settings)
     generator, masking = np.random.default_rng(2), job.masking
+    statistics = ClientStatistics(train_loss=1.0, loss_difference=9.0)
     for delta in create_deltas(20, 2**16, 10 * UPDATE_RMS):
-        assert check_range(job, job.encode_update(delta, train_loss=1.0, held_out_loss=9.0)[0])
+        assert check_range(job, job.encode_update(delta, round_number=4, statistics=statistics)[0])
     payload, _ = job.encode_update(np.zeros(2**16, np.float32))
     value_count, half_ring = job.trained.count, 2 ** (masking.ring_bits - 1)
     assert check_range(job, add_levels(job, payload, np.ones(value_count)))
@@ -246,7 +252,7 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
     ):
         assert not check_range(job, add_levels(job, payload, levels))
     assert not check_range(job, add_levels(job, payload, np.ones(1), first_sum=0))
-    statistics = generator.integers(0, 2 * half_ring, FIRST_VALUE_SUM - FIRST_STATISTICS_SUM)
+    statistics = generator.integers(0, 2 * half_ring, SET_WORD_COUNT)
     assert not check_range(job, add_levels(job, payload, statistics, FIRST_STATISTICS_SUM))
 
 

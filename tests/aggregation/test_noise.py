@@ -65,7 +65,7 @@ def test_drawn_noise_needs_no_more_than_the_charged_cost():
     statistics = [
         generate_noise(job, b"%d" % key, 4, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM) for key in range(200)
     ]
-    statistics_cost = 32 * masking.max_level**2 / np.var(statistics)
+    statistics_cost = 112 * (masking.max_level // 8) ** 2 / np.var(statistics)
     square_norm = compute_max_norm(masking, PARAMETER_COUNT, masking.max_stripes) ** 2
     for passes in ([0], [9], [0, 9], [3, 4, 5], range(10)):
         sent = np.isin(np.arange(10), passes)

@@ -9,9 +9,11 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.envelope import is_envelope_key_certified, open_envelope
+from fedlap.aggregation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS, compute_set_index, list_set_digests
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.policy import find_policy_violation
@@ -22,12 +24,14 @@ from fedlap.aggregation.range_check import (
     compute_worst_rms,
     correlate_blinding,
 )
-from fedlap.aggregation.statistics import dither_losses, encode_losses
+from fedlap.aggregation.statistics import FIELD_COUNT, encode_statistics
 from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_trained_values
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
+from fedlap.protocol.statistics import ClientStatistics
+from tests.support.masking import MaskedJob
 
 VECTORS, PRIVACY = (
     json.loads((Path(__file__).parents[2] / "docs" / "vectors" / f"{name}.json").read_text())
@@ -36,12 +40,21 @@ VECTORS, PRIVACY = (
 
 
 def encode_vector(vector: dict) -> np.ndarray:
-    guarantee = SimpleNamespace(held_out_share=vector.get("held_out_share"))
-    masking = SimpleNamespace(
-        max_level=vector["max_level"], guarantee=guarantee if vector.get("has_guarantee") else None
-    )
-    losses = [None if loss is None else float(loss) for loss in vector["losses"]]
-    return encode_losses(masking, dither_losses(masking, losses, vector.get("uniforms", [0.5] * len(losses))))
+    job = MaskedJob(privacy_epsilon=8 if vector.get("has_guarantee") else "inf").descriptor
+    job = replace(job, masking=replace(job.masking, max_level=vector["max_level"], gain_clip=1.0))
+    names = ("train_loss", "loss_difference", "step_share", "token_share", "target_share")
+    values = [None if value is None else float(value) for value in vector["statistics"]]
+    statistics = ClientStatistics(**dict(zip(names, values, strict=True)))
+    return encode_statistics(job, job.spec.rounds, statistics, vector.get("uniforms", [0.5] * FIELD_COUNT))
+
+
+def test_evaluation_sets() -> None:
+    masking = SimpleNamespace(evaluation_set_count=3)
+    for vector in VECTORS["sets"]:
+        assert (
+            compute_set_index(masking, VECTORS["descriptor_digest"], vector["credential"])
+            == vector["set_index"]
+        )
 
 
 def test_statistics_words() -> None:
@@ -65,14 +78,17 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
 
     trained = get_trained_values(header.parameter_count, header.stripe_count)
     levels = trained.gather(7 * np.arange(header.parameter_count) % 11 - 5)
-    statistics = encode_vector(vector)
+    leading, set_index = np.zeros(128, int), vector["set_index"]
+    leading[SALT_SUMS[set_index]] = 500 * np.arange(8) - 2000
+    leading[STATISTICS_SUMS[set_index]] = encode_vector(vector)
     values = trained.arrange_for_upload(levels, header.stripe_count)
-    expected = np.concatenate([30 * np.arange(32) - 1000, np.zeros(64, int), statistics, values])
+    expected = np.concatenate([30 * np.arange(32) - 1000, leading, values])
     words = gather_words(payload[PREFIX_SIZE_BYTES:], np.arange(expected.size), header.ring_bits)
     mask = generate_words(
         bytes.fromhex(content.mask_seed), 0, expected.size, get_word_dtype(header.ring_bits)
     )
     assert np.array_equal(centre_words(words - mask, header.ring_bits), expected)
+    assert list_set_digests(words[32:], header.ring_bits)[set_index] == content.set_digest
     if header.commitment:
         packed, seed = payload[PREFIX_SIZE_BYTES : header.tag_table_offset], bytes.fromhex(content.mask_seed)
         masked_sums, sums = compute_candidate_sums(header, packed, mask)

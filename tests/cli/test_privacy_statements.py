@@ -52,7 +52,6 @@ async def test_validate_submit_status_and_export_state_the_same_job(job_path, tm
             assert part in statement
         assert statement in preview.stdout and "the cluster's key holders" in preview.stdout
         assert statement in (await run_in_thread("job", "status", job_id)).stdout
-        assert json.loads((await run_in_thread("job", "status", job_id, "--json")).stdout)["loss_error"] > 0
         await run_in_thread("job", "export", job_id, "export")
         assert (
             json.loads((tmp_path / "export" / "fedlap_provenance.json").read_text())["privacy"] == statement

@@ -189,8 +189,6 @@ class Driver:
                 return self.example_count
             case ops.WriteBlock():
                 return operation.digest
-            case ops.EvaluateModel():
-                return 3.0
             case ops.EncodeUpdate():
                 return operation.metadata and SimpleNamespace(size_bytes=10**7, digest="0" * 64), ()
         return None

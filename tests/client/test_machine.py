@@ -159,55 +159,20 @@ def test_deferred_block_is_downloaded_when_no_next_version_comes_first(ending: d
     assert driver.stored_job.installed_version == 9
 
 
-def test_version_0_is_evaluated_before_round_1() -> None:
-    driver = Driver(create_chain(0)).start()
-    driver.announce(0, {1: None})
-    assert [type(item) for item in driver.list_started(ops.EvaluateModel | ops.TrainRound)] == [
-        ops.EvaluateModel,
-        ops.TrainRound,
-    ]
-
-
-def test_evaluation_that_a_pause_interrupted_is_repeated() -> None:
-    driver = Driver(create_chain(0)).start()
-    driver.manual_types += (ops.EvaluateModel,)
-    driver.announce(0, {1: None})
-    driver.get_running(ops.EvaluateModel)  # Raises ValueError unless the evaluation is running.
-    driver.uninvite()  # A paused job invites no client.
-    driver.wake()
-    driver.announce(0, {1: None})
-    assert [item.version for item in driver.list_running(ops.EvaluateModel)] == [0]
-
-
-def test_evaluation_replaces_the_provisional_block_with_that_of_the_version() -> None:
-    chain = create_chain(20, local_steps=100)
-    driver = Driver(chain, installed_version=3).start()
-    driver.announce(3, {5: None})
-    driver.train_round()
-    driver.announce(4, {5: None, 6: None})
-    evaluation, block = driver.list_started(ops.EvaluateModel)[-1], chain.descriptor.get_block(5)
-    assert (evaluation.version, evaluation.committed_blocks) == (4, {block: chain.manifests[4].blocks[block]})
-    assert driver.list_actions(events.TrainingStarted)[-1].block_checksums[block] is None
-
-
-@pytest.mark.parametrize(
-    ("deadlines", "is_finite", "is_sent"),
-    [({5: None, 6: None}, True, False), ({5: None, 6: None}, False, True), ({5: None}, True, True)],
-)
-def test_divergence_and_last_loss_do_not_wait_for_the_held_check_in(deadlines, is_finite, is_sent) -> None:
+@pytest.mark.parametrize(("is_finite", "expected_loss"), [(True, 2.0), (False, float("inf"))])
+def test_a_plain_round_reports_its_loss_or_divergence_in_its_update(is_finite, expected_loss) -> None:
     driver = start_measured_client()
-    driver.announce(4, deadlines)
+    driver.announce(4, {5: None, 6: None})
     driver.train_round(is_finite=is_finite)
-    reports = driver.get_running(ops.SendCheckIn).request.losses
-    assert [item.is_diverged for item in reports if item.round == 5] == [not is_finite] * is_sent
+    encoding = driver.list_started(ops.EncodeUpdate)[-1]
+    assert (encoding.metadata.statistics.train_loss, encoding.zero_count == 0) == (expected_loss, is_finite)
 
 
 @pytest.mark.parametrize("deadline_seconds", [60.0, None])
-@pytest.mark.parametrize("fields", [{"is_finite": False}, {"weight": 0}])
-def test_round_without_an_update_is_trained_again_if_it_stays_open(fields, deadline_seconds) -> None:
+def test_round_without_an_update_is_trained_again_if_it_stays_open(deadline_seconds) -> None:
     driver = start_measured_client()
     driver.announce(4, {5: deadline_seconds})
-    driver.train_round(**fields)
+    driver.train_round(weight=0)
     assert not driver.list_running(ops.TrainRound)
     driver.now += 45.0
     driver.announce(4, {5: deadline_seconds})
@@ -249,14 +214,3 @@ def test_update_goes_to_the_next_aggregator_after_a_403() -> None:
     first = driver.get_running(ops.SendUpdate)
     driver.end(ops.SendUpdate, error=ForbiddenError("client is not in the cohort of round 1"))
     assert driver.updates and driver.get_running(ops.SendUpdate).aggregator != first.aggregator
-
-
-@pytest.mark.parametrize("first_round", [2, 4, 5])
-def test_clients_that_are_never_idle_evaluate_the_same_versions(first_round) -> None:
-    driver = Driver(create_chain(20), installed_version=first_round - 2).start()
-    for number in range(first_round, 18):
-        driver.announce(max(number - 1, 0), {number: None, number + 1: None})
-        assert driver.train_round() == number
-        driver.end(ops.SendUpdate, UploadReply("received", "i0"))
-    versions = [operation.version for operation in driver.list_started(ops.EvaluateModel)]
-    assert [version for version in versions if version >= first_round] == [4, 9, 14][first_round > 4 :]

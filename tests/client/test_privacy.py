@@ -139,20 +139,9 @@ def test_losses_of_a_masked_job_travel_only_in_the_update(create_job_chain) -> N
     driver.train_round()
     driver.announce(1)
     metadata = driver.list_actions(events.UpdateEncoded)[0].metadata
-    assert (metadata.train_loss, metadata.held_out_loss) == (2.0, 3.0)
+    assert (metadata.statistics.train_loss, metadata.statistics.step_share) == (2.0, 1.0)
     assert metadata.credential == ENROLMENT.credential
-    assert not any(item.request.losses for item in driver.list_started(ops.SendCheckIn))
-
-
-def test_client_without_idle_time_sends_a_held_out_loss_only_for_the_base_version() -> None:
-    driver = Driver(create_masked_chain(), enrolment=ENROLMENT).start()
-    driver.announce(0, {1: None, 2: None})
-    for version in range(1, 20):
-        driver.train_round()
-        driver.announce(version, {version + 1: None, version + 2: None})
-    assert [item.version for item in driver.list_started(ops.EvaluateModel)] == [0, 4, 9, 14]
-    updates = driver.list_actions(events.UpdateEncoded)
-    assert {item.base_version for item in updates if item.metadata.held_out_loss == 3.0} == {0, 4, 9, 14}
+    assert not any("loss" in repr(item.request) for item in driver.list_started(ops.SendCheckIn))
 
 
 @pytest.mark.parametrize(
@@ -168,7 +157,7 @@ def test_diverged_or_empty_round_of_a_private_job_looks_like_any_other(fields, e
         driver.announce(0, {1: None})
         requests.append([item.request for item in driver.list_started(ops.SendCheckIn)])
     (encoding,) = driver.list_started(ops.EncodeUpdate)
-    assert encoding.zero_count > 0 and encoding.metadata.train_loss == expected_loss
+    assert encoding.zero_count > 0 and encoding.metadata.statistics.train_loss == expected_loss
     assert requests[0] == requests[1] and driver.list_running(ops.SendUpdate)
 
 

@@ -73,7 +73,7 @@ def test_payload_is_header_and_independent_chunks(bits):
 
 
 def test_four_bit_payload_has_4_125_bits_per_parameter():
-    assert compute_update_size(100_000_000, 4) == 64 + 100_000_000 * 4.125 / 8
+    assert compute_update_size(100_000_000, 4) == 96 + 100_000_000 * 4.125 / 8
 
 
 def test_encoding_accepts_strided_input_and_leaves_it_writable():

@@ -54,7 +54,8 @@ def load_chain(manifest_count):
 @parametrize_vectors(UPDATES["updates"])
 def test_update_vector(vector):
     payload = bytes.fromhex(vector["payload"])
-    header = UpdateHeader(**{name: vector[name] for name in UpdateHeader.__dataclass_fields__})
+    fields = vector | {"statistics": bytes.fromhex(vector["statistics_words"])}
+    header = UpdateHeader(**{name: fields[name] for name in UpdateHeader.__dataclass_fields__})
     validator = UpdateValidator(
         load_chain(0).descriptor, header.parameter_count, header.base_digest, len(payload), header.round
     )

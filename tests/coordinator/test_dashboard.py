@@ -13,6 +13,7 @@ from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
 from tests.coordinator.test_reported_losses import ScriptedTrainer
+from tests.coordinator.test_service import DivergingTrainer
 from tests.support.cluster import run_cluster
 from tests.support.pages import CHROMIUM_OPTIONS, LAYOUT_CHECK_SCRIPT
 from tests.support.trainer import TinyTrainer, submit_tiny_job
@@ -101,20 +102,6 @@ async def test_the_selected_job_stays_while_other_jobs_come_and_go(tmp_path):
             await expect(page.locator("#job")).to_be_hidden()
 
 
-class DivergingTrainer(TinyTrainer):
-    """Reports a loss that falls from 2.3 to 1.6 in 24 rounds, and then rises to 4."""
-
-    round_count = 0
-
-    def finish_round(self):
-        self.round_count += 1
-        loss = max(2.3 - 0.1 * self.round_count, 1.6) if self.round_count <= 24 else 4.0
-        return dataclasses.replace(super().finish_round(), train_loss=loss)
-
-    def evaluate_held_out(self):
-        return None
-
-
 async def test_a_diverged_job_is_never_shown_as_improving_and_names_the_queue_that_it_blocks(tmp_path):
     spec = JobSpec(rounds=100, clients_per_round=3, local_steps=4)
     async with run_servers(tmp_path) as operator:
@@ -136,32 +123,29 @@ async def test_a_diverged_job_is_never_shown_as_improving_and_names_the_queue_th
             await expect(page.locator("#quality-answer .warning")).to_have_text("No, diverged")
             submitter = (await operator.get_job("first")).submitter
             await expect(page.locator("#reason")).to_contain_text(
-                f"cancelled by {submitter} after the training"
+                f"cancelled by {submitter} after the held-out loss rose"
             )
 
 
 async def test_a_late_rise_is_no_improvement_and_the_noise_of_the_losses_is_named(tmp_path):
-    def get_loss(round_count):
-        return 3.0 - 0.1 * round_count if round_count < 12 else 6.0
-
-    settings = {"clients_per_round": 2, "local_steps": 4}
+    settings = {"clients_per_round": 2, "local_steps": 4, "update_rms": 0.01}
     async with run_servers(tmp_path) as operator:
         await submit_tiny_job(operator, tmp_path / "model", JobSpec(rounds=13, **settings), "exact")
         await submit_tiny_job(
-            operator, tmp_path / "model", JobSpec(rounds=2, privacy_epsilon=8, **settings), "noisy"
+            operator, tmp_path / "model", JobSpec(rounds=3, privacy_epsilon=8, **settings), "noisy"
         )
-        async with run_clients(tmp_path, [ScriptedTrainer(get_loss) for _ in range(2)]):
+        trainers = [ScriptedTrainer(lambda count: 2.0, 0.01, first_step_round=10) for _ in range(2)]
+        async with run_clients(tmp_path, trainers):
             await wait_for_phase(operator, "noisy", "finished")
         profile = create_access_profile(tmp_path, "viewer", "alice")
         async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
             await sign_in(page, profile.token)
             await page.select_option("#job-picker", "exact")
-            await expect(page.locator("#quality-answer .warning")).to_have_text("Not clear")
+            await expect(page.locator("#quality-answer .warning")).to_have_text("No, diverged")
+            await expect(page.locator("#gain-chart .legend")).to_contain_text("over version 0")
             await expect(page.locator("#loss-note")).to_be_empty()
             await page.select_option("#job-picker", "noisy")
-            await expect(page.locator("#loss-note")).to_contain_text(
-                "privacy noise with a standard deviation"
-            )
+            await expect(page.locator("#quality-answer")).to_contain_text("to outweigh the privacy noise")
 
 
 async def test_a_job_whose_clients_leave_after_its_first_round_is_overdue(tmp_path):
@@ -255,5 +239,5 @@ async def test_a_member_that_stops_reporting_a_high_held_out_loss_is_no_improvem
         async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
             await sign_in(page, profile.token)
             answer = page.locator("#quality-answer")
-            await expect(answer).to_contain_text("Not clear")
-            await expect(answer).to_contain_text("to 2.000, but the clients that report it have changed")
+            await expect(answer).to_contain_text("No clear change")
+            await expect(answer).to_contain_text("Version 28 gains +0.000")

@@ -1,7 +1,5 @@
 """The dashboard's answers about a job."""
 
-import random
-
 import pytest
 from msgspec.structs import replace
 
@@ -9,10 +7,13 @@ from fedlap.coordinator.dashboard.job_view import (
     MAX_CHART_POINTS,
     create_job_view,
 )
+from fedlap.coordinator.feedback.quality import assess_quality
 from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobProgress, JobStatus, RoundSummary
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY
+from tests.support.masking import MaskedJob
+from tests.support.statistics import create_history
 
 START_UNIX_SECONDS = 1000.0
 
@@ -100,19 +101,56 @@ def test_transfers_are_hidden_if_the_usual_period_is_the_training_time(periods, 
     )
 
 
-@pytest.mark.parametrize(("slope", "expected"), [(-0.03, "Yes"), (0, "No clear change"), (0.03, "No, worse")])
-def test_a_trend_must_exceed_the_noise(slope, expected):
-    generator = random.Random(0)
-    losses = [4 + slope * number + generator.gauss(0, 0.2) for number in range(40)]
-    assert get_answers(create_job([6] * 40, losses))["quality"].headline == expected
-
-
-def test_a_rising_held_out_loss_outweighs_a_falling_training_loss():
-    job = create_job([6] * 12, [4 - 0.1 * number for number in range(12)])
-    job = replace(
-        job, history=tuple(replace(item, held_out_loss=4 + 0.1 * item.round) for item in job.history)
+def create_evaluated_job(members, epsilon="inf", **fields):
+    settings = {"rounds": 40, "clients_per_round": len(members), "privacy_epsilon": epsilon}
+    history = create_history(
+        MaskedJob(block_count=10, **settings).descriptor, lambda number: members, **fields
     )
-    assert get_answers(job)["quality"].headline == "No, worse"
+    history = [
+        replace(item, train_seconds=6.0, committed_unix_seconds=START_UNIX_SECONDS + 6 * item.round)
+        for item in history
+    ]
+    return replace(create_job([6] * 40), history=tuple(history), quality=assess_quality(history, 1.05))
+
+
+@pytest.mark.parametrize(
+    ("get_loss", "expected_headline", "expected_level"),
+    [
+        (lambda version: -0.03 * version, "Yes", "good"),
+        (lambda version: -0.002 * version, "Yes", "good"),
+        (lambda version: -0.1 * min(version, 3), "Yes", "good"),
+        (lambda version: 0, "No clear change", "neutral"),
+        (lambda version: 0.002 * version, "No, worse", "warning"),
+        (lambda version: -0.03 * version if version < 37 else 2, "No, diverged", "warning"),
+        (lambda version: -0.1 * min(version, 9) + 0.1 * (version > 30), "Yes, but past its best", "warning"),
+        (lambda version: -0.1 * min(version, 9) + 0.5 * (version > 36), "Yes, but past its best", "warning"),
+        (lambda version: -0.1 * min(version, 9) * (version < 37), "Not clear", "warning"),
+        (lambda version: -0.03 * version if version < 37 else float("inf"), "No, diverged", "warning"),
+    ],
+)
+def test_the_quality_follows_the_gains_that_exceed_their_errors(get_loss, expected_headline, expected_level):
+    offsets = (-0.04, -0.02, 0, 0, 0.02, 0.04)
+    members = [lambda version, offset=offset: get_loss(version) + offset * version / 38 for offset in offsets]
+    answer = get_answers(create_evaluated_job(members))["quality"]
+    assert (answer.headline, answer.level) == (expected_headline, expected_level)
+
+
+def test_privacy_noise_is_named_and_is_no_trend():
+    view = create_job_view(create_evaluated_job([lambda version: 2] * 300, 8, train_loss=2.0), 0)
+    assert view.answers["quality"].headline == "No clear change"
+    assert "privacy noise has a standard deviation" in view.loss_note
+    assert [version for version, _ in view.charts["gain"]["over version 0"]] == [0, 1, 6, 16, 26, 36]
+    assert "privacy noise" in get_answers(create_evaluated_job([lambda version: 2] * 3, 8))["quality"].detail
+
+
+def test_the_ratio_of_a_private_job_counts_real_tokens_or_says_that_it_is_scheduled():
+    answer = get_answers(create_evaluated_job([None] * 300, 8, token_share=0.5))["transfers"]
+    assert float(answer.headline.removeprefix("Yes, but ")[:4]) == pytest.approx(2, abs=0.15)
+    assert "scheduled training 6.0 s" in answer.detail and answer.detail.endswith("The rest is idle time.")
+    job = create_evaluated_job([None] * 5, 8, step_share=0.5, token_share=0.5)
+    answer = get_answers(job)["transfers"]
+    assert (answer.headline.endswith("of the schedule"), answer.level) == (True, "neutral")
+    assert {summary.counted_steps for summary in job.history} == {None}
 
 
 def test_privacy_names_a_guarantee_only_if_the_job_has_one():
@@ -134,27 +172,6 @@ def test_durations_have_two_units():
     assert durations == ["0 s", "1 min 0 s", "2 h 1 min", "2 d 7 h"]
 
 
-def test_an_early_fall_stays_an_improvement_on_a_long_plateau():
-    losses = [3.2, 3.0, 2.8, *[2.1, 2.5] * 50]
-    for count in range(12, len(losses)):
-        assert get_answers(create_job([6] * count, losses))["quality"].headline == "Yes", count
-
-
-@pytest.mark.parametrize("round_count", [10, 40, 400])
-def test_a_rise_after_a_fall_is_no_improvement(round_count):
-    falling_losses = [2.3 - 0.7 * min(number / 8, 1) for number in range(round_count)]
-    for rising_losses in ([3.0, 3.5, 4.0], [2.0] * 20):
-        losses = falling_losses + rising_losses
-        assert get_answers(create_job([6] * len(losses), losses))["quality"].headline == "No, worse"
-
-
-def test_noise_on_a_plateau_is_no_rise():
-    generator = random.Random(0)
-    for _ in range(100):
-        losses = [3.5] * 3 + [generator.gauss(2, 0.2) for _ in range(generator.randrange(40, 300))]
-        assert get_answers(create_job([6] * len(losses), losses))["quality"].headline == "Yes"
-
-
 def test_an_ended_job_awaits_no_answer():
     answers = get_answers(replace(create_job([6] * 2), phase="finished"))
     assert [answers[name].headline for name in ("quality", "transfers")] == ["Not measured"] * 2
@@ -168,60 +185,3 @@ def test_one_outage_changes_no_estimate_of_a_young_job(periods):
 def test_an_outage_alone_gives_no_estimate_but_slow_rounds_do():
     assert get_answers(create_job([5, 150]))["end"].headline == "Not known yet"
     assert "at 150.0 s a round" in get_answers(create_job([150] * 3))["end"].detail
-
-
-@pytest.mark.parametrize(
-    ("losses", "expected_headline"),
-    [
-        ([3.0 - 1.8 * number / 11 for number in range(12)] + [1.3, 1.45, 1.6, 1.8, 2.0, 2.2], "No, worse"),
-        (
-            [3.0 - 1.8 * (number / 11) ** 2 for number in range(12)] + [1.3, 1.45, 1.6, 1.8, 2.0, 2.2],
-            "No, worse",
-        ),
-        ([3.0 - 0.04 * number for number in range(38)] + [4.0, 6.0], "Not clear"),
-        ([3.0 - 0.04 * number for number in range(39)] + [6.0], "Not clear"),
-    ],
-)
-def test_a_loss_whose_latest_values_rose_is_not_getting_better(losses, expected_headline):
-    answer = get_answers(create_job([6] * len(losses), losses))["quality"]
-    assert (answer.headline, answer.level) == (expected_headline, "warning")
-
-
-def test_a_job_is_not_getting_better_while_its_latest_losses_are_not_finite():
-    job = create_job([6] * 20, [3.0 - 0.05 * number for number in range(20)])
-    assert get_answers(job)["quality"].headline == "Yes"
-    history = (*job.history[:-1], replace(job.history[-1], train_loss=None, diverged_count=2))
-    assert get_answers(replace(job, history=history))["quality"].level == "warning"
-    assert get_answers(replace(job, accepted_version=22))["quality"].level == "warning"
-
-
-def test_a_small_rise_after_a_large_fall_states_the_fall():
-    losses = [0.019 + 1.026 * 0.6**number for number in range(30)] + [0.033] * 15
-    answer = get_answers(create_job([6] * 45, losses))["quality"]
-    assert answer.headline == "Yes, but past its best"
-    assert "from 1.045" in answer.detail and "a fall of 97%" in answer.detail
-
-
-def test_rotating_cohorts_with_constant_losses_show_no_change():
-    for seed in range(30):
-        generator = random.Random(seed)
-        client_losses, losses = [generator.uniform(2, 3) for _ in range(60)], []
-        for _ in range(60):
-            client_losses.append(client_losses.pop(generator.randrange(10)))
-            losses.append(sum(client_losses[:10]) / 10)
-        job = create_job([6] * 60, losses)
-        history = tuple(replace(item, counted_count=10, is_cohort_changing=True) for item in job.history)
-        assert get_answers(replace(job, history=history))["quality"].headline == "No clear change"
-
-
-def test_a_small_fall_counts_if_the_cohort_never_changed():
-    losses = [2.5 - 0.005 * number for number in range(40)]
-    assert get_answers(create_job([6] * 40, losses))["quality"].headline == "Yes"
-
-
-def test_privacy_noise_is_named_and_is_no_trend():
-    job = replace(create_job([6] * 6, [3.2, 3.1, 3.0, 2.4, 2.3, 2.2]), loss_error=0.8)
-    view = create_job_view(job, 0)
-    assert view.answers["quality"].headline == "No clear change"
-    assert "standard deviation of about 0.80" in view.loss_note
-    assert "noise hides" in get_answers(replace(create_job([6] * 6), loss_error=9.0))["quality"].detail

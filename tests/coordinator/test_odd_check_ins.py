@@ -6,7 +6,7 @@ import random
 import pytest
 
 from fedlap.coordinator.state.service_state import TimingHints
-from fedlap.protocol.device_messages import CheckIn, LossReport, PaceReport
+from fedlap.protocol.device_messages import CheckIn, PaceReport
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from tests.coordinator.scheduled_fleet import TRAIN_SECONDS, ScheduledFleet
@@ -30,7 +30,6 @@ class OddFleet(ScheduledFleet):
             pace=PaceReport(choose((round_number, 0, 2**53)), choose((5e-324, 1e-300, 1e-9, 4.0, 1e7))),
             upload_bytes_per_second=choose((1.0, 1e12)),
             download_bytes_per_second=choose((1.0, 1e12)),
-            losses=(LossReport(round_number, choose((-1e308, 1e308)), 1e308),),
         )
 
 

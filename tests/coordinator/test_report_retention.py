@@ -1,6 +1,4 @@
-"""The clients' reported costs and losses across a pause or a revocation."""
-
-import asyncio
+"""The clients' reported costs across a pause or a revocation."""
 
 import pytest
 from msgspec.structs import replace
@@ -13,12 +11,11 @@ from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.announcements import ClientReport
-from fedlap.protocol.device_messages import CheckIn, LossReport
+from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import MAX_REPORTED_COST, BudgetReport
 from tests.coordinator.fleet import run_servers, run_tasks, wait_for_phase
-from tests.coordinator.jobs import create_summary
 from tests.coordinator.test_budget_planning import SPEC, TOTAL_POLICY, run_client_pair
 from tests.support.cluster import wait_until
 from tests.support.trainer import submit_tiny_job
@@ -78,31 +75,6 @@ async def test_reports_during_a_pause_do_not_accumulate_quantiles(tmp_path, runn
         for quantiles in (runner.job.reported_costs, runner.job.reported_total_costs):
             assert len(quantiles) <= 256
             assert quantiles[-1] == (3000, 0.25)
-
-
-async def test_a_median_includes_the_reports_from_before_and_after_a_pause(tmp_path, monkeypatch, runners):
-    def report_losses(client_ids, loss):
-        check_in = CheckIn("first", losses=(LossReport(1, train_loss=loss, held_out_loss=loss),))
-        feedback = runners[-1].feedback
-        feedback.record_reports([ClientReport(key, check_in) for key in client_ids], client_ids, 1)
-        return feedback.losses.merge_into_summaries([create_summary(1, counted_count=7)], {})
-
-    async def record_stop(runner):
-        stopped.set()
-
-    stopped = asyncio.Event()
-    monkeypatch.setattr(JobRunner, "store_reported_costs", record_stop)
-    async with run_servers(tmp_path) as operator:
-        await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
-        await wait_until(lambda: runners, 120)
-        summaries = report_losses("abc", 5.0)
-        await operator.control_job("first", "pause")
-        await wait_until(stopped.is_set, 120)
-        monkeypatch.setattr(JobRunner, "_list_recent_summaries", lambda runner: summaries)
-        await operator.control_job("first", "resume")
-        await wait_until(lambda: len(runners) == 2, 120)
-        (summary,) = report_losses("defg", 2.0)
-    assert (summary.train_loss, summary.held_out_loss, summary.held_out_detail.report_count) == (2.0, 2.0, 7)
 
 
 async def test_a_new_leader_plans_with_the_stored_costs_of_a_paused_job(tmp_path, runners):

@@ -6,18 +6,22 @@ import numpy as np
 import pytest
 
 from fedlap.codec.floats import convert_to_float32
-from fedlap.coordinator.feedback.loss_curve import list_held_out_losses
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_status
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
+scheme_parameter = pytest.mark.parametrize(
+    "settings", [{}, {"secure_aggregation": False}], ids=["masked", "plain"]
+)
+
 
 class ScriptedTrainer(TinyTrainer):
-    """`get_loss` gets the number of rounds so far. The held-out loss is 1 only for version 0's weights."""
+    """`get_loss` gets the number of rounds so far. The held-out loss adds the distance from version 0."""
 
-    def __init__(self, get_loss, weight_step=0.0, step_seconds=0.01):
+    def __init__(self, get_loss, weight_step=0.0, step_seconds=0.01, first_step_round=1):
         super().__init__(step_seconds=step_seconds)
         self._get_loss, self._weight_step, self.round_count = get_loss, weight_step, 0
+        self.first_step_round = first_step_round
 
     def load_model(self, *arguments):
         example_count = super().load_model(*arguments)
@@ -27,11 +31,12 @@ class ScriptedTrainer(TinyTrainer):
     def finish_round(self):
         result = super().finish_round()
         self.round_count += 1
-        delta = np.full_like(result.delta, self._weight_step)
+        delta = np.full_like(result.delta, self._weight_step * (self.round_count >= self.first_step_round))
         return dataclasses.replace(result, delta=delta, train_loss=self._get_loss(self.round_count))
 
     def evaluate_held_out(self):
-        return 1 + 1000 * abs(float(np.mean(self._read_weights() - self._initial_weights)))
+        distance = abs(float(np.mean(self._read_weights() - self._initial_weights)))
+        return (self._get_loss(self.round_count) or 0) + 1000 * distance
 
     def _read_weights(self):
         return convert_to_float32(np.concatenate(self.blocks), self._job.layout.dtype)
@@ -45,11 +50,12 @@ async def run_job(tmp_path, trainers, **settings):
         return await wait_for_status(operator, "tiny", lambda status: status.phase in ("paused", "finished"))
 
 
-async def test_masked_loss_is_the_mean_and_half_of_the_cohort_can_raise_it(tmp_path):
+@scheme_parameter
+async def test_training_loss_is_the_mean_and_is_only_displayed(tmp_path, settings):
     trainers = [ScriptedTrainer(lambda count: 1.0), ScriptedTrainer(lambda count: 4.0 if count < 6 else 30.0)]
-    status = await run_job(tmp_path, trainers, rounds=14)
-    assert [summary.train_loss for summary in status.history] == [2.5] * 5 + [15.5] * 3
-    assert status.reason_code == "diverged"
+    status = await run_job(tmp_path, trainers, rounds=14, **settings)
+    assert [summary.train_loss for summary in status.history] == [2.5] * 5 + [15.5] * 9
+    assert status.reason_code == "finished"
 
 
 async def test_replacements_with_higher_losses_do_not_pause_the_job(tmp_path):
@@ -88,8 +94,6 @@ async def test_members_with_lower_losses_that_go_offline_do_not_pause_the_job(tm
 
         status = await wait_for_status(operator, "tiny", has_outcome)
     assert status.phase == "running"
-    index = max(index for index, item in enumerate(status.history) if item.counted_count > 2)
-    assert any(item.is_cohort_changing for item in status.history[index + 1 : index + 3])
 
 
 async def test_replacements_during_a_pause_do_not_pause_the_job_again(tmp_path):
@@ -110,31 +114,54 @@ async def test_replacements_during_a_pause_do_not_pause_the_job_again(tmp_path):
     assert status.phase == "running"
 
 
-async def test_masked_held_out_loss_is_shown_only_for_the_measured_versions(tmp_path):
-    trainers = [ScriptedTrainer(lambda count: 2.0) for _ in range(2)]
-    status = await run_job(tmp_path, trainers, rounds=12, local_steps=20)
-    assert status.history[0].initial_held_out_loss == pytest.approx(1.0, abs=0.01)
-    assert [summary.round for summary in status.history if summary.held_out_loss is not None] == [4, 9]
+@scheme_parameter
+async def test_the_finished_job_states_the_gain_that_its_clients_measured(tmp_path, settings):
+    class RecordingTrainer(TinyTrainer):
+        def evaluate_held_out(self):
+            losses.append(super().evaluate_held_out())
+            return losses[-1]
+
+    losses = []
+    trainers = [RecordingTrainer(step_seconds=0.002), *(TinyTrainer(step_seconds=0.002) for _ in range(2))]
+    status = await run_job(tmp_path, trainers, rounds=12, local_steps=20, min_updates=3, **settings)
+    assert [summary.gain.version for summary in status.history if summary.gain] == [1, 5, 10]
+    gain = status.quality.gain
+    assert gain.value > gain.error and gain.value == pytest.approx(np.ptp(losses[-2:]), abs=1e-3)
+    assert f"version 10 gains {gain.format_value()} nats of held-out loss over version 0" in status.reason
+
+
+@scheme_parameter
+async def test_counted_steps_are_those_that_ran_and_the_reason_names_a_missing_check(tmp_path, settings):
+    class ShortTrainer(TinyTrainer):
+        def train_step(self):
+            return self._step_count < 1 and super().train_step()
+
+        def evaluate_held_out(self):
+            return None
+
+    status = await run_job(tmp_path, [ShortTrainer() for _ in range(2)], rounds=4, local_steps=7, **settings)
+    assert [summary.counted_steps for summary in status.history] == [2] * 4
+    assert status.history[0].scheduled_steps == (2 if settings else 14)
+    assert status.reason.endswith("report a held-out loss, so the self-pause cannot detect a rise")
 
 
 async def test_held_out_loss_excludes_the_clients_own_update(tmp_path):
     trainers = [ScriptedTrainer(lambda count: 2.0, step, step_seconds=0.001) for step in (0.005, -0.005)]
     status = await run_job(tmp_path, trainers, rounds=8, local_steps=100)
     assert status.reason_code == "finished"
-    assert [summary.held_out_loss for summary in status.history[:6]] == pytest.approx([1.0] * 6, abs=0.05)
+    assert [summary.gain.value for summary in status.history[2:]] == pytest.approx([0.0] * 6, abs=0.05)
 
 
 async def test_only_a_resumption_after_a_divergence_accepts_the_risen_loss(tmp_path):
-    losses = [1.0]
-    trainers = [ScriptedTrainer(lambda count: losses[-1]) for _ in range(2)]
+    trainers = [ScriptedTrainer(lambda count: 1.0, 0.01, 0.0005, first_step_round=10_000) for _ in range(2)]
     async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
-        spec = JobSpec(rounds=10_000, clients_per_round=2, local_steps=4)
+        spec = JobSpec(rounds=10_000, clients_per_round=2, local_steps=50, update_rms=0.01)
         await submit_tiny_job(operator, tmp_path / "model", spec)
         await wait_for_status(operator, "tiny", lambda status: status.latest_version >= 5)
         version = (await operator.control_job("tiny", "pause")).latest_version
-        losses.append(5.0)
-
-        for expected_phase in ("paused", "running"):
+        for first_step_round, expected_phase in ((1, "paused"), (10_000, "running")):
+            for trainer in trainers:
+                trainer.first_step_round = first_step_round
             await operator.control_job("tiny", "resume")
             status = await wait_for_status(
                 operator,
@@ -143,12 +170,3 @@ async def test_only_a_resumption_after_a_divergence_accepts_the_risen_loss(tmp_p
             )
             assert status.phase == expected_phase
             version = status.latest_version
-
-
-@pytest.mark.parametrize("settings", [{}, {"secure_aggregation": False}], ids=["masked", "plain"])
-async def test_held_out_losses_of_the_same_clients_have_one_reporter_digest(tmp_path, settings):
-    trainers = [ScriptedTrainer(lambda count: 2.0) for _ in range(2)]
-    status = await run_job(tmp_path, trainers, rounds=30, **settings)
-    losses = list_held_out_losses(status.history)
-    digests = {detail.reporter_digest for _, loss, detail in losses if loss is not None}
-    assert len(digests) == 1 and "" not in digests

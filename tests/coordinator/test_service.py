@@ -100,11 +100,10 @@ async def test_a_submission_outlasts_a_replication_that_takes_longer_than_a_comm
 
 
 class DivergingTrainer(TinyTrainer):
-    round_count = 0
+    """Its held-out loss rises as the training loss falls."""
 
-    def finish_round(self):
-        self.round_count += 1
-        return dataclasses.replace(super().finish_round(), train_loss=2.0 if self.round_count < 6 else 20.0)
+    def evaluate_held_out(self):
+        return -50 * super().evaluate_held_out()
 
 
 async def test_a_diverging_job_pauses_itself_with_the_reason(tmp_path):
@@ -112,8 +111,7 @@ async def test_a_diverging_job_pauses_itself_with_the_reason(tmp_path):
         await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000))
         status = await wait_for_phase(operator, "tiny", "paused")
     assert status.reason_code == "diverged"
-    losses = re.search(r"rose from ([\d.]+) to ([\d.]+),", status.reason).groups()
-    assert list(map(float, losses)) == pytest.approx([2.0, 20.0], rel=0.01)
+    assert re.search(r"rose by at least [\d.]+ nats from version 0 to version \d+;", status.reason)
 
 
 async def test_clients_whose_load_blocks_do_not_keep_working_ones_out(tmp_path):
@@ -163,8 +161,8 @@ async def test_a_job_of_two_clients_pauses_when_its_first_round_diverges(tmp_pat
         spec = JobSpec(rounds=5, clients_per_round=2, local_steps=4)
         await submit_tiny_job(operator, tmp_path / "model", spec)
         status = await wait_for_phase(operator, "tiny", "paused")
-    assert (status.reason_code, status.latest_version) == ("diverged", 0)
-    assert "of 2 clients reported a diverging loss in round" in status.reason
+    assert (status.reason_code, status.latest_version) == ("diverged", 1)
+    assert "of the last round reported a loss that is not finite" in status.reason
 
 
 async def test_failure_case_14_a_nan_loss_leaves_the_status_valid_json(tmp_path):

@@ -102,9 +102,9 @@ async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defec
         with pytest.raises(InvalidInputError, match="does not open"):
             job.open_envelope(data)
     elif defect == "random_values":
-        mask_seed = bytes.fromhex(job.open_envelope(data).mask_seed)
+        content = job.open_envelope(data)
         query = create_range_query(data, payload.digest)
-        assert not sample_mask(MaskedHeader.parse(data), query.seed, mask_seed).is_in_range(
+        assert not sample_mask(MaskedHeader.parse(data), query.seed, content, 0).is_in_range(
             query, job.masking
         )
     else:

@@ -12,7 +12,7 @@ import { computeWorstRms } from "../../examples/javascript/candidates.mjs";
 import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
 import { decodeBlock, decodeFloat, encodeFloat, roundHalfToEven } from "../../examples/javascript/floats.mjs";
-import { encodeLosses } from "../../examples/javascript/losses.mjs";
+import { computeSetIndex, encodeStatistics } from "../../examples/javascript/statistics.mjs";
 import { hashUpdate } from "../../examples/javascript/hash.mjs";
 import { computeBlinding, computeRmsLimits, encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
@@ -32,9 +32,9 @@ function decodeTerms(payload) {
   const readFloat = (offset) => decodeFloat(payload.readUInt16LE(offset), "bfloat16");
   const [maxLevel, groupBytes] = [2 ** bits - 1, 16 * bits];
   return Array.from({ length: count }, (_, index) => {
-    if (bits === 16) return [1, readFloat(64 + 2 * index)];
+    if (bits === 16) return [1, readFloat(96 + 2 * index)];
     const chunk = index >> 16;
-    const start = 64 + chunk * 512 * (2 + groupBytes);
+    const start = 96 + chunk * 512 * (2 + groupBytes);
     const groupCount = Math.min(Math.ceil(count / 128) - 512 * chunk, 512);
     const [group, position] = [(index >> 7) % 512, index % 128];
     const byte = payload[start + 2 * groupCount + group * groupBytes + (position % groupBytes)];
@@ -62,10 +62,15 @@ test("tree hash", () => {
 });
 
 const masked = readVectors("masked");
-function encodeVector({ losses, max_level, has_guarantee, held_out_share, uniforms }) {
-  const masking = { max_level, guarantee: has_guarantee && { held_out_share } };
-  return encodeLosses(losses.map((loss) => (loss === "inf" ? Infinity : loss)), masking, uniforms);
+function encodeVector({ statistics, max_level, has_guarantee: guarantee, uniforms }) {
+  const [trainLoss, relativeDifference, ...shares] = statistics.map((value) => (value === "inf" ? Infinity : value));
+  return encodeStatistics({ trainLoss, relativeDifference, shares }, { max_level, guarantee }, uniforms);
 }
+
+test("evaluation sets", () => {
+  for (const { credential, set_index: expected } of masked.sets)
+    assert.equal(computeSetIndex({ evaluation_set_count: 3 }, masked.descriptor_digest, credential), expected);
+});
 
 test("statistics words", () => {
   for (const vector of masked.statistics) assert.deepEqual(encodeVector(vector).map((word) => word + 0), vector.words);
@@ -78,10 +83,13 @@ for (const vector of masked.updates) {
     const levels = Array.from({ length: fields.parameterCount }, (_, index) => ((7 * index) % 11) - 5);
     const words = {
       blinding: Array.from({ length: 32 }, (_, index) => 30 * index - 1000),
+      setIndex: vector.set_index,
+      salt: Array.from({ length: 8 }, (_, index) => 500 * index - 2000),
       statistics: encodeVector(vector),
       levels: arrangeForUpload(levels, fields.stripeCount),
     };
-    const { header, body, sums } = encodeWords(fields, words, parseHex(vector.content.mask_seed), "commitment" in fields);
+    const { header, body, setDigest, sums } = encodeWords(fields, words, parseHex(vector.content.mask_seed), "commitment" in fields);
+    assert.equal(setDigest, vector.content.set_digest);
     if (vector.worst_rms) assert.deepEqual(formatNumbers(computeWorstRms(sums)), formatNumbers(vector.worst_rms));
     else assert.equal(sums, undefined);
     const key = Buffer.concat([parseHex("302e020100300506032b656e04220420"), parseHex(vector.ephemeral_private_key)]);
@@ -141,7 +149,7 @@ test("policy: a parameter outside its range is refused", () => {
   for (const changes of [{ ring_bits: 40 }, { ring_bits: "16" }, { max_level: 0.5 }, { scale: -1 }]) {
     assert.match(findViolation(changes) ?? "", /outside its range/);
   }
-  for (const changes of [{ statistics_share: 1e30 }, { held_out_share: 9 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
+  for (const changes of [{ statistics_share: 1e30 }, { noise_correlation: -0.5 }, { account: {} }, { epsilon: null }]) {
     assert.match(findViolation({}, changes) ?? "", /outside its range/);
   }
 });
@@ -183,7 +191,7 @@ for (const vector of updates) {
     const header = { ...vector, stepCount: vector.step_count, baseDigest: vector.base_digest };
     const encoded = encodeUpdate(values, header, () => 0.5);
     assert.equal(encoded.length, payload.length);
-    assert.deepEqual(encoded.subarray(0, 64), payload.subarray(0, 64));
+    assert.deepEqual(encoded.subarray(0, 96), payload.subarray(0, 96));
     decodeTerms(encoded).forEach(([level, scale], index) => {
       assert.ok(Math.abs(level * scale - values[index]) <= (vector.bits === 16 ? 0 : scale));
     });

@@ -17,6 +17,7 @@ from fedlap.key_holder.mask_sums import SEGMENT_SIZE, create_segments
 from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.statistics import ClientStatistics
 from tests.key_holder.service import run_key_holders
 from tests.support.masking import MaskedJob, create_range_query
 
@@ -41,7 +42,8 @@ def test_range_sums_have_blinding_that_follows_the_noise_and_that_the_mask_seed_
         payload, contribution = job.encode_update(np.zeros(3000, np.float32))
         seed = bytes.fromhex(job.open_envelope(payload).mask_seed)
         query = create_range_query(payload, contribution.digest)
-        blinding.extend(sample_mask(MaskedHeader.parse(payload), query.seed, seed).unmask_query(query)[0])
+        sample = sample_mask(MaskedHeader.parse(payload), query.seed, job.open_envelope(payload), 0)
+        blinding.extend(sample.unmask_query(query)[0])
         derived_blinding.extend(generate_normals(seed, 0, BLINDING_WORD_COUNT))
     # Independent Gaussians of this deviation would tell the key holders as much about a random direction.
     groups = np.array(blinding, np.float64).reshape(-1, 4)
@@ -153,7 +155,7 @@ async def test_running_job_of_0_3_0_keeps_its_released_draws_and_gets_new_ones_f
 
 async def test_record_and_envelopes_hold_no_loss():
     async with run_key_holders(NOISY_POLICY) as holders:
-        updates = await holders.accept_updates(2, train_loss=2.34375, held_out_loss=3.15625)
+        updates = await holders.accept_updates(2, statistics=ClientStatistics(train_loss=2.34375))
         await holders.release_round(updates)
         stored = holders.record.payload + b"".join(holders.record.blobs.values())
     assert b"mask_seed" in stored and b"loss" not in stored and b"34375" not in stored

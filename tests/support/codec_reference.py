@@ -13,9 +13,9 @@ def read_update_factors(payload: bytes) -> list[tuple[int, float]]:
     """Return (level, scale) for each value of an update. A 16-bit value has level 1."""
     bits, count = struct.unpack_from("<B2xI", payload, 5)
     if bits == 16:
-        return [(1, widen_bfloat16(value)) for value in struct.unpack_from(f"<{count}H", payload, 64)]
+        return [(1, widen_bfloat16(value)) for value in struct.unpack_from(f"<{count}H", payload, 96)]
     group_size, max_code = 16 * bits, 2**bits - 1
-    factors, offset = [], 64
+    factors, offset = [], 96
     for start in range(0, count, 65_536):
         group_count = math.ceil(min(count - start, 65_536) / 128)
         scales = struct.unpack_from(f"<{group_count}H", payload, offset)

@@ -22,6 +22,8 @@ _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM
 class EnvelopeContent(Message, frozen=True):
     mask_seed: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}$", max_length=32)]
     credential: str
+    set_digest: str = ""
+    """Of the masked words of the client's own evaluation set."""
 
 
 def _create_info(descriptor_digest: str, header: bytes) -> bytes:

@@ -7,12 +7,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fedlap.aggregation import masked_format as layout
-from fedlap.aggregation.loss_decoding import decode_losses
+from fedlap.aggregation.evaluation_sets import STATISTICS_SUMS
 from fedlap.aggregation.masked_encoder import MaskedEncoder
 from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.scheme import Sums, UpdateMetadata, UpdateTerms
-from fedlap.aggregation.statistics import count_losses
+from fedlap.aggregation.statistics import decode_statistics
 from fedlap.aggregation.update_hash import UpdateHash
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.ring import add_words, centre_words, get_word_dtype
@@ -21,9 +21,9 @@ from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.losses import MeasuredLoss
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.protocol.statistics import RoundStatistics
 
 # Clients and the planner try each width in turn.
 _MAX_WIDTH_COUNT = 7
@@ -32,9 +32,7 @@ _MAX_WIDTH_COUNT = 7
 class UnmaskedRound(NamedTuple):
     mean: Floats
     """Of the trained values, in block order."""
-    train_loss: MeasuredLoss
-    held_out_loss: MeasuredLoss
-    """Of the round's base version."""
+    statistics: RoundStatistics
 
 
 def count_released_stripes(contributions: Collection[Contribution], min_sum_size: int) -> int:
@@ -158,9 +156,11 @@ class MaskedScheme:
             masked = sums[start:stop] if stop <= released_count else 0
             return centre_words(masked - mask_sums[start:stop], masking.ring_bits)
 
-        if unmask_range(0, layout.FIRST_STATISTICS_SUM).any():
+        if unmask_range(0, layout.CHECK_WORD_COUNT).any():
             raise IntegrityError("the aggregators and the key holders have summed different updates")
-        statistics = unmask_range(layout.FIRST_STATISTICS_SUM, layout.FIRST_VALUE_SUM).astype(np.int64)
+        word_sums = unmask_range(0, layout.FIRST_VALUE_SUM).astype(np.int64)[STATISTICS_SUMS]
+        # The key holders serve zeros for a set that they withhold.
+        word_sums[~mask_sums[STATISTICS_SUMS].any(axis=1)] = 0
         noise_limit = math.ceil(
             MAX_NOISE_DEVIATIONS * compute_max_deviation(masking, trained.parameter_count)
         )
@@ -175,6 +175,5 @@ class MaskedScheme:
             divisor = job.spec.clients_per_round if masking.guarantee else max(update_count, 1)
             levels = unmask_range(start, stop).astype(np.float32).clip(-limit, limit)
             trained.place_stripe(stripe, levels * np.float32(masking.scale / divisor), mean)
-        loss_count, is_strict = count_losses(job, round_number), job.format_version < 4
-        losses = decode_losses(masking, statistics, len(contributions), loss_count, is_strict)
-        return UnmaskedRound(mean[: trained.count], *losses)
+        statistics = decode_statistics(job, round_number, word_sums, len(contributions))
+        return UnmaskedRound(mean[: trained.count], statistics)

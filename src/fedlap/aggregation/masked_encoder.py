@@ -7,6 +7,7 @@ import numpy as np
 
 from fedlap.aggregation import masked_format as layout
 from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
+from fedlap.aggregation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS, compute_set_index, list_set_digests
 from fedlap.aggregation.keystream import derive_seed, generate_normals, generate_words
 from fedlap.aggregation.noise import compute_max_norm
 from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
@@ -16,7 +17,7 @@ from fedlap.aggregation.range_check import (
     passes_every_selection,
 )
 from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
-from fedlap.aggregation.statistics import count_losses, dither_losses, encode_losses
+from fedlap.aggregation.statistics import FIELD_COUNT, encode_statistics
 from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.kernels import Floats, view_read_only
 from fedlap.codec.ring import Words, add_rounded_levels, get_word_dtype, pack_words
@@ -68,12 +69,21 @@ class MaskedEncoder(UpdateEncoder):
         self._mask_seed, self._rounding_seed, self._blinding_seed = (
             derive_seed(secret, purpose) for purpose in (b"mask", b"rounding", b"blinding")
         )
-        self._content = EnvelopeContent(self._mask_seed.hex(), metadata.credential)
         self._descriptor_digest = descriptor_digest
-        losses = (metadata.train_loss, metadata.held_out_loss)[: count_losses(job, terms.round)]
+        set_index = compute_set_index(masking, descriptor_digest, metadata.credential)
         # The values' draws start at FIRST_VALUE_WORD.
-        uniforms = generate_words(self._rounding_seed, 0, len(losses), "<u2") / 2**16
-        self._statistics = encode_losses(masking, dither_losses(masking, losses, uniforms.tolist()))
+        uniforms = generate_words(self._rounding_seed, 0, FIELD_COUNT, "<u2") / 2**16
+        levels = np.zeros(layout.FIRST_VALUE_SUM, np.int64)
+        levels[SALT_SUMS[set_index]] = generate_words(
+            derive_seed(secret, b"salt"), 0, SALT_SUMS.shape[1], "<u4"
+        )
+        levels[STATISTICS_SUMS[set_index]] = encode_statistics(
+            job, terms.round, metadata.statistics, uniforms.tolist()
+        )
+        masks = self._generate_masks(layout.BLINDING_WORD_COUNT, layout.FIRST_VALUE_SUM)
+        self._leading_summed_words = masks + levels.astype(masks.dtype)
+        set_digest = list_set_digests(self._leading_summed_words, masking.ring_bits)[set_index]
+        self._content = EnvelopeContent(self._mask_seed.hex(), metadata.credential, set_digest)
         self.prefix = self._seal_header() + self._encode_leading_words(0)
         self.size_bytes = header.size_bytes
 
@@ -150,14 +160,11 @@ class MaskedEncoder(UpdateEncoder):
         blinding = correlate_blinding(
             self._masking, generate_normals(self._blinding_seed, attempt * count, count)
         )
-        levels = (
-            np.rint(compute_blinding_deviation(self._masking) * blinding).astype(np.int64),
-            np.zeros(layout.FIRST_STATISTICS_SUM, np.int64),
-            self._statistics,
+        words = self._generate_masks(0, count)
+        words += (
+            np.rint(compute_blinding_deviation(self._masking) * blinding).astype(np.int64).astype(words.dtype)
         )
-        words = self._generate_masks(0, layout.FIRST_VALUE_WORD)
-        words += np.concatenate(levels).astype(words.dtype)
-        return pack_words(words, self.header.ring_bits)
+        return pack_words(np.concatenate((words, self._leading_summed_words)), self.header.ring_bits)
 
     def _generate_masks(self, word_index: int, count: int) -> Words:
         return generate_words(self._mask_seed, word_index, count, get_word_dtype(self.header.ring_bits))

@@ -1,8 +1,9 @@
 """The bytes of a masked update: header, envelope, then packed words. See docs/formats.md.
 
 The words are the blinding values and then the summed words: zeros, which prove that aggregators and key
-holders have summed the same updates, the statistics, and the trained values in upload order. So an update
-with fewer stripes is a prefix. Word i is masked with word i of the mask's keystream. Under a guarantee the
+holders have summed the same updates, the salts and statistics of evaluation_sets.py, and the trained values
+in upload order. So an update with fewer stripes is a prefix.
+Word i is masked with word i of the mask's keystream. Under a guarantee the
 header has a commitment to the words, and the tags of range_candidates.py follow them.
 """
 
@@ -26,7 +27,8 @@ _HEADER = struct.Struct("<4sBBHIIII32s32s")
 HEADER_SIZE_BYTES = _HEADER.size
 PREFIX_SIZE_BYTES = HEADER_SIZE_BYTES + ENVELOPE_SIZE_BYTES
 BLINDING_WORD_COUNT = 32
-FIRST_STATISTICS_SUM = 64
+CHECK_WORD_COUNT = 14
+FIRST_STATISTICS_SUM = 38
 FIRST_VALUE_SUM = 128
 FIRST_VALUE_WORD = BLINDING_WORD_COUNT + FIRST_VALUE_SUM
 FULL_TIME_SHARE = 16
@@ -45,10 +47,13 @@ def get_sum_offset(sum_index: int, ring_bits: int) -> int:
     return PREFIX_SIZE_BYTES + (BLINDING_WORD_COUNT + sum_index) * ring_bits // 8
 
 
+def compute_words_digest(words: Words, ring_bits: int) -> str:
+    return compute_digest((words.astype("<u4") & np.uint32(2**ring_bits - 1)).tobytes())
+
+
 def compute_check_digest(summed_words: Words, ring_bits: int) -> str:
     """Return the digest of the check words, with which `summed_words` begin."""
-    check_words = summed_words[:FIRST_STATISTICS_SUM].astype("<u4") & np.uint32(2**ring_bits - 1)
-    return compute_digest(check_words.tobytes())
+    return compute_words_digest(summed_words[:CHECK_WORD_COUNT], ring_bits)
 
 
 @dataclass(frozen=True, slots=True)

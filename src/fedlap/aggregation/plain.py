@@ -5,11 +5,16 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedlap.aggregation.scheme import Sums, UpdateEncoder, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.statistics import SET_WORD_COUNT, decode_fields, encode_statistics, is_single_client
 from fedlap.aggregation.update_hash import UpdateHash
 from fedlap.codec import fold, update
 from fedlap.codec.kernels import Floats, Sliceable
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.manifest import Contribution
+
+
+def _read_statistics_words(header: update.UpdateHeader) -> Sums:
+    return np.frombuffer(header.statistics, np.int8, SET_WORD_COUNT).astype(np.int64)
 
 
 class _PlainEncoder(UpdateEncoder):
@@ -29,7 +34,16 @@ class _PlainEncoder(UpdateEncoder):
 class _PlainValidator(update.UpdateValidator):
     @property
     def validated_sum_count(self) -> int:
+        if not self._remaining_parameters:
+            return self._parameter_count + SET_WORD_COUNT
         return self._parameter_count - self._remaining_parameters
+
+    def _check_header(self, header: update.UpdateHeader) -> update.UpdateHeader:
+        super()._check_header(header)
+        fields = decode_fields(self._job, _read_statistics_words(header))
+        if any(header.statistics[SET_WORD_COUNT:]) or not is_single_client(fields):
+            raise update.InvalidUpdateError("values", "the statistics are not those of one client")
+        return header
 
     def create_contribution(self, client_id: str, update_hash: UpdateHash) -> Contribution:
         header = self.finish()
@@ -43,6 +57,8 @@ class _PlainValidator(update.UpdateValidator):
 
 
 class PlainScheme:
+    """The sums of the statistics words follow those of the parameters."""
+
     sum_dtype = np.dtype(np.int64)
 
     def __init__(self, job: JobDescriptor) -> None:
@@ -57,9 +73,10 @@ class PlainScheme:
         return update.compute_update_size(parameter_count, width)
 
     def count_sums(self, parameter_count: int) -> int:
-        return parameter_count
+        return parameter_count + SET_WORD_COUNT
 
     def create_encoder(self, metadata: UpdateMetadata, secret: bytes) -> UpdateEncoder:
+        words = encode_statistics(self._job, metadata.terms.round, metadata.statistics)
         header = update.UpdateHeader(
             metadata.width,
             self._job.count_parameters(metadata.terms.round),
@@ -67,6 +84,7 @@ class PlainScheme:
             metadata.weight,
             metadata.step_count,
             metadata.terms.round,
+            words.astype(np.int8).tobytes(),
         )
         return _PlainEncoder(header, secret)
 
@@ -75,7 +93,13 @@ class PlainScheme:
         return _PlainValidator(self._job, parameter_count, terms.base_digest, size_bytes, terms.round)
 
     def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Sliceable], sign: int = 1) -> None:
-        fold.fold_updates(sums, start, payloads, self._fraction_bits, sign)
+        headers = [update.parse_header(payload[: update.HEADER_SIZE_BYTES]) for payload in payloads]
+        value_count = headers[0].parameter_count - start if headers else sums.size
+        if value_count > 0:
+            fold.fold_updates(sums[:value_count], start, payloads, self._fraction_bits, sign)
+        word_sums = sums[max(value_count, 0) :]
+        for header in headers if word_sums.size else ():
+            word_sums += sign * _read_statistics_words(header)[max(-value_count, 0) :][: word_sums.size]
 
     def finalise_mean(self, sums: Sums, total_weight: int) -> Floats:
         return fold.compute_mean(sums, total_weight, self._fraction_bits)

@@ -15,6 +15,7 @@ from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
 from fedlap.protocol.privacy import (
     DEFAULT_EPSILON,
     DEFAULT_MIN_SUM_SIZE,
+    MAX_EVALUATION_SET_COUNT,
     OPERATOR_KEYS_WARNING,
     PLAIN_PRIVACY,
     PRIVACY_DELTA,
@@ -40,6 +41,8 @@ _MIN_TRAINED_VALUES = 2**14
 _MIN_CLIP_LEVELS: dict[RingBits, float] = {12: 5.0, 16: 2.0, 20: 2.0, 24: 2.0, 32: 2.0}
 # Levels are rounded in float32, and the squares of a chunk are summed in int64.
 _MAX_CLIP_LEVEL = 2**10
+# In a smaller cohort, a set would often have too few clients for a mean.
+_MIN_SPLIT_COHORT_SIZE = 30
 
 
 def require_min_sum_size(job: JobDescriptor, policy: PrivacyPolicy) -> None:
@@ -83,14 +86,24 @@ def add_masking(
     if guarantee and noise < policy.min_noise:
         round_cost = guarantee.mean_round_cost * (noise / policy.min_noise) ** 2
         guarantee, noise = replace(guarantee, mean_round_cost=round_cost), policy.min_noise
-    if guarantee:
-        guarantee = tuning.set_held_out_share(job, guarantee)
     for ring_bits in _MIN_CLIP_LEVELS:
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
             masking = replace(masking, operator_holds_keys=operator_holds_keys)
-            return replace(job, masking=masking, min_updates=min_updates)
+            return _plan_evaluation(replace(job, masking=masking, min_updates=min_updates))
     raise InvalidInputError("the noise does not fit 32 bits: raise privacy_epsilon, or lower upload_bits")
+
+
+def _plan_evaluation(job: JobDescriptor) -> JobDescriptor:
+    """Each set has min_sum_size clients: with noise in the fleet, and without it in nearly every round."""
+    masking, cohort_size = job.get_masking(), job.spec.clients_per_round
+    can_split = cohort_size >= (MAX_EVALUATION_SET_COUNT + 1) * masking.min_sum_size
+    if masking.guarantee:
+        can_split = masking.guarantee.fleet_size >= MAX_EVALUATION_SET_COUNT * masking.min_sum_size
+        masking = replace(masking, gain_clip=tuning.choose_gain_clip(job))
+    if can_split and cohort_size >= _MIN_SPLIT_COHORT_SIZE:
+        masking = replace(masking, evaluation_set_count=MAX_EVALUATION_SET_COUNT)
+    return replace(job, masking=masking)
 
 
 def _plan_ring(

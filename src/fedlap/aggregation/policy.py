@@ -38,6 +38,9 @@ def find_policy_violation(
         return f"the policy requires a privacy_epsilon of at most {policy.job_epsilon:g}"
     if (masking.guarantee is None) != (masking.noise_multiplier == 0):
         return "the job must have both noise and a guarantee, or neither"
+    set_count = masking.evaluation_set_count
+    if masking.guarantee is None and job.spec.clients_per_round < set_count * masking.min_sum_size:
+        return f"without noise, clients_per_round must be at least {set_count} x the minimum sum size"
     return _find_mechanism_violation(job)
 
 

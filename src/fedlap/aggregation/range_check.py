@@ -17,6 +17,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedlap.aggregation.envelope import EnvelopeContent
+from fedlap.aggregation.evaluation_sets import compute_query_digest, list_set_digests
 from fedlap.aggregation.keystream import SEED_SIZE_BYTES, generate_words, sample_words
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
@@ -24,7 +26,6 @@ from fedlap.aggregation.masked_format import (
     FIRST_VALUE_WORD,
     PREFIX_SIZE_BYTES,
     MaskedHeader,
-    compute_check_digest,
 )
 from fedlap.aggregation.range_candidates import (
     DRAW_COUNT,
@@ -133,7 +134,7 @@ class MaskSample:
     """None for an update without a commitment."""
 
     def unmask_query(self, query: RangeQuery) -> tuple[Words, bool]:
-        """Return all that `query` tells the key holders: the blinded sums, and if the check words are 0."""
+        """Return all that `query` tells the key holders: the blinded sums, and if the zero words are 0."""
         sums = centre_words(np.frombuffer(query.sums, "<u4") - self.sums, self.ring_bits)
         return sums, query.check_digest == self.check_digest
 
@@ -169,13 +170,13 @@ def draw_samples(header: MaskedHeader, seed: bytes, start: int, stop: int) -> tu
 
 def _finish_sums(
     sums: UnsignedWords, leading_words: UnsignedWords, seed: bytes, header: MaskedHeader
-) -> tuple[UnsignedWords, str]:
-    """Return the sums with the blinding values and every statistics word, and the check words' digest."""
+) -> UnsignedWords:
+    """Return the sums with the blinding values and every statistics word."""
     blinding, summed_words = np.split(leading_words, [BLINDING_WORD_COUNT])
     sums, ring_bits = sums[:BLINDING_WORD_COUNT] + blinding, header.ring_bits
     draws = _generate_draws(header, seed, SAMPLE_COUNT, DRAW_COUNT)
     add_samples(sums, draws, summed_words[FIRST_STATISTICS_SUM:])
-    return sums & np.uint32(2**ring_bits - 1), compute_check_digest(summed_words, ring_bits)
+    return sums & np.uint32(2**ring_bits - 1)
 
 
 class RangeSampler:
@@ -234,17 +235,25 @@ class RangeSampler:
         """The whole payload must have been fed."""
         assert self.hint is not None
         seed = self.hint.seed
-        sums, check_digest = _finish_sums(self._sums, self._leading_words, seed, self._header)
+        sums = _finish_sums(self._sums, self._leading_words, seed, self._header)
+        words, ring_bits = self._leading_words[BLINDING_WORD_COUNT:], self._header.ring_bits
+        check_digest = compute_query_digest(words, ring_bits, list_set_digests(words, ring_bits))
         tags = select_tags(self._tag_table, seed) if self._header.commitment else b""
         return RangeQuery(update_digest, self._prefix, seed, sums.astype("<u4").tobytes(), check_digest, tags)
 
 
-def sample_mask(header: MaskedHeader, seed: bytes, mask_seed: bytes) -> MaskSample:
-    """The key holders' half."""
+def sample_mask(header: MaskedHeader, seed: bytes, content: EnvelopeContent, set_index: int) -> MaskSample:
+    """The key holders' half. `set_index` is that of the credential in `content`."""
+    mask_seed = bytes.fromhex(content.mask_seed)
     draws, indices = draw_samples(header, seed, 0, SAMPLE_COUNT)
     indices = np.concatenate((indices, _LEADING_INDICES))
     words = sample_words(mask_seed, indices, get_word_dtype(header.ring_bits)).astype(np.uint32)
     sums = np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
     add_samples(sums, draws, words)
     tag_key = derive_tag_key(mask_seed) if header.commitment else None
-    return MaskSample(header.ring_bits, *_finish_sums(sums, words[SAMPLE_COUNT:], seed, header), tag_key)
+    summed_words = words[SAMPLE_COUNT + BLINDING_WORD_COUNT :]
+    set_digests = list_set_digests(summed_words, header.ring_bits)
+    set_digests[set_index] = content.set_digest
+    check_digest = compute_query_digest(summed_words, header.ring_bits, set_digests)
+    sums = _finish_sums(sums, words[SAMPLE_COUNT:], seed, header)
+    return MaskSample(header.ring_bits, sums, check_digest, tag_key)

@@ -40,9 +40,6 @@ class UpdateMetadata:
     allowed_step_count: int | None = None
     """The steps that the deadline allowed, or would have with more examples. None is local_steps."""
     credential: str = field(default="", repr=False)
-    train_loss: float | None = None
-    """Infinity reports a round that diverged."""
-    held_out_loss: float | None = None
     statistics: ClientStatistics = field(default_factory=ClientStatistics)
 
 

@@ -1,8 +1,7 @@
-"""The encoding of the losses inside a masked sum. See docs/formats.md and journal/private-losses.md.
+"""The statistics words of an update, plain or masked. See docs/formats.md and journal/paired-evaluation.md.
 
-A loss is split between the two knots around it, so the sum is a histogram with the losses' count and mean.
-Each bin is a row of a Hadamard matrix, which spreads the permitted norm over the even words. The odd words
-repeat them negated, or without noise hold the losses' digits. loss_decoding.py reads the sum.
+Under a guarantee a field is its first word, whose amplitude decides its share of the privacy budget.
+Without noise it is a fixed-point number, in words small enough for any ring.
 """
 
 import math
@@ -11,108 +10,124 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
-from fedlap.protocol.job import JobDescriptor, JobSpec
-from fedlap.protocol.losses import HIGH_LOSS
-from fedlap.protocol.privacy import MaskingParameters
+from fedlap.protocol.evaluation import Evaluation, get_reported_evaluation
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import MAX_GAIN_CLIP, MaskingParameters
+from fedlap.protocol.statistics import ClientStatistics, RoundStatistics, StatisticsFields
 
-PAIR_COUNT = (FIRST_VALUE_SUM - FIRST_STATISTICS_SUM) // 2
-BIN_COUNT = PAIR_COUNT // 2
-"""Per loss: one bin for each knot, and a last one for a loss that is not finite."""
-HADAMARD = np.array([[(-1) ** (i & j).bit_count() for j in range(PAIR_COUNT)] for i in range(PAIR_COUNT)])
-_DIGIT_BASE = 16
-_DIGIT_UNIT = 2.0**-24
-_MAX_EXACT_LOSS = 2.0**20
-EXACT_KNOTS = np.array([0, *(2.0**power for power in (-4, -2, 0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 17, 20))])
-# Every bin that is read adds its noise, so the first two span a language model's losses.
-NOISY_KNOTS = np.array([0, *(HIGH_LOSS * 2.0**power for power in range(BIN_COUNT - 2))])
-EVALUATION_INTERVAL_STEPS = 100
-
-
-def compute_evaluation_interval(spec: JobSpec) -> int:
-    """Return the number of rounds from one evaluation round to the next."""
-    return math.ceil(EVALUATION_INTERVAL_STEPS / spec.local_steps)
+WORD_COUNTS = np.array(StatisticsFields(1, 1, 8, 1, 4, 4, 1, 4, 3, 3))
+NOISY_AMPLITUDES = np.array(StatisticsFields(0, 2, 4, 4, 8, 0, 8, 2, 2, 2))
+"""In eighths of max_level."""
+FIELD_COUNT, SET_WORD_COUNT = len(WORD_COUNTS), int(WORD_COUNTS.sum())
+_FIRST_WORDS = np.cumsum(WORD_COUNTS) - WORD_COUNTS
+# A client that has diverged sends no loss, so no update has that field beside all the others.
+_MAX_NOISY_NORM = math.hypot(*StatisticsFields(*NOISY_AMPLITUDES)._replace(diverged_count=0))
+_WORD_BASE = 16
+_WORD_WEIGHTS = np.concatenate([_WORD_BASE ** np.arange(count) for count in WORD_COUNTS])
+_EXACT_AMPLITUDES = 4 * _WORD_BASE ** (WORD_COUNTS - 1)
+_MIN_RECENT_CLIP = 0.5
+_RECENT_CLIP_MARGINS = 4
 
 
-def is_evaluation_round(job: JobDescriptor, round_number: int) -> bool:
-    """Return whether the whole cohort measures the held-out loss of the round's base version."""
-    return (round_number - 1) % compute_evaluation_interval(job.spec) == 0
+def get_train_loss_range(has_noise: bool) -> tuple[float, float]:
+    return (0.0, 8.0) if has_noise else (-(2.0**14), 2.0**14)
 
 
-def is_evaluation_version(spec: JobSpec, version: int) -> bool:
-    """Return whether it is an evaluation round's base. Clients measure other versions only in idle time."""
-    return version == 0 or (version + spec.overlap) % compute_evaluation_interval(spec) == 0
-
-
-def count_losses(job: JobDescriptor, round_number: int) -> int:
-    """A round's updates hold the training loss, and in an evaluation round also the held-out loss."""
-    return 1 + is_evaluation_round(job, round_number)
-
-
-def get_knots(masking: MaskingParameters) -> NDArray[np.float64]:
-    return NOISY_KNOTS if masking.guarantee else EXACT_KNOTS
-
-
-def compute_amplitudes(masking: MaskingParameters, loss_count: int) -> tuple[int, int]:
-    """Return the sum of each loss's bins. They keep each word within max_level, and the norm in its limit."""
-    if masking.guarantee is None:
-        return (masking.max_level // loss_count,) * 2
-    if loss_count == 1:
-        return (math.floor(masking.max_level / math.sqrt(2)),) * 2
-    share = masking.guarantee.held_out_share or 0.5
-    train, held_out = (math.floor(masking.max_level * math.sqrt(item / 2)) for item in (1 - share, share))
-    return train, held_out
+def compute_difference_clip(job: JobDescriptor, evaluation: Evaluation) -> float:
+    """The noise grows with the clip, so a recent change gets a narrower one than the whole gain needs."""
+    if evaluation.kind == "recent":
+        return max(_MIN_RECENT_CLIP, _RECENT_CLIP_MARGINS * math.log(job.spec.divergence_factor))
+    return job.masking.gain_clip if job.masking else MAX_GAIN_CLIP
 
 
 def compute_statistics_deviation(masking: MaskingParameters) -> float:
     """Return the standard deviation of the noise on each statistics sum, in levels."""
     if masking.guarantee is None:
         return 0.0
-    max_norm = masking.max_level * math.sqrt(PAIR_COUNT)
+    max_norm = _MAX_NOISY_NORM * (masking.max_level // 8)
     return masking.noise_multiplier * max_norm / math.sqrt(masking.guarantee.statistics_share)
 
 
-def dither_losses(
-    masking: MaskingParameters, losses: Sequence[float | None], uniforms: Sequence[float]
-) -> list[float | None]:
-    """Under a guarantee, round each loss without bias to one that the bins hold. `uniforms` are in [0, 1)."""
-    if masking.guarantee is None:
-        return list(losses)
-    knots, dithered_losses = get_knots(masking), list(losses)
-    for index, (loss, uniform) in enumerate(zip(losses, uniforms, strict=True)):
-        if loss is not None and math.isfinite(loss):
-            positions = np.arange(knots.size) * compute_amplitudes(masking, len(losses))[index]
-            position = math.floor(np.interp(loss, knots, positions) + uniform)
-            dithered_losses[index] = float(np.interp(position, positions, knots))
-    return dithered_losses
+def _get_amplitudes(job: JobDescriptor) -> NDArray[np.int64]:
+    if job.guarantee is None:
+        return np.asarray(_EXACT_AMPLITUDES)
+    return np.asarray(NOISY_AMPLITUDES * (job.get_masking().max_level // 8))
 
 
-def encode_losses(masking: MaskingParameters, losses: Sequence[float | None]) -> NDArray[np.int64]:
-    """Return the statistics words of a round's count_losses `losses`. None is a loss that is not measured."""
-    knots, amplitudes = get_knots(masking), compute_amplitudes(masking, len(losses))
-    bins, digits = np.zeros((2, 2, BIN_COUNT), np.int64)
-    for index, (loss, amplitude) in enumerate(zip(losses, amplitudes, strict=False)):
-        if loss is None:
-            continue
-        if not math.isfinite(loss):
-            bins[index, -1] = amplitude
-            continue
-        position = math.floor(np.interp(loss, knots, np.arange(knots.size) * amplitude) + 0.5)
-        bins[index, :-1] = np.maximum(amplitude - abs(position - np.arange(knots.size) * amplitude), 0)
-        digits[index] = _split_digits(min(max(loss, -_MAX_EXACT_LOSS), _MAX_EXACT_LOSS))
-    words = HADAMARD @ bins.reshape(-1)
-    return np.stack((words, -words if masking.guarantee else digits.reshape(-1)), axis=1).reshape(-1)
+def _normalise(value: float, low: float, high: float) -> float:
+    """Map [low, high] to [-1, 1]. Any other value, also NaN, becomes an end of that range."""
+    return min(1.0, max(-1.0, (2 * value - low - high) / (high - low)))
 
 
-def _split_digits(loss: float) -> list[int]:
-    """The digits are from -8 to 7, least significant first. The planner's max_level is at least 8."""
-    remainder, digits = math.floor(loss / _DIGIT_UNIT + 0.5), []
-    for _ in range(BIN_COUNT):
-        remainder, digit = divmod(remainder + _DIGIT_BASE // 2, _DIGIT_BASE)
-        digits.append(digit - _DIGIT_BASE // 2)
-    return digits
+def _create_fields(job: JobDescriptor, round_number: int, statistics: ClientStatistics) -> StatisticsFields:
+    fields = StatisticsFields(
+        client_count=1,
+        step_share=_normalise(statistics.step_share, 0, 1),
+        token_share=_normalise(statistics.token_share, 0, 1),
+        target_share=_normalise(statistics.target_share, 0, 1),
+    )
+    loss, difference = statistics.train_loss, statistics.loss_difference
+    if not (math.isfinite(loss or 0) and math.isfinite(difference or 0)):
+        return fields._replace(diverged_count=1)
+    if loss is not None:
+        loss = _normalise(loss, *get_train_loss_range(job.guarantee is not None))
+        fields = fields._replace(train_count=1, train_loss=loss)
+    if difference is not None and (evaluation := get_reported_evaluation(job, round_number)):
+        difference = _normalise(difference / compute_difference_clip(job, evaluation), -1, 1)
+        fields = fields._replace(evaluated_count=1, difference=difference, squared_difference=difference**2)
+    return fields
 
 
-def sum_digits(digit_sums: NDArray[np.int64]) -> float:
-    """Return the sum of the losses whose digits add up to `digit_sums`."""
-    return _DIGIT_UNIT * float(sum(int(item) * _DIGIT_BASE**index for index, item in enumerate(digit_sums)))
+def encode_statistics(
+    job: JobDescriptor,
+    round_number: int,
+    statistics: ClientStatistics,
+    uniforms: Sequence[float] = (0.5,) * FIELD_COUNT,
+) -> NDArray[np.int64]:
+    """Return the words of the client's own set. Under a guarantee, `uniforms` in [0, 1) round the fields."""
+    scaled = np.array(_create_fields(job, round_number, statistics)) * _get_amplitudes(job)
+    if job.guarantee:
+        words = np.zeros(SET_WORD_COUNT, np.int64)
+        words[_FIRST_WORDS] = np.floor(scaled + uniforms)
+        return words
+    # The offset moves every word from the range 0..15 to -8..7.
+    offsets = _WORD_BASE // 2 * np.add.reduceat(_WORD_WEIGHTS, _FIRST_WORDS)
+    levels = np.floor(scaled + 0.5).astype(np.int64) + offsets
+    return np.asarray(levels.repeat(WORD_COUNTS) // _WORD_WEIGHTS % _WORD_BASE - _WORD_BASE // 2)
+
+
+def decode_fields(job: JobDescriptor, words: NDArray[np.int64]) -> StatisticsFields:
+    """`words` are those of one set, from one update or summed."""
+    levels = words[_FIRST_WORDS] if job.guarantee else np.add.reduceat(words * _WORD_WEIGHTS, _FIRST_WORDS)
+    amplitudes = _get_amplitudes(job)
+    return StatisticsFields(*np.where(amplitudes > 0, levels / np.maximum(amplitudes, 1), 0).tolist())
+
+
+def is_single_client(fields: StatisticsFields) -> bool:
+    """Return whether the fields of an update without noise weigh no more than an honest client's."""
+    return (
+        max(map(abs, fields)) <= fields.client_count <= 1
+        and abs(fields.train_loss) <= fields.train_count
+        and abs(fields.difference) <= fields.evaluated_count
+        and 0 <= fields.squared_difference <= fields.evaluated_count
+        and fields.diverged_count >= 0
+    )
+
+
+def decode_statistics(
+    job: JobDescriptor, round_number: int, word_sums: NDArray[np.int64], update_count: int
+) -> RoundStatistics:
+    """`word_sums` has the sums of each set's words, one set after the other."""
+    masking, evaluation = job.masking, get_reported_evaluation(job, round_number)
+    set_count, noise_deviation = masking.evaluation_set_count if masking else 1, 0.0
+    set_sums = [decode_fields(job, words) for words in word_sums.reshape(-1, SET_WORD_COUNT)[:set_count]]
+    if masking and masking.guarantee:
+        set_sums = [sums._replace(client_count=update_count / set_count) for sums in set_sums]
+        set_sums = [StatisticsFields(*(round(item, 2) for item in sums)) for sums in set_sums]
+        noise_deviation = compute_statistics_deviation(masking) / max(masking.max_level // 8, 1)
+    return RoundStatistics(
+        set_sums=tuple(set_sums),
+        noise_deviation=noise_deviation,
+        evaluation=evaluation,
+        difference_clip=compute_difference_clip(job, evaluation) if evaluation else 0.0,
+    )

@@ -3,12 +3,9 @@
 import math
 from statistics import fmean
 
-from msgspec.structs import replace
-
 from fedlap.aggregation.noise import list_version_variances
-from fedlap.aggregation.statistics import compute_evaluation_interval
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import STRIPE_COUNT, FormalGuarantee
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 # The weight of the last version's noise, against the mean over the versions that clients train on.
 _FINAL_VERSION_WEIGHT = 0.75
@@ -36,10 +33,12 @@ _SMALL_COHORT_SIZE = 8
 _VECTOR_NOISE_FACTOR = 10.0
 # The gain grows with log(1 + passes x local_steps x block rate / this).
 _FIRST_GAIN_STEPS = 0.4
-# The noise on a bin of the losses, as a share of the cohort. It gives a loss an error of about 0.08 nats.
-_TARGET_STATISTICS_ERROR = 0.025
+# The noise on the statistics, as a share of the summed norms of a cohort's.
+_TARGET_STATISTICS_ERROR = 0.025 * math.sqrt(0.5)
 _STATISTICS_SHARE_RANGE = (0.01, 0.3)
-_MAX_HELD_OUT_SHARE = 0.8
+# With noise, the clip of a gain is this many nats times the expected share of the learning, within the range.
+_FULL_GAIN_CLIP = 3.0
+_GAIN_CLIP_RANGE = (0.5, 2.0)
 
 
 def choose_clipping_rms(job: JobDescriptor, has_noise: bool) -> float:
@@ -97,16 +96,14 @@ def choose_vector_rate_factor(job: JobDescriptor, relative_noise: float) -> floa
 
 
 def choose_statistics_share(job: JobDescriptor, noise_multiplier: float) -> float:
-    share = 2 * (noise_multiplier / job.spec.clients_per_round / _TARGET_STATISTICS_ERROR) ** 2
+    share = (noise_multiplier / job.spec.clients_per_round / _TARGET_STATISTICS_ERROR) ** 2
     return min(max(share, _STATISTICS_SHARE_RANGE[0]), _STATISTICS_SHARE_RANGE[1])
 
 
-def set_held_out_share(job: JobDescriptor, guarantee: FormalGuarantee) -> FormalGuarantee:
-    """Where the losses miss their target error, favour the held-out loss, which fewer rounds measure."""
-    if guarantee.statistics_share < _STATISTICS_SHARE_RANGE[1]:
-        return guarantee
-    interval = compute_evaluation_interval(job.spec)
-    return replace(guarantee, held_out_share=min(interval / (interval + 1), _MAX_HELD_OUT_SHARE))
+def choose_gain_clip(job: JobDescriptor) -> float:
+    """A wider clip adds noise to the gain of the private `job`, and a narrower one understates it."""
+    clip = _FULL_GAIN_CLIP * estimate_gain_share(job)
+    return round(min(max(clip, _GAIN_CLIP_RANGE[0]), _GAIN_CLIP_RANGE[1]), 1)
 
 
 def estimate_gain_share(job: JobDescriptor) -> float:

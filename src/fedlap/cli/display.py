@@ -8,14 +8,11 @@ import rich.progress
 from rich.console import Console
 
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.losses import RISE_ERRORS, LossDetail
-from fedlap.protocol.operator_messages import JobStatus, RoundSummary
+from fedlap.protocol.operator_messages import JobStatus, LossDetail, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
 
-_ROUND_HEADER = "round  block  updates  refused  diverged    train loss  held-out loss  patch MB  released"
+_ROUND_HEADER = "round  block  updates  refused  diverged    train loss  patch MB  released  held-out"
 _RECENT_ROUND_COUNT = 10
-# A held-out loss is measured after its version is installed, so a round's line is complete this much later.
-_LOSS_DELAY_ROUNDS = 2
 
 
 def escape_text(text: str) -> str:
@@ -61,30 +58,26 @@ def format_descriptor(job: JobDescriptor) -> str:
     )
 
 
-def _format_round_header(status: JobStatus) -> str:
-    if not status.loss_error:
-        return _ROUND_HEADER
-    return (
-        f"A typical loss has privacy noise with a standard deviation of about {status.loss_error:.2f}, and "
-        f"± gives each one's own. The self-pause can miss a rise of {RISE_ERRORS:g} times that. "
-        f"`fedlap eval` measures a version exactly.\n{_ROUND_HEADER}"
-    )
-
-
 def _format_loss(loss: float | None, detail: LossDetail) -> str:
     if loss is None:
         return "diverged" if detail.has_diverged else "-"
     return f"{loss:.2f} ±{detail.error:.2f}" if detail.error else f"{loss:.3f}"
 
 
+def _format_held_out(summary: RoundSummary) -> str:
+    if gain := summary.gain:
+        return f"gain {gain.format_value()}, v{gain.version} over v{gain.reference_version}"
+    loss = _format_loss(summary.held_out_loss, summary.held_out_detail)
+    return loss if summary.held_out_loss is None else f"loss {loss}"
+
+
 def format_round(summary: RoundSummary) -> str:
     train_loss = _format_loss(summary.train_loss, summary.train_detail)
-    held_out_loss = _format_loss(summary.held_out_loss, summary.held_out_detail)
     released_share = "-" if summary.released_share is None else f"{summary.released_share:.0%}"
     return (
         f"{summary.round:>5}  {summary.block:>5}  {summary.counted_count:>7}  "
         f"{sum(summary.refusal_counts.values()):>7}  {summary.diverged_count:>8}  {train_loss:>12}  "
-        f"{held_out_loss:>13}  {summary.patch_size_bytes / 1e6:>8.2f}  {released_share:>8}"
+        f"{summary.patch_size_bytes / 1e6:>8.2f}  {released_share:>8}  {_format_held_out(summary)}"
     )
 
 
@@ -95,6 +88,8 @@ def format_headline(status: JobStatus) -> str:
 
 def format_status(status: JobStatus) -> str:
     lines = [format_headline(status), f"Privacy: {escape_text(status.privacy)}"]
+    if status.phase != "finished":  # A finished job's reason has them.
+        lines += [f"Evaluation: {clause}" for clause in status.quality.list_clauses()]
     if status.submitter:
         lines.append(f"Submitted by: {status.submitter}")
     if status.manifest_digests:
@@ -123,7 +118,7 @@ def format_status(status: JobStatus) -> str:
             "needs the minimum sum size. Raise clients_per_round, or lower upload_bits."
         )
     if status.history:
-        lines += ["", _format_round_header(status), *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
+        lines += ["", _ROUND_HEADER, *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
     return "\n".join(lines)
 
 
@@ -159,11 +154,10 @@ class ProgressDisplay:
 
     def show_job(self, status: JobStatus) -> None:
         self.show_stage(status.reason, status.latest_version, status.spec.rounds)
-        last_round = status.latest_version - (_LOSS_DELAY_ROUNDS if status.phase == "running" else 0)
         for summary in status.history:
-            if self._printed_round < summary.round <= last_round:
+            if self._printed_round < summary.round:
                 if not self._printed_round:
-                    print(_format_round_header(status))
+                    print(_ROUND_HEADER)
                 print(format_round(summary), flush=True)
                 self._printed_round = summary.round
 

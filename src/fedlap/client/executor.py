@@ -104,13 +104,7 @@ class Executor:
                 await self._http.close_connections()
             case ops.EncodeUpdate():
                 return await self._encode_update(operation)
-            case (
-                ops.LoadModel()
-                | ops.CountExamples()
-                | ops.WriteBlock()
-                | ops.EvaluateModel()
-                | ops.TrainRound()
-            ):
+            case ops.LoadModel() | ops.CountExamples() | ops.WriteBlock() | ops.TrainRound():
                 return await self._call_learner(operation)
             case _:
                 return await self._call_store(operation)
@@ -162,8 +156,6 @@ class Executor:
                 return await learner.load_model(operation.job, operation.block_digests)
             case ops.WriteBlock():
                 return await learner.write_block(operation.block, operation.digest)
-            case ops.EvaluateModel():
-                return await learner.evaluate_held_out(operation.committed_blocks)
             case ops.TrainRound():
                 return await self._train_round(operation)
         return await learner.count_examples() if hasattr(learner, "count_examples") else None

@@ -21,7 +21,8 @@ SUPPORTED_BITS = (2, 4, 8, 16)
 
 _MAGIC = b"FLUP"
 _FORMAT_VERSION = 1
-_HEADER = struct.Struct("<4sBB2sIIq32sI4s")
+STATISTICS_SIZE_BYTES = 36
+_HEADER = struct.Struct(f"<4sBB2sIIq32sI{STATISTICS_SIZE_BYTES}s")
 HEADER_SIZE_BYTES = _HEADER.size
 
 InvalidUpdateReason = Literal[
@@ -47,6 +48,8 @@ class UpdateHeader:
     step_count: int
     round: int = 1
     """Distinguishes rounds 1 and 2, which may share a base."""
+    statistics: bytes = bytes(STATISTICS_SIZE_BYTES)
+    """The words of aggregation/statistics.py as int8, then zeros."""
 
 
 def compute_chunk_size(parameter_count: int, bits: int) -> int:
@@ -73,7 +76,7 @@ def encode_header(header: UpdateHeader) -> bytes:
         header.weight,
         bytes.fromhex(header.base_digest),
         header.round,
-        b"",
+        header.statistics,
     )
 
 
@@ -82,10 +85,10 @@ def parse_header(payload: Buffer) -> UpdateHeader:
     if len(payload) < HEADER_SIZE_BYTES:
         raise InvalidUpdateError("size", f"update has {len(payload)} bytes, fewer than its header")
     fields = _HEADER.unpack(bytes(payload[:HEADER_SIZE_BYTES]))
-    magic, version, bits, padding, parameter_count, step_count, weight, base, round_number, reserved = fields
-    if (magic, version) != (_MAGIC, _FORMAT_VERSION) or bits not in SUPPORTED_BITS or any(padding + reserved):
+    magic, version, bits, padding, parameter_count, step_count, weight, base, round_number, words = fields
+    if (magic, version) != (_MAGIC, _FORMAT_VERSION) or bits not in SUPPORTED_BITS or any(padding):
         raise InvalidUpdateError("format", f"header is not that of update format {_FORMAT_VERSION}")
-    return UpdateHeader(bits, parameter_count, base.hex(), weight, step_count, round_number)
+    return UpdateHeader(bits, parameter_count, base.hex(), weight, step_count, round_number, words)
 
 
 def _write_chunk(values: Floats, bits: int, seed: int, output: Bytes) -> None:

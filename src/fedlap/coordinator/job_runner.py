@@ -16,10 +16,8 @@ from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.step_times import compute_step_seconds
-from fedlap.coordinator.feedback.cohort_changes import CohortTracker
 from fedlap.coordinator.feedback.collector import FeedbackCollector
-from fedlap.coordinator.feedback.divergence import find_divergence
-from fedlap.coordinator.feedback.losses import REPORT_WINDOW_ROUNDS
+from fedlap.coordinator.feedback.quality import add_statistics, assess_quality
 from fedlap.coordinator.scheduling.client_charges import ClientCharges, ReportedCosts
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
@@ -61,13 +59,11 @@ class JobRunner:
         self._progress_count = -1
         self._revocation_count = 0
         self._last_step_seconds: dict[str, float] = {}
-        self._cohort_tracker = CohortTracker(self.job)
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
-        self._divergence_reason = find_divergence(self.job)
         self._charges = ClientCharges(chain.descriptor)
         self._inherited_costs = ReportedCosts(self.job.reported_costs, self.job.reported_total_costs)
         """Stored before `_charges` existed. A merge with each later record would accumulate quantiles."""
-        self.feedback = FeedbackCollector(chain.descriptor, self._list_recent_summaries())
+        self.feedback = FeedbackCollector(chain.descriptor)
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time())
         self.change_count = 0
         self._update_timeouts()
@@ -102,16 +98,13 @@ class JobRunner:
             self._announce_record()
         if self.job.phase == "finished":
             await self.store_reported_costs()
-            # Further losses arrive after the last announcement, while clients fetch the final version.
-            await asyncio.sleep(self._pool.timeout_seconds)
-            summaries = self.feedback.losses.merge_into_summaries(self._list_recent_summaries(), {})
+            summaries = self._list_recent_summaries()
             await self._store.update_job(
                 self.job_id, lambda job: transitions.record_summaries(job, summaries)
             )
 
     def inherit_reports(self, previous: "JobRunner") -> None:
         """Keep what clients reported before the job's pause, because they may not report it again."""
-        self.feedback.inherit_losses(previous.feedback)
         self._charges, self._inherited_costs = previous._charges, previous._inherited_costs
 
     async def compute_reported_costs(self, job: JobRecord) -> ReportedCosts:
@@ -253,9 +246,8 @@ class JobRunner:
         scheduler = self.scheduler
         while self.job.phase == "running":
             self._report_progress()
-            if reason := self._divergence_reason or self.feedback.losses.find_diverged_round(
-                scheduler.open_rounds, self.job.get_accepted_version()
-            ):
+            is_accepted = self.job.latest_version <= self.job.get_accepted_version()
+            if (reason := self.job.quality.divergence) and not is_accepted:
                 logger.warning("job %s pauses: %s", self.job_id, reason)
                 return await self._store.update_job(
                     self.job_id, lambda job: transitions.control_job(job, "pause", reason)
@@ -285,19 +277,11 @@ class JobRunner:
             open_round.handle_event(version, get_time())
             return False
 
-        if open_round.number == self.job.spec.rounds:
-            await self._wait_for_last_losses(len(version.contributions))
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
         contributor_ids = {item.client_id for item in version.contributions}
         self._charges.record_contributors(open_round.number, contributor_ids)
-        is_changing = self._cohort_tracker.record_round(
-            open_round.client_ids, contributor_ids, change.cohorts
-        )
-        summaries = self.feedback.losses.merge_into_summaries(
-            (*self._list_recent_summaries(), replace(summary, is_cohort_changing=is_changing)),
-            version.held_out_losses,
-        )
+        summaries = (*self._list_recent_summaries(), summary)
         timing = TimingHints(
             block_seconds=dict(scheduler.estimator.block_seconds),
             aggregator_weights=dict(self._load.weights),
@@ -307,7 +291,9 @@ class JobRunner:
         def record_commit(job: JobRecord) -> JobRecord:
             job = self._pool.census.update_stored_count(replace(job, timing=timing), self._store.state)
             job = transitions.record_cohorts(job, change.cohorts)
-            return transitions.record_version(job, version.manifest_digest, version.change, summaries)
+            job = transitions.record_version(job, version.manifest_digest, version.change, summaries)
+            quality = assess_quality(job.history, job.spec.divergence_factor, job.get_accepted_version())
+            return replace(job, quality=quality)
 
         await self._store.update_job(self.job_id, record_commit)
         self._last_step_seconds = compute_step_seconds(*open_round.attempt_times, step_times)
@@ -319,7 +305,6 @@ class JobRunner:
             scheduler.invitations.budget.saturation = self._load.compute_saturation(transfer_share)
         step_counts = [contribution.step_count for contribution in version.contributions]
         scheduler.apply_record(self.job, get_time(), change.released_ids, step_counts)
-        self._divergence_reason = find_divergence(self.job)
         self._announce_record()
         fields = {
             "counted_count": len(version.contributions),
@@ -333,17 +318,6 @@ class JobRunner:
         failpoints.current_round.set(None)
         return True
 
-    async def _wait_for_last_losses(self, counted_count: int) -> None:
-        """The commit that ends a plain job must contain its last losses: no later leader collects them."""
-        has_losses = any(item.train_loss is not None for item in self._list_recent_summaries())
-        if self.chain.descriptor.masking is not None or not has_losses:
-            return
-        deadline = get_time() + self._pool.timeout_seconds
-        while self.job.phase == "running" and get_time() < deadline:
-            if self.feedback.losses.has_most_train_losses(self.job.spec.rounds, counted_count):
-                return
-            await asyncio.sleep(self.poll_seconds / 2)
-
     def _summarise_round(
         self, open_round: RoundMachine, version: PreparedVersion, step_times: Mapping[str, float]
     ) -> RoundSummary:
@@ -352,7 +326,7 @@ class JobRunner:
         if masking := self.chain.descriptor.masking:
             released_count = count_released_stripes(version.contributions, masking.min_sum_size)
             released_share = released_count / masking.max_stripes
-        return RoundSummary(
+        summary = RoundSummary(
             round=open_round.number,
             block=open_round.block,
             committed_unix_seconds=get_time(),
@@ -362,20 +336,18 @@ class JobRunner:
             # The update of a member that was replaced may have arrived after all.
             assigned_count=len({*open_round.client_ids, *(item.client_id for item in version.contributions)}),
             counted_count=len(version.contributions),
-            counted_steps=sum(contribution.step_count for contribution in version.contributions),
+            scheduled_steps=sum(contribution.step_count for contribution in version.contributions),
             prefetching_count=len(self.scheduler.invitations.readiness.catching_up),
             patch_size_bytes=version.change.patch_size_bytes,
             refusal_counts=self._pool.count_refusals(self.job_id, open_round.number),
-            train_loss=version.train_loss.value,
-            train_detail=version.train_loss.detail,
-            held_out_loss=None,
-            diverged_count=version.train_loss.detail.diverged_count,
             released_share=released_share,
             was_paused=open_round.number <= self.job.resumed_version,
         )
+        return add_statistics(summary, version.statistics, self.job.history, self.job.spec.local_steps)
 
     def _list_recent_summaries(self) -> list[RoundSummary]:
-        summaries = list(self.job.history[-REPORT_WINDOW_ROUNDS:])
+        """Return the latest summary, with the times of the steps that followed its own record."""
+        summaries = list(self.job.history[-1:])
         if self._last_step_seconds:
             summaries[-1] = replace(summaries[-1], step_seconds=self._last_step_seconds)
         return summaries

@@ -8,7 +8,6 @@ from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time, wait_for_clock_change
 from fedlap.coordinator.commit.sealer import Sealer
-from fedlap.coordinator.feedback.final_verdict import describe_finished_job
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
@@ -96,7 +95,7 @@ class Leader:
             job_id=job.job_id,
             spec=job.spec,
             privacy=job.privacy,
-            loss_error=job.loss_error,
+            quality=job.quality,
             accepted_version=job.accepted_version or 0,
             phase=job.phase,
             reason_code=reason_code,
@@ -175,7 +174,9 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
             "returned, else cancel it and submit --from it",
         )
     if job.phase == "finished":
-        return describe_finished_job(job)
+        reason, divergence = f"all {job.spec.rounds} rounds are committed", job.quality.divergence
+        clauses = [f"{reason}, but {divergence}" if divergence else reason, *job.quality.list_clauses()]
+        return "finished_diverged" if divergence else "finished", "; ".join(clauses)
     current_job, by_controller = state.get_current_job(), f" by {job.controller}" if job.controller else ""
     if job.phase == "cancelled" and job.divergence_reason:
         return "cancelled_diverged", f"cancelled{by_controller} after {job.divergence_reason}"

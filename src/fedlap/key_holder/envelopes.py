@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedlap.aggregation.envelope import EnvelopeContent, open_envelope
+from fedlap.aggregation.evaluation_sets import compute_set_index
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.range_check import MaskSample, sample_mask
 from fedlap.key_holder.ledger import CheckedEnvelope
@@ -25,6 +26,7 @@ class _OpenedEnvelope:
     header: MaskedHeader
     content: EnvelopeContent
     sample: MaskSample
+    set_index: int
 
 
 class EnvelopeChecker:
@@ -51,7 +53,9 @@ class EnvelopeChecker:
         self._load_envelope(hint)
         if (opened := self._opened.get(hint)) is None:
             return None
-        return Mask(bytes.fromhex(opened.content.mask_seed), opened.header.sum_count, opened.digest)
+        return Mask(
+            bytes.fromhex(opened.content.mask_seed), opened.header.sum_count, opened.digest, opened.set_index
+        )
 
     def check_envelope(self, query: RangeQuery) -> CheckedEnvelope | None:
         """None stands for an invalid envelope. A verdict must stay secret until a RoundLedger admits it."""
@@ -66,6 +70,7 @@ class EnvelopeChecker:
             subject=subject,
             header=opened.header,
             mask_seed=bytes.fromhex(opened.content.mask_seed),
+            set_index=opened.set_index,
         )
 
     def _load_envelope(self, hint: UploadHint) -> _OpenedEnvelope | None:
@@ -87,8 +92,10 @@ class EnvelopeChecker:
             )
         except InvalidInputError:
             return None
-        sample = sample_mask(header, hint.seed, bytes.fromhex(content.mask_seed))
-        return _OpenedEnvelope(compute_digest(hint.prefix), header, content, sample)
+        masking, digest = self._descriptor.get_masking(), self._reference.descriptor_digest
+        set_index = compute_set_index(masking, digest, content.credential)
+        sample = sample_mask(header, hint.seed, content, set_index)
+        return _OpenedEnvelope(compute_digest(hint.prefix), header, content, sample, set_index)
 
     def _find_subject(self, content: EnvelopeContent) -> str | None:
         """One fast clock must not expire a credential: a client that was told "received" never resends."""

@@ -30,11 +30,12 @@ class CheckedEnvelope(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """Of the credential."""
     header: MaskedHeader
     mask_seed: bytes
+    set_index: int = 0
 
 
 def list_masks(envelopes: Iterable[CheckedEnvelope]) -> list[Mask]:
     return [
-        Mask(item.mask_seed, item.header.sum_count, item.envelope_digest)
+        Mask(item.mask_seed, item.header.sum_count, item.envelope_digest, item.set_index)
         for item in envelopes
         if item.verdict == "accepted"
     ]

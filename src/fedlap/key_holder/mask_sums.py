@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
+from fedlap.aggregation.evaluation_sets import list_withheld_sums
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, count_summed_words
 from fedlap.aggregation.noise import generate_noise
@@ -24,11 +25,12 @@ class Mask(NamedTuple):
     sum_count: int
     envelope_digest: str
     """Distinguishes the masks of clients that chose the same seed."""
+    set_index: int = 0
 
 
 def add_masks(sums: Words, start: int, masks: Iterable[Mask], sign: int = 1) -> None:
     """Add `sign` times each of `masks` to `sums`, which begin at the sum `start`."""
-    for seed, sum_count, _ in masks:
+    for seed, sum_count, *_ in masks:
         if (count := min(sum_count - start, sums.size)) > 0:
             words = generate_words(seed, BLINDING_WORD_COUNT + start, count, sums.dtype)
             add_words(sums[:count], words.view(np.uint8), 8 * sums.itemsize, sign)
@@ -73,6 +75,9 @@ class MaskSegment:
                 words[:count] += self._set_masks(masks)[:count]
             if not self._is_cached:
                 self._sums, self._noise, self._masks = None, None, frozenset()
+        if self._start == 0:
+            withheld = list_withheld_sums(self._job.get_masking(), (mask.set_index for mask in masks))
+            words[withheld[withheld < self._size]] = 0
         words &= 2 ** self._job.get_masking().ring_bits - 1
         return words
 

@@ -1,7 +1,6 @@
 """Messages between a client and the service. docs/protocol.md describes the exchanges."""
 
 import re
-from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -30,7 +29,6 @@ MAX_UNQUEUED_UPLOAD_BYTES = 2**20
 MAX_WAIT_SECONDS = 25.0
 """Longest hold of a check-in, below the idle timeout of common proxies."""
 MAX_MANIFESTS_PER_REPLY = 128
-MAX_LOSS_REPORTS = 4
 MAX_REFUSAL_LENGTH = 500
 
 _ByteRate = Annotated[float, msgspec.Meta(ge=1, le=1e12)]
@@ -42,33 +40,6 @@ class PaceReport(Message, frozen=True):
     round: Count
     train_seconds: Annotated[float, msgspec.Meta(gt=0, le=1e7)]
     """Projected compute-path time of a whole round of local_steps, with set-up and correction."""
-
-
-class LossReport(Message, frozen=True):
-    """Mean loss per token. A client sends null for a loss that is not finite or not measured."""
-
-    round: Count
-    train_loss: float | None = None
-    held_out_loss: float | None = None
-    is_diverged: bool = False
-    """The training loss or the update was not finite."""
-    is_held_out_diverged: bool = False
-    """The held-out loss was not finite."""
-
-
-def merge_loss_reports(reports: Iterable[LossReport]) -> tuple[LossReport, ...]:
-    """Return one report for each of the latest MAX_LOSS_REPORTS rounds. A later loss replaces an earlier."""
-    by_round: dict[int, LossReport] = {}
-    for report in reports:
-        if (earlier := by_round.setdefault(report.round, report)) != report:
-            by_round[report.round] = LossReport(
-                report.round,
-                earlier.train_loss if report.train_loss is None else report.train_loss,
-                earlier.held_out_loss if report.held_out_loss is None else report.held_out_loss,
-                earlier.is_diverged or report.is_diverged,
-                earlier.is_held_out_diverged or report.is_held_out_diverged,
-            )
-    return tuple(by_round[number] for number in sorted(by_round)[-MAX_LOSS_REPORTS:])
 
 
 RefusalReason = Literal["load_error", "policy"]
@@ -113,7 +84,6 @@ class CheckIn(Message, frozen=True):
     """The measured time of the last finished round, scaled to local_steps. Shown to the operator."""
     upload_bytes_per_second: _ByteRate | None = None
     download_bytes_per_second: _ByteRate | None = None
-    losses: Annotated[tuple[LossReport, ...], msgspec.Meta(max_length=MAX_LOSS_REPORTS)] = ()
     state_tag: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """state_tag of the previous reply. The request is held while the tag is current."""
     wait_seconds: Seconds = 0.0

@@ -9,7 +9,7 @@ from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.layout import ModelLayout
-from fedlap.protocol.losses import LossDetail
+from fedlap.protocol.statistics import Gain, JobQuality, RoundStatistics
 
 JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
@@ -112,6 +112,13 @@ class CommandCount(Message, frozen=True):
     command_count: Count
 
 
+class LossDetail(Message, frozen=True):
+    error: float = 0.0
+    """The standard deviation of the loss's privacy noise."""
+    has_diverged: bool = False
+    """Most clients' losses were not finite."""
+
+
 class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     round: int
     block: int
@@ -121,32 +128,32 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     step_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     """The steps from that start, in order. "store" and "replicate" are added with the next record."""
     train_seconds: float | None
-    """The median client's time for local_steps steps."""
+    """The median client's time for local_steps steps. Under a guarantee it is scheduled, and partly idle."""
     assigned_count: int
     counted_count: int
-    counted_steps: int
+    scheduled_steps: int | None = None
+    """The steps for which the counted updates had time. Formats before 5 have it in `counted_steps`."""
+    counted_steps: int | None = None
+    """The steps that ran on real examples, from `statistics`. None if the privacy noise hides it."""
     prefetching_count: int
     patch_size_bytes: int
     refusal_counts: dict[str, int]
-    train_loss: float | None
-    held_out_loss: float | None
-    diverged_count: int
-    initial_held_out_loss: float | None = None
-    """Only in round 1: the held-out loss of version 0."""
+    statistics: RoundStatistics | None = None
+    """None in a job of a format before 5."""
+    train_loss: float | None = None
     train_detail: LossDetail = LossDetail()
+    diverged_count: int = 0
+    gain: Gain | None = None
+    """Of the evaluation that the round reports, from its reports so far."""
+    held_out_loss: float | None = None
+    initial_held_out_loss: float | None = None
+    """Only formats before 5 have these: the losses of this version and, in round 1, of version 0."""
     held_out_detail: LossDetail = LossDetail()
     initial_held_out_detail: LossDetail = LossDetail()
     released_share: float | None = None
     """Only in a masked job: the share of the trained stripes that at least min_sum_size updates held."""
     was_paused: bool = False
     """The job was paused while the round was open, so the time since the previous commit is no period."""
-    is_cohort_changing: bool = False
-    """The previous round has other active clients, or the next planned cohort has other clients."""
-
-    @property
-    def present_count(self) -> int:
-        """The members that delivered an update or reported a divergence."""
-        return min(self.assigned_count, self.counted_count + self.diverged_count)
 
 
 class RefusalSummary(msgspec.Struct, frozen=True):
@@ -201,8 +208,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     client_refusals: tuple[RefusalSummary, ...] = ()
     history: tuple[RoundSummary, ...] = ()
     privacy: str = ""
-    loss_error: float = 0.0
-    """The standard deviation of the privacy noise on a typical loss of `history`, in nats."""
+    quality: JobQuality = JobQuality()
     accepted_version: int = 0
     """The last round that was open when the job was resumed after a divergence."""
     expired_job_ids: tuple[str, ...] = ()

@@ -9,6 +9,8 @@ from fedlap.protocol.encoding import Count, Message
 
 STRIPE_COUNT = 256
 SUM_GROUP_SIZE: Final = 4
+MAX_EVALUATION_SET_COUNT: Final = 3
+MAX_GAIN_CLIP = 4.0
 PRIVACY_DELTA = 1e-6
 DEFAULT_EPSILON = 8.0
 MAX_EPSILON = 100.0
@@ -103,9 +105,7 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     noise_correlation: Annotated[float, msgspec.Meta(ge=0, le=0.99)] = 0.0
     """The share of a pass's noise that the block's next pass cancels. See aggregation/noise.py."""
     statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.5)] = 0.5
-    """The part of an update's cost that pays for its losses."""
-    held_out_share: Annotated[float, msgspec.Meta(ge=0.5, le=0.8)] | msgspec.UnsetType = msgspec.UNSET
-    """The held-out loss's part of that in an evaluation round. Unset is half, and is not encoded."""
+    """The part of an update's cost that pays for its statistics."""
     fleet_size: Count = 0
     inherited_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
@@ -147,6 +147,10 @@ class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
     vector_rate_factor: _Positive = 1.0
     """A further factor for tensors of fewer than two dimensions, such as norm weights."""
     guarantee: FormalGuarantee | None = None
+    evaluation_set_count: Literal[1, 3] = 1
+    """The disjoint sets of clients whose statistics are summed apart. See aggregation/evaluation_sets.py."""
+    gain_clip: _Positive = MAX_GAIN_CLIP
+    """Limit on a client's loss difference in a "total" evaluation, in nats."""
     operator_holds_keys: bool = False
     """Neither the masks nor the noise then protect against the operator."""
 

@@ -1,6 +1,10 @@
-"""What a client measures in a round. It travels only inside the update."""
+"""What a client measures in a round, which travels only inside its update, and what the sums show."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
+
+from fedlap.protocol.encoding import Message
+from fedlap.protocol.evaluation import Evaluation
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -17,3 +21,76 @@ class ClientStatistics:
     token_share: float = 0.0
     target_share: float = 0.0
     """The real tokens, and those with a loss, as shares of the round's public budget of each."""
+
+
+class StatisticsFields(NamedTuple):
+    """One number per field. A client's are from -1 to 1, and aggregation/statistics.py defines the scales."""
+
+    client_count: float = 0
+    train_count: float = 0
+    train_loss: float = 0
+    evaluated_count: float = 0
+    difference: float = 0
+    squared_difference: float = 0
+    diverged_count: float = 0
+    step_share: float = 0
+    token_share: float = 0
+    target_share: float = 0
+
+
+class RoundStatistics(Message, frozen=True, kw_only=True):
+    set_sums: tuple[StatisticsFields, ...]
+    """The sums of the clients' fields, for each of the job's disjoint evaluation sets."""
+    noise_deviation: float = 0.0
+    """The standard deviation of the privacy noise on the sum of a field of amplitude 1."""
+    evaluation: Evaluation | None = None
+    difference_clip: float = 0.0
+    """The limit on one client's loss difference, in nats."""
+
+
+class Estimate(NamedTuple):
+    value: float
+    error: float
+    """The standard error."""
+
+
+class Gain(Message, frozen=True, kw_only=True):
+    """The clients' mean of loss(reference_version) - loss(version), on their held-out chats, in nats."""
+
+    version: int
+    first_version: int
+    """Below `version` if the noise hides a single evaluation, and the mean is over several."""
+    reference_version: int
+    value: float
+    error: float
+    """Half the width of the 95% interval, for the privacy noise and the sampling of clients."""
+    clip: float
+    """The limit on one client's difference."""
+
+    def format_value(self) -> str:
+        return f"{self.value:+.3f} ±{self.error:.3f}"
+
+    def format_clause(self) -> str:
+        subject = f"version {self.version} gains"
+        if self.first_version < self.version:
+            subject = f"versions {self.first_version} to {self.version} gain"
+        clause = (
+            f"{subject} {self.format_value()} nats of held-out loss over version {self.reference_version} "
+            "(95% interval"
+        )
+        is_near_clip = abs(self.value) > self.clip / 2
+        return clause + (f"; each client counts with at most ±{self.clip:.2g})" if is_near_clip else ")")
+
+
+class JobQuality(Message, frozen=True, kw_only=True):
+    """What the evaluations up to a job's latest commit show."""
+
+    gain: Gain | None = None
+    """The latest one against version 0."""
+    divergence: str | None = None
+    """The reason to pause."""
+    limitation: str | None = None
+    """What the self-pause cannot check."""
+
+    def list_clauses(self) -> list[str]:
+        return list(filter(None, (self.gain.format_clause() if self.gain else None, self.limitation)))

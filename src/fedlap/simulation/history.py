@@ -81,6 +81,8 @@ class UpdateCreated(_ClientRecord, frozen=True):
     """Scenario seed that regenerates a synthetic payload. Real ones are in get_payload_directory."""
     defect: Defect | None = None
     """Set for a payload that was made invalid on purpose."""
+    statistics: dict[str, float | None] = msgspec.field(default_factory=dict)
+    """The fields of ClientStatistics, from which a synthetic plain payload is generated again."""
 
 
 class UploadAnswered(_ClientRecord, frozen=True):

@@ -17,7 +17,6 @@ from fedlap.protocol.device_messages import (
     CheckIn,
     CheckInReply,
     Ticket,
-    merge_loss_reports,
 )
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
@@ -52,7 +51,7 @@ class CheckInService:
         self._invited_ids: set[str] = set()
         self._new_reports: dict[str, tuple[ClientReport, float]] = {}
         self._latest_reports: dict[str, tuple[ClientReport, float]] = {}
-        """For the next leader: those of the invited clients, or during a pause those with losses."""
+        """For the next leader: those of the invited clients."""
         self._candidate_count = 0
         # Clients without a contribution are preferred, so they must not queue behind the others.
         self._schedules = {False: RetrySchedule(), True: RetrySchedule()}
@@ -103,7 +102,7 @@ class CheckInService:
         is_invited = client_id in self._invited_ids
         has_leader = self._has_leader(replies.announcement)
         has_obstacle = check_in.refusal is not None or not check_in.has_examples
-        if is_invited or has_obstacle or check_in.losses or check_in.is_available:
+        if is_invited or has_obstacle or check_in.is_available:
             self._record_report(client_id, token_id, check_in, is_invited)
         if not check_in.is_available:
             self._invited_ids.discard(client_id)
@@ -223,17 +222,10 @@ class CheckInService:
             if self._candidate_count >= _MAX_CANDIDATE_COUNT:
                 return
             self._candidate_count += 1
-        losses = check_in.losses
-        if earlier := self._new_reports.get(client_id):
-            losses = merge_loss_reports((*earlier[0].check_in.losses, *losses))
-        check_in = replace(check_in, losses=losses, state_tag="", wait_seconds=0.0)
+        check_in = replace(check_in, state_tag="", wait_seconds=0.0)
         report, now = ClientReport(client_id, check_in, is_invited, token_id=token_id), time.monotonic()
         self._new_reports[client_id] = report, now
         if is_invited:
-            # A client may send a loss once, and the leader has it only in memory until the next commit.
-            if (latest := self._latest_reports.get(client_id)) and latest[0].check_in.losses:
-                losses = merge_loss_reports((*latest[0].check_in.losses, *losses))
-                report = replace(report, check_in=replace(check_in, losses=losses))
             self._latest_reports[client_id] = report, now
 
     async def _hold_request(self, timeout_seconds: float) -> None:
@@ -260,12 +252,8 @@ class CheckInService:
         if self._replies is not None and self._replies.announcement.job_id != replies.announcement.job_id:
             self._new_reports, self._latest_reports = {}, {}
         self._replies, self._invited_ids = replies, replies.list_invited_ids()
-        # A pause ends all invitations, and no commit records the reported losses until the job resumes.
-        is_paused = replies.announcement.job_state == "idle"
         self._latest_reports = {
-            key: entry
-            for key, entry in self._latest_reports.items()
-            if key in self._invited_ids or (is_paused and entry[0].check_in.losses)
+            key: entry for key, entry in self._latest_reports.items() if key in self._invited_ids
         }
         self._announced.notify()
 

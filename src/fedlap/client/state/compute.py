@@ -1,16 +1,14 @@
-"""The compute path: load the model, correct its blocks, train a round, evaluate when there is time."""
+"""The compute path: load the model, correct its blocks, and train a round."""
 
 import logging
 import math
 from collections.abc import Callable
 
-from fedlap.aggregation.statistics import is_evaluation_round
 from fedlap.client.events import BlockCorrected, Observer, TrainingEnded, TrainingStarted
 from fedlap.client.interfaces import TrainedRound
 from fedlap.client.state.operations import (
     CountExamples,
     Ended,
-    EvaluateModel,
     LoadModel,
     Operation,
     Sleep,
@@ -22,8 +20,6 @@ from fedlap.protocol.device_messages import (
     MAX_REFUSAL_LENGTH,
     Assignment,
     JobRefusal,
-    LossReport,
-    merge_loss_reports,
 )
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
@@ -31,8 +27,6 @@ from fedlap.runtime.retry import Backoff
 
 logger = logging.getLogger(__name__)
 
-_EVALUATION_TIME_SHARE = 0.01
-"""Share of the training time by which an evaluation in idle time may delay rounds."""
 _RELOAD_RANGE_SECONDS = (60.0, 3600.0)
 
 
@@ -42,10 +36,6 @@ class ComputePath:
         self.example_count: int | None = None
         """None while the learner has no model."""
         self.load_error: JobRefusal | None = None
-        self.losses: tuple[LossReport, ...] = ()
-        """The operator can read them. Every check-in repeats them, because only a commit stores them."""
-        self.held_out_losses: dict[int, float | None] = {}
-        """The latest one, by its version."""
         self.step_count = 0
         """Finished steps of the running round."""
         self._chain = chain
@@ -56,9 +46,8 @@ class ComputePath:
         self._tainted_rounds: frozenset[int] = frozenset()
         self.correction_count = 0
         """Blocks that were written since the start of the round's pace."""
-        self._started_at = self._round_started_at = self._reload_at = 0.0
+        self._round_started_at = self._reload_at = 0.0
         self._preparing_round: int | None = None
-        self._evaluation_budget_seconds = 0.0
         self._backoff = Backoff()
         self._reload_backoff = Backoff(*_RELOAD_RANGE_SECONDS)
 
@@ -68,23 +57,18 @@ class ComputePath:
             return self.operation.block_digests
         if isinstance(self.operation, TrainRound):
             return tuple((self.operation.reference_blocks or {}).values())
-        if isinstance(self.operation, EvaluateModel):
-            return tuple(self.operation.committed_blocks.values())
         return (self.operation.digest,) if isinstance(self.operation, WriteBlock) else ()
 
     def prepare_round(
         self, assignment: Assignment, now: float, create_round: Callable[[Assignment, float], TrainRound]
     ) -> None:
         """Start the next operation of `assignment`, whose base is usable."""
-        self._started_at, version = now, assignment.base_version
+        version = assignment.base_version
         if self.example_count and self._preparing_round != assignment.round:
             self._preparing_round, self._round_started_at = assignment.round, now
             self.correction_count = 0
         self.operation = self._choose_correction(version, assignment.round)
         self.correction_count += isinstance(self.operation, WriteBlock)
-        if self.operation is None and is_evaluation_round(self._chain.descriptor, assignment.round):
-            # This includes version 0, the baseline by which the service detects a diverged job.
-            self.operation, self._preparing_round = self._choose_evaluation(version), None
         if self.operation is None and self.example_count:
             identity = (assignment.round, assignment.block, version, assignment.base_digest)
             self._report_event(TrainingStarted(*identity, tuple(self._checksums)))
@@ -93,23 +77,20 @@ class ComputePath:
             self.record_checksum(assignment.block, None)
             self.operation = create_round(assignment, self._round_started_at)
 
-    def use_idle_time(self, version: int | None, has_assignments: bool, now: float) -> None:
-        """Bring the trainer to `version`, the installed one if it is usable, and evaluate it."""
-        self._started_at, self._preparing_round = now, None
+    def use_idle_time(self, version: int | None) -> None:
+        """Bring the trainer to `version`, the installed one if it is usable."""
+        self._preparing_round = None
         if version is None:
             return
         self.operation = self._choose_correction(version, None)
-        has_time = self._evaluation_budget_seconds >= 0 or not has_assignments
-        if self.operation is None and has_time and version > max(self.held_out_losses, default=-1):
-            self.operation = self._choose_evaluation(version)
 
-    def handle(self, ended: Ended, now: float, is_round_ready: bool) -> bool:
+    def handle(self, ended: Ended, now: float) -> bool:
         """Return False if the trainer or the store is corrupt."""
         operation, self.operation = ended.operation, None
         try:
             if isinstance(operation, TrainRound) and ended.error is not None:
                 self._report_event(TrainingEnded(operation.assignment.round, self.step_count, True))
-            self._apply_result(ended, now - self._started_at, is_round_ready)
+            self._apply_result(ended)
         except (IntegrityError, NotFoundError) as error:
             logger.warning("the local model needs a resync: %s", error)
             if not isinstance(operation, WriteBlock):
@@ -137,8 +118,6 @@ class ComputePath:
     def stop(self) -> None:
         if isinstance(self.operation, TrainRound):
             self._report_event(TrainingEnded(self.operation.assignment.round, self.step_count, True))
-        elif isinstance(self.operation, EvaluateModel):
-            self.held_out_losses = {}
         self.operation = self._preparing_round = None
 
     def list_corrections(self, version: int, round_number: int | None) -> list[int]:
@@ -176,14 +155,7 @@ class ComputePath:
         self.record_checksum(blocks[0], None)
         return WriteBlock(blocks[0], digests[blocks[0]], version)
 
-    def _choose_evaluation(self, version: int) -> Operation | None:
-        if not self.example_count or version in self.held_out_losses:
-            return None
-        self.held_out_losses = {version: None}
-        digests = self._chain.manifests[version].blocks
-        return EvaluateModel(version, {block: digests[block] for block in self._provisional_rounds})
-
-    def _apply_result(self, ended: Ended, duration_seconds: float, is_round_ready: bool) -> None:
+    def _apply_result(self, ended: Ended) -> None:
         result = ended.get_result()
         match ended.operation:
             case LoadModel(block_digests=digests):
@@ -195,14 +167,7 @@ class ComputePath:
                     raise IntegrityError(f"the trainer's block {block} has checksum {result}, not {digest}")
                 self.record_checksum(block, digest)
                 self._report_event(BlockCorrected(block, version, digest))
-            case EvaluateModel(version=version):
-                self.held_out_losses = {version: result}
-                if result is not None:
-                    loss = _drop_non_finite(result)
-                    self._add_loss(LossReport(version, held_out_loss=loss, is_held_out_diverged=loss is None))
-                self._evaluation_budget_seconds -= duration_seconds if is_round_ready else 0.0
             case TrainRound(assignment=assignment):
-                self._evaluation_budget_seconds += _EVALUATION_TIME_SHARE * duration_seconds
                 self._finish_round(assignment, result[0])
 
     def _finish_round(self, assignment: Assignment, result: TrainedRound) -> None:
@@ -215,16 +180,3 @@ class ComputePath:
             self._provisional_rounds[assignment.block] = assignment.round
         if result.step_count == 0:
             self.operation = CountExamples()
-            return
-        train_loss = _drop_non_finite(result.train_loss) if result.is_finite else None
-        self._add_loss(LossReport(assignment.round, train_loss, is_diverged=not result.is_finite))
-
-    def _add_loss(self, report: LossReport) -> None:
-        """Losses of a masked job travel in the sum, but without noise a round that diverged has no update."""
-        job = self._chain.descriptor
-        if job.masking is None or (report.is_diverged and job.guarantee is None):
-            self.losses = merge_loss_reports((*self.losses, report))
-
-
-def _drop_non_finite(loss: float | None) -> float | None:
-    return loss if loss is not None and math.isfinite(loss) else None

@@ -36,10 +36,8 @@ _KEY_HOLDER_REASONS = ("envelope", "repeated", "budget")
 _CREDENTIAL_RETRY_RANGE_SECONDS = (30.0, 3600.0)
 
 
-def _find_defect(result: TrainedRound) -> events.DiscardReason | None:
-    if result.step_count == 0 or result.weight == 0:
-        return "no_examples"
-    return None if result.is_finite else "diverged"
+def _has_examples(result: TrainedRound) -> bool:
+    return result.step_count > 0 and result.weight > 0
 
 
 class JobState:
@@ -171,7 +169,7 @@ class JobState:
             if corrupt_blocks := self.sync.handle(ended, snapshot, servers):
                 self._start_resync("checksum", sorted(corrupt_blocks))
         elif operation is self.compute.operation:
-            is_intact = self.compute.handle(ended, now, self._find_ready_assignment(snapshot) is not None)
+            is_intact = self.compute.handle(ended, now)
             if not is_intact:
                 self._start_resync("checksum")
             if isinstance(operation, ops.TrainRound) and is_intact:
@@ -267,7 +265,7 @@ class JobState:
             return
         version = self.sync.installed_version
         usable_version = version if self.sync.is_usable(version, snapshot.blob_digests) else None
-        self.compute.use_idle_time(usable_version, bool(self.assignments.by_round), snapshot.now)
+        self.compute.use_idle_time(usable_version)
 
     def _start_round(
         self, snapshot: ops.Snapshot, assignment: Assignment, started_at: float
@@ -282,7 +280,6 @@ class JobState:
             step_count=0,
             weight=0,
             credential=self.privacy.credential,
-            held_out_loss=self.compute.held_out_losses.get(assignment.base_version),
         )
         seed = hashlib.sha256(f"{spec.seed}/{self._client_id}/{assignment.round}".encode()).digest()[:4]
         padding_seconds = self.pacer.step_seconds if self.chain.descriptor.guarantee else None
@@ -312,7 +309,20 @@ class JobState:
         if round_number <= self.announced_version:
             return "round_closed"
         # Under a guarantee the absence of an update must not depend on the client's examples.
-        return None if self.chain.descriptor.guarantee else _find_defect(result)
+        return None if self.chain.descriptor.guarantee or _has_examples(result) else "no_examples"
+
+    def _create_statistics(self, round_number: int, result: TrainedRound) -> ClientStatistics:
+        difference = self._evaluations.get_difference(round_number)
+        if not _has_examples(result):
+            return ClientStatistics(loss_difference=difference)
+        share = result.step_count / self.chain.descriptor.spec.local_steps
+        return ClientStatistics(
+            train_loss=result.train_loss if result.is_finite else math.inf,
+            loss_difference=difference,
+            step_share=share,
+            token_share=share,
+            target_share=share,
+        )
 
     def _encode_update(
         self, training: ops.TrainRound, result: TrainedRound, progress: StepProgress, now: float
@@ -339,14 +349,10 @@ class JobState:
                 step_count=result.step_count,
                 weight=result.weight,
                 allowed_step_count=None if progress.should_continue else max(progress.step_count, 1),
-                train_loss={None: result.train_loss, "diverged": math.inf}.get(
-                    defect := _find_defect(result)
-                ),
-                statistics=ClientStatistics(
-                    loss_difference=self._evaluations.get_difference(assignment.round)
-                ),
+                statistics=self._create_statistics(assignment.round, result),
             )
-            if defect is not None:
+            # Only its update can report that a round has diverged.
+            if not (result.is_finite and _has_examples(result)):
                 encoding.zero_count = get_block_values(self.chain.descriptor, assignment.block).count
         self._uploads.append(Upload(assignment.round, encoding, assignment, now))
 

@@ -143,14 +143,6 @@ class WriteBlock(Operation):
     version: int
 
 
-class EvaluateModel(Operation):
-    """The held-out loss, or None."""
-
-    version: int
-    committed_blocks: dict[int, str]
-    """The digests of `version` for the blocks that are provisional in the trainer."""
-
-
 class TrainRound(Operation):
     """(TrainedRound, its last StepProgress). Steps run while StepProgress.should_continue holds."""
 

@@ -39,17 +39,6 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
         finished_pace=pacer.finished_pace,
         upload_bytes_per_second=pacer.upload_rate.bytes_per_second,
         download_bytes_per_second=pacer.download_rate.bytes_per_second,
-        losses=job.compute.losses if is_invited else (),
-    )
-
-
-def _has_urgent_loss(job: JobState, request: CheckIn) -> bool:
-    """A divergence pauses the job, and the commit of its last assigned round may end the invitation."""
-    last_round = max(job.assignments.by_round, default=0)
-    return any(
-        report.is_diverged or (report.train_loss is not None and report.round >= last_round)
-        for report in job.compute.losses
-        if report not in request.losses
     )
 
 
@@ -65,5 +54,4 @@ def has_urgent_report(job: JobState, request: CheckIn, snapshot: ops.Snapshot) -
         or (request.pace is None and pacer.pace is not None)
         or (request.upload_bytes_per_second is None and pacer.upload_rate.bytes_per_second is not None)
         or (was_catching_up and is_idle and job.count_pending_bytes(snapshot) == 0)
-        or _has_urgent_loss(job, request)
     )

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.budget import Origin, create_origin
 from fedlap.aggregation.job_plan import plan_job
-from fedlap.aggregation.loss_decoding import estimate_loss_error
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
@@ -190,7 +189,6 @@ class Submission:
                 submitter=actor.subject,
                 has_imported_model=descriptor.origin is None,
                 privacy=describe_privacy(descriptor),
-                loss_error=estimate_loss_error(descriptor),
                 descriptor_digest=descriptor_digest,
                 recovery_key=recovery_key,
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),

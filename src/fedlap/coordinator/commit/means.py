@@ -1,4 +1,4 @@
-"""The mean update of a sealed round, by range: plain, masked, or zero."""
+"""The collected sum of a sealed round: its mean update by range, and its statistics. It needs no version."""
 
 import asyncio
 from abc import ABC, abstractmethod
@@ -9,14 +9,16 @@ import numpy as np
 from fedlap.aggregation.masked import MaskedScheme, UnmaskedRound
 from fedlap.aggregation.plain import PlainScheme
 from fedlap.aggregation.scheme import Sums
+from fedlap.aggregation.statistics import SET_WORD_COUNT, decode_statistics
 from fedlap.codec.kernels import Floats
 from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import IntegrityError
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
-from fedlap.protocol.losses import MeasuredLoss
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
+from fedlap.protocol.statistics import RoundStatistics
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_all
 
@@ -27,8 +29,6 @@ _LOCAL_RANGES_IN_FLIGHT = 6
 
 class RoundMean(ABC):
     contributions: tuple[Contribution, ...] = ()
-    train_loss = held_out_loss = MeasuredLoss()
-    """In a masked job, the means from inside the sum."""
     window_size = _LOCAL_RANGES_IN_FLIGHT
     """The number of ranges that are worth computing at once."""
 
@@ -36,14 +36,21 @@ class RoundMean(ABC):
     async def compute_range(self, start: int, stop: int) -> Floats:
         """Return the trained values of one range of MAX_RANGE_SUM_COUNT parameters, by their positions."""
 
+    @abstractmethod
+    async def collect_statistics(self) -> RoundStatistics: ...
+
 
 class PlainMean(RoundMean):
     """Reduces each range when it is needed."""
 
-    def __init__(self, scheme: PlainScheme, attempt: SealAttempt, selection: Sequence[Contribution]) -> None:
+    def __init__(
+        self, job: JobDescriptor, round_number: int, attempt: SealAttempt, selection: Sequence[Contribution]
+    ) -> None:
         self.contributions = tuple(selection)
         self.window_size = _RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count
-        self._scheme = scheme
+        self._job = job
+        self._round_number = round_number
+        self._scheme = PlainScheme(job)
         self._attempt = attempt
         self._total_weight = sum(contribution.weight for contribution in selection)
 
@@ -52,6 +59,11 @@ class PlainMean(RoundMean):
         await self._attempt.reduce_range(start, sums)
         await reach_step("seal.range_reduced")
         return await asyncio.to_thread(self._scheme.finalise_mean, sums, self._total_weight)
+
+    async def collect_statistics(self) -> RoundStatistics:
+        sums = np.empty(SET_WORD_COUNT, self._scheme.sum_dtype)
+        await self._attempt.reduce_range(self._job.count_parameters(self._round_number), sums)
+        return decode_statistics(self._job, self._round_number, sums, len(self.contributions))
 
 
 async def collect_masked_sums(attempt: SealAttempt, sums: Sums) -> None:
@@ -69,10 +81,13 @@ async def collect_masked_sums(attempt: SealAttempt, sums: Sums) -> None:
 class MaskedMean(RoundMean):
     def __init__(self, contributions: Sequence[Contribution], unmasked: UnmaskedRound) -> None:
         self.contributions = tuple(contributions)
-        self._mean, self.train_loss, self.held_out_loss = unmasked
+        self._mean, self._statistics = unmasked
 
     async def compute_range(self, start: int, stop: int) -> Floats:
         return self._mean[start:stop]
+
+    async def collect_statistics(self) -> RoundStatistics:
+        return self._statistics
 
 
 async def unmask_sums(

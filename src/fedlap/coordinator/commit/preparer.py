@@ -9,14 +9,13 @@ from fedlap.codec.stripes import get_block_values
 from fedlap.coordinator.commit.means import RoundMean
 from fedlap.coordinator.commit.source import SourceReader
 from fedlap.coordinator.commit.version_builder import BuiltRange, RevisionWriter, SourceRange
-from fedlap.coordinator.feedback.losses import add_reporter_digest
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.failpoints import reach_step
 from fedlap.protocol.encoding import compute_digest, encode_message
-from fedlap.protocol.losses import MeasuredLoss
 from fedlap.protocol.manifest import Change, Contribution, ContributorList, Manifest, ManifestChain
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
+from fedlap.protocol.statistics import RoundStatistics
 from fedlap.runtime.tasks import run_all
 
 
@@ -26,9 +25,7 @@ class PreparedVersion:
     manifest_digest: str
     change: Change
     contributions: tuple[Contribution, ...]
-    train_loss: MeasuredLoss
-    held_out_losses: dict[int, MeasuredLoss]
-    """In a masked job, the means from inside the sum. These are by evaluated version."""
+    statistics: RoundStatistics
 
 
 def encode_contributors(chain: ManifestChain, contributions: Iterable[Contribution]) -> bytes:
@@ -66,6 +63,7 @@ class VersionPreparer:
         _, mean = await run_all(run_all(*map(self._blobs.ensure_blob, source.digests)), seal)
         with source, RevisionWriter(self._blobs.store, self._chain) as writer:
             await self._write_ranges(source, mean, writer)
+            statistics = await mean.collect_statistics()
             contributors = encode_contributors(self._chain, mean.contributions)
             change = Change(
                 block=self._block,
@@ -82,17 +80,7 @@ class VersionPreparer:
                 *map(self._blobs.finish_blob, filter(None, (writer.master, writer.patch, writer.snapshot))),
             )
         await reach_step("commit.blobs_written")
-        held_out_loss = add_reporter_digest(
-            mean.held_out_loss, [item.client_id for item in mean.contributions]
-        )
-        return PreparedVersion(
-            manifest_bytes,
-            manifest_digest,
-            change,
-            mean.contributions,
-            mean.train_loss,
-            {} if held_out_loss == MeasuredLoss() else {self._base_version: held_out_loss},
-        )
+        return PreparedVersion(manifest_bytes, manifest_digest, change, mean.contributions, statistics)
 
     def _encode_manifest(self, change: Change, block_digest: str) -> bytes:
         block_digests = list(self._chain.manifests[-1].blocks)

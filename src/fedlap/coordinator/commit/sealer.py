@@ -17,7 +17,6 @@ import numpy as np
 
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.masked_format import compute_check_digest
-from fedlap.aggregation.plain import PlainScheme
 from fedlap.aggregation.scheme import Sums
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import AggregatorError, SealAttempt
@@ -87,10 +86,8 @@ class Sealer:
         )
         try:
             await reach_step("seal.started")
-            seal_round = (
-                self._seal_plain_round if chain.descriptor.masking is None else self._seal_masked_round
-            )
-            return await VersionPreparer(self._blobs, chain, job).prepare_version(seal_round(chain, attempt))
+            preparer = VersionPreparer(self._blobs, chain, job)
+            return await preparer.prepare_version(self.collect_round(chain, attempt))
         except FedlapError as error:
             logger.warning("seal attempt %d of round %d failed: %s", label.attempt, label.round, error)
             if isinstance(error, AggregatorError):
@@ -100,9 +97,12 @@ class Sealer:
             has_durable_sums = self._get_job(chain).sealed_round is not None
             return SealFailed(str(error), has_durable_sums, uncounted_ids, isinstance(error, ExposureError))
 
-    async def _seal_plain_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
+    async def collect_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
+        """Select the round's updates and obtain their sum, without applying it."""
+        if chain.descriptor.masking is not None:
+            return await self._seal_masked_round(chain, attempt)
         selection, _ = await self._select_updates(chain, attempt)
-        return PlainMean(PlainScheme(chain.descriptor), attempt, selection)
+        return PlainMean(chain.descriptor, chain.latest_version + 1, attempt, selection)
 
     async def _seal_masked_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
         scheme = MaskedScheme(chain.descriptor, chain.descriptor_digest)

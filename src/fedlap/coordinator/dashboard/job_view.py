@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from fedlap.coordinator.dashboard.quality import (
     DIVERGENCE_CODES,
     UNKNOWN_HEADLINE,
-    assess_quality,
-    describe_loss_noise,
+    describe_quality,
 )
 from fedlap.coordinator.diagnosis import ClusterReport
+from fedlap.coordinator.feedback.quality import estimate_work_share, list_statistics
 from fedlap.coordinator.problems.problem import halts_job
 from fedlap.coordinator.progress import (
     TimedRound,
@@ -66,7 +66,7 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
 def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
     periods, timed_rounds = list_periods(job.history), list_usual_rounds(job.history)
     end = _estimate_end(job, [period for period, _ in timed_rounds], now_unix_seconds)
-    quality, transfers = Answer(*assess_quality(job)), _assess_transfers(timed_rounds, job.spec.overlap)
+    quality, transfers = Answer(*describe_quality(job)), _assess_transfers(timed_rounds, job)
     if job.phase in ("finished", "cancelled"):
         quality, transfers = (
             replace(answer, headline="Not measured") if answer.headline == UNKNOWN_HEADLINE else answer
@@ -97,7 +97,7 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         plan_reasons=job.plan_reasons,
         charts=_create_charts(job.history, periods, rounds_per_point),
         rounds_per_point=rounds_per_point,
-        loss_note=describe_loss_noise(job),
+        loss_note=_describe_loss_noise(job.history),
     )
 
 
@@ -143,21 +143,35 @@ def _estimate_end(job: JobStatus, periods: Sequence[float], now_unix_seconds: fl
     )
 
 
-def _assess_transfers(timed_rounds: Sequence[TimedRound], is_overlapped: bool) -> Answer:
+def _assess_transfers(timed_rounds: Sequence[TimedRound], job: JobStatus) -> Answer:
     pairs = [(period, train_seconds) for period, train_seconds in timed_rounds if train_seconds]
     if len(pairs) < _MIN_WINDOW_ROUNDS:
         return Answer(UNKNOWN_HEADLINE, f"This needs the periods of {_MIN_WINDOW_ROUNDS} rounds.")
     period_seconds, train_seconds = map(compute_trimmed_mean, zip(*pairs, strict=True))
+    detail, suffix = f"A round takes {period_seconds:.1f} s, and its training {train_seconds:.1f} s.", ""
+    causes = "transfers, commits or a wait for clients"
+    is_hidden = period_seconds / train_seconds <= _HIDDEN_TRANSFER_RATIO
+    if (rounds := list_statistics(job.history)) and rounds[-1].noise_deviation:
+        detail = f"A round takes {period_seconds:.1f} s, and its scheduled training {train_seconds:.1f} s."
+        if (share := estimate_work_share(rounds, "token_share")) is None or not share.value:
+            detail, suffix = f"{detail} The privacy noise hides how much of that is idle.", " of the schedule"
+        else:
+            train_seconds *= share.value
+            detail += f" Real examples fill {share.value:.0%} ±{2 * share.error:.0%} of that."
+            causes = "idle time" if is_hidden else f"idle time, {causes}"
     ratio = period_seconds / train_seconds
-    ratio_text = f"{ratio:.2f}\N{MULTIPLICATION SIGN}"
-    detail = f"A round takes {period_seconds:.1f} s, and its training {train_seconds:.1f} s."
-    if not is_overlapped:
+    ratio_text = f"{ratio:.2f}\N{MULTIPLICATION SIGN}{suffix}"
+    if not job.spec.overlap:
         return Answer(f"No, {ratio_text}", f"{detail} The job sets overlap = false.")
     if ratio <= _HIDDEN_TRANSFER_RATIO:
-        return Answer(f"Yes, {ratio_text}", detail, "good")
-    return Answer(
-        f"No, {ratio_text}", f"{detail} The rest is transfers, commits or a wait for clients.", "warning"
-    )
+        return Answer(f"Yes, {ratio_text}", detail, "neutral" if suffix else "good")
+    headline = f"Yes, but {ratio_text}" if is_hidden else f"No, {ratio_text}"
+    return Answer(headline, f"{detail} The rest is {causes}.", "warning")
+
+
+def _describe_loss_noise(history: Sequence[RoundSummary]) -> str:
+    error = next(filter(None, (summary.train_detail.error for summary in reversed(history))), None)
+    return f"Its privacy noise has a standard deviation of about {error:.2f}." if error else ""
 
 
 def _describe_privacy(job: JobStatus) -> Answer:
@@ -191,7 +205,16 @@ def _create_charts(
 
     initial_loss = history[0].initial_held_out_loss if history else None
     reasons = sorted({reason for summary in history for reason in summary.refusal_counts})
+    gains = {
+        item.gain.version: item.gain.value
+        for item in history
+        if item.gain and not item.gain.reference_version
+    }
+    gain_points: list[tuple[int, float | None]] = [(0, 0.0), *gains.items()] if gains else []
     return {
+        "gain": {
+            "over version 0": gain_points[:: -math.ceil(len(gain_points) / MAX_CHART_POINTS) or -1][::-1]
+        },
         "loss": {
             "training": list_points(lambda summary: summary.train_loss),
             "held out": [(0, initial_loss), *list_points(lambda summary: summary.held_out_loss)],

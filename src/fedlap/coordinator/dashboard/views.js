@@ -3,6 +3,7 @@
 import { createElement, drawChart } from "./charts.js";
 
 const CHART_OPTIONS = {
+  gain: { startsAtZero: false },
   // Different clients report a held-out loss in each round, so a line between the values would mislead.
   loss: { startsAtZero: false, scatterLabel: "held out" },
   updates: { smallestStep: 1 },

@@ -1,1 +1,1 @@
-"""What clients tell the operator: losses, measured times and refusals. None of it affects a plan."""
+"""What clients tell the operator: statistics, measured times and refusals."""

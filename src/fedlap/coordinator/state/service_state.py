@@ -13,6 +13,7 @@ from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.manifest import Change
 from fedlap.protocol.operator_messages import JobPhase, RoundSummary
 from fedlap.protocol.privacy import PLAIN_PRIVACY
+from fedlap.protocol.statistics import JobQuality
 
 MAX_QUEUED_JOBS = 32
 
@@ -65,8 +66,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The jobs that its submission deleted."""
     privacy: str = PLAIN_PRIVACY
     """The descriptor's privacy settings in words."""
-    loss_error: float = 0.0
-    """The standard deviation that the noise of a guarantee gives one round's loss, in nats."""
+    quality: JobQuality = JobQuality()
     descriptor_digest: str
     recovery_key: bytes = b""
     """Undoes a suspension of its key at the key holders. No ended job has one, and so no backup."""

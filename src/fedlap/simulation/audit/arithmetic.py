@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-HEADER_SIZE_BYTES = 64
+HEADER_SIZE_BYTES = 96
 CHUNK_PARAMETERS = 65_536
 _GROUP_PARAMETERS = 128
 

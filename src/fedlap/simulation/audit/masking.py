@@ -16,8 +16,8 @@ from fedlap.simulation.audit.sampling import UploadOrder
 from fedlap.simulation.history import UpdateCreated
 
 PREFIX_SIZE_BYTES = 856
-CHECK_SUM_COUNT, FIRST_VALUE_SUM = 64, 128
-"""The sums between these two are the statistics."""
+CHECK_SUM_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM = 14, 38, 128
+"""The sums between the first two are the salts."""
 _BLINDING_WORD_COUNT = 32
 _FIRST_VALUE_WORD = _BLINDING_WORD_COUNT + FIRST_VALUE_SUM
 _MAX_NOISE_DEVIATIONS = 7
@@ -92,8 +92,7 @@ def compute_deviations(masking: MaskingDocument, order: UploadOrder) -> tuple[fl
         return 0.0, 0.0
     share = masking.guarantee.statistics_share
     value_norm = masking.clip_level * math.sqrt(order.value_count)
-    # The mean square of the statistics words is at most max_level ** 2 / 2.
-    statistics_norm = masking.max_level * math.sqrt((FIRST_VALUE_SUM - CHECK_SUM_COUNT) // 2)
+    statistics_norm = masking.max_level // 8 * math.sqrt(112)
     return (
         masking.noise_multiplier * value_norm / math.sqrt(1 - share),
         masking.noise_multiplier * statistics_norm / math.sqrt(share),

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedlap.simulation.audit import masking
 from fedlap.simulation.audit.documents import JobDocument
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Violation
-from fedlap.simulation.audit.masking import CHECK_SUM_COUNT, FIRST_VALUE_SUM
+from fedlap.simulation.audit.masking import CHECK_SUM_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
 from fedlap.simulation.audit.noise import Noise, NoiseChecker, find_wrong_deviation
 from fedlap.simulation.audit.round_sums import RoundInput, RoundSums
 from fedlap.simulation.history import MaskSumServed
@@ -52,9 +52,12 @@ class Unmasker:
         )
         noise = np.where(is_released, unmasked, masking.centre_residues(-served[FIRST_VALUE_SUM:], ring_bits))
         value_deviation, self._statistics_deviation = masking.compute_deviations(self._masking, order)
-        self._statistics_noise.append(leading[CHECK_SUM_COUNT:].astype(np.float32))
+        if self._masking.guarantee:  # Without one, the key holders withhold the statistics of small sets.
+            self._statistics_noise.append(leading[FIRST_STATISTICS_SUM:].astype(np.float32))
         if leading[:CHECK_SUM_COUNT].any():
             findings = [Violation("P2", f"the masks of round {number} are not those of its contributors")]
+        elif served[CHECK_SUM_COUNT:FIRST_STATISTICS_SUM].any():
+            findings = [Violation("P5", f"round {number} released the salts of its evaluation sets")]
         elif abs(unmasked[~is_released]).sum() < abs(noise[~is_released]).sum():
             findings = [Violation("P5", f"round {number} released a stripe below the minimum sum size")]
         else:

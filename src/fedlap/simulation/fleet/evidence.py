@@ -71,4 +71,5 @@ def describe_update(
         secret=encoding.secret,
         masking=encoding.masking,
         seed=encoding.seed,
+        statistics={} if encoding.masking else vars(metadata.statistics),
     )

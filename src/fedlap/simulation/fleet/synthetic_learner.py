@@ -15,6 +15,7 @@ from fedlap.codec.kernels import Floats
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.statistics import ClientStatistics
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
 from fedlap.simulation.fleet.memory_store import MemoryStore
 from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
@@ -41,6 +42,8 @@ class SyntheticLearner:
         self._worker = worker
         self._store = store
         self._block_digests: list[str] = []
+        self._loss_difference: float | None = None
+        """What the client will report, so that the update can be encoded ahead."""
         self.last_width: int | None = None
         self._next_step_time = 0.0
         self._resume_time = 0.0
@@ -74,6 +77,8 @@ class SyntheticLearner:
         """Step k ends k step times after the start, so a late timer does not delay the following steps."""
         spec = self._job.spec
         losses = None if plan.reference_blocks is None else self._evaluate_pair(plan.reference_blocks)
+        if losses or not self._job.guarantee:
+            self._loss_difference = losses.candidate - losses.reference if losses else None
         self._next_step_time = max(time.monotonic(), self._resume_time)
         max_step_count = spec.local_steps
         if self._worker.behaviour.median_example_count:
@@ -83,12 +88,19 @@ class SyntheticLearner:
         step_count = 0
         while plan.should_continue(step_count) and step_count < max_step_count:
             if step_count == generation_step:
+                share = max_step_count / spec.local_steps
                 expected_metadata = replace(
                     plan.metadata,
                     width=self.last_width or plan.scheme.widths[0],
                     step_count=max_step_count,
                     allowed_step_count=spec.local_steps,
                     weight=self._compute_weight(max_step_count),
+                    statistics=ClientStatistics(
+                        loss_difference=self._loss_difference,
+                        step_share=share,
+                        token_share=share,
+                        target_share=share,
+                    ),
                 )
                 generations[expected_metadata] = self.start_generation(plan, expected_metadata)
             self._next_step_time += self._phone.train_seconds / spec.local_steps

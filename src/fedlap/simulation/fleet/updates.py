@@ -6,6 +6,7 @@ import math
 import secrets
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from fedlap.aggregation import create_scheme
@@ -17,6 +18,7 @@ from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues, get_trained_valu
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.statistics import ClientStatistics
 from fedlap.simulation.fleet.evidence import Encoding
 from fedlap.simulation.history import UpdateCreated
 from fedlap.simulation.scenario import (
@@ -154,7 +156,11 @@ def restore_recipe(update: UpdateCreated, word_count: int, local_steps: int) -> 
 def restore_plain_encoder(descriptor_text: str, update: UpdateCreated) -> UpdateEncoder:
     terms = UpdateTerms(round=update.round, base_digest=update.base_digest)
     metadata = UpdateMetadata(
-        terms=terms, width=update.width, step_count=update.step_count, weight=update.weight
+        terms=terms,
+        width=update.width,
+        step_count=update.step_count,
+        weight=update.weight,
+        statistics=msgspec.convert(update.statistics, ClientStatistics),
     )
     return _create_plain_scheme(descriptor_text).create_encoder(metadata, update.secret)
 

@@ -27,7 +27,7 @@ class ProgressPrinter:
                     self._last_round = summary.round
                     self._print_line(
                         f"round {summary.round}/{status.spec.rounds}: {summary.counted_count} of "
-                        f"{summary.assigned_count} updates, {summary.counted_steps} steps, "
+                        f"{summary.assigned_count} updates, {summary.scheduled_steps} scheduled steps, "
                         f"commit {summary.commit_seconds:.2f} s"
                     )
 

@@ -189,9 +189,6 @@ def _render_timeline(report: Report, plan: RunPlan, history: History) -> str:
 def _render_loss(report: Report, summaries: Sequence[RoundSummary]) -> str:
     series: dict[str, list[tuple[int, float | None]]] = {
         "training": [(item.round, item.train_loss) for item in summaries],
-        "held out": [
-            (item.round, item.held_out_loss) for item in summaries if item.held_out_loss is not None
-        ],
         "exported models": [(0, report.eval_loss_initial), (report.rounds_committed, report.eval_loss_final)],
     }
     if all(loss is None for points in series.values() for _, loss in points):

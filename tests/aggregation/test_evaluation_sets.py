@@ -1,0 +1,137 @@
+"""A client can change only the statistics of its own set, and no operator learns which set that is."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.quality.parties import encode_unchecked_words
+from fedlap.aggregation.evaluation_sets import (
+    SALT_SUMS,
+    STATISTICS_SUMS,
+    compute_query_digest,
+    compute_set_index,
+    list_set_digests,
+)
+from fedlap.aggregation.keystream import generate_words
+from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
+from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.range_check import sample_mask
+from fedlap.key_holder.mask_sums import Mask, create_segments
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.statistics import ClientStatistics
+from tests.support.masking import IDENTITY_KEYS, MaskedJob, create_range_query
+from tests.support.statistics import create_credential
+
+ZEROS = np.zeros(1000, np.float32)
+epsilon_parameter = pytest.mark.parametrize("epsilon", [8, "inf"])
+
+
+def create_job(epsilon):
+    policy = PrivacyPolicy(min_sum_size=5, max_epsilon="inf")
+    return MaskedJob(ZEROS.size, policy, clients_per_round=30, privacy_epsilon=epsilon)
+
+
+def encode_update(job, set_index):
+    credentials = map(create_credential, range(100))
+    credential = next(
+        item for item in credentials if compute_set_index(job.masking, job.digest, item) == set_index
+    )
+    return job.encode_update(ZEROS, credential=credential, statistics=ClientStatistics(train_loss=2.0))
+
+
+def is_accepted(job, payload, **query_fields):
+    content, query = (
+        job.open_envelope(payload),
+        replace(create_range_query(payload, "0" * 64), **query_fields),
+    )
+    set_index = compute_set_index(job.masking, job.digest, content.credential)
+    return sample_mask(MaskedHeader.parse(payload), query.seed, content, set_index).is_in_range(
+        query, job.masking
+    )
+
+
+def fold_payloads(job, payloads):
+    sums = np.zeros(job.scheme.count_sums(ZEROS.size), job.scheme.sum_dtype)
+    job.scheme.fold_updates(sums, 0, payloads)
+    return sums
+
+
+@epsilon_parameter
+@pytest.mark.parametrize("own_index", range(3))
+def test_forged_words_pass_only_in_the_set_of_the_credential(epsilon, own_index):
+    job = create_job(epsilon)
+    payload, _ = encode_update(job, own_index)
+    assert is_accepted(job, payload)
+    header, content, key = MaskedHeader.parse(payload), job.open_envelope(payload), job.masking.envelope_key
+    for forged_index in range(3):
+        words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
+        words[BLINDING_WORD_COUNT + STATISTICS_SUMS[forged_index, -1]] = 1
+        for claimed_index in range(3):
+            forged = encode_unchecked_words(header, content, words, key.public_key, job.digest, claimed_index)
+            assert is_accepted(job, forged) == (forged_index == claimed_index == own_index)
+
+
+@epsilon_parameter
+def test_no_verdict_on_a_false_digest_shows_the_aggregator_the_set(epsilon):
+    job = create_job(epsilon)
+    payload, _ = encode_update(job, 1)
+    words, ring_bits, verdicts = fold_payloads(job, [payload]), job.masking.ring_bits, []
+    for false_index in (None, 0, 1, 2):
+        digests = [
+            "0" * 32 if i == false_index else item
+            for i, item in enumerate(list_set_digests(words, ring_bits))
+        ]
+        verdicts.append(
+            is_accepted(job, payload, check_digest=compute_query_digest(words, ring_bits, digests))
+        )
+    assert verdicts == [True, False, False, False]
+
+
+def test_the_salt_keeps_the_key_holders_from_confirming_a_guess_of_the_statistics():
+    job = create_job("inf")
+    payload, _ = encode_update(job, 2)
+    content, words = job.open_envelope(payload), fold_payloads(job, [payload])
+    masks = generate_words(
+        bytes.fromhex(content.mask_seed), BLINDING_WORD_COUNT, FIRST_VALUE_SUM, words.dtype
+    )
+    assert list_set_digests(words, job.masking.ring_bits)[2] == content.set_digest
+    words[SALT_SUMS] = masks[SALT_SUMS]
+    assert list_set_digests(words, job.masking.ring_bits)[2] != content.set_digest
+
+
+@epsilon_parameter
+def test_a_release_withholds_the_salts_and_without_noise_a_set_below_the_minimum_sum_size(epsilon):
+    job, set_indices = create_job(epsilon), [0] * 4 + [1] * 5 + [2] * 6
+    payloads, contributions = zip(*(encode_update(job, index) for index in set_indices), strict=True)
+    sums = fold_payloads(job, payloads)
+    masks = frozenset(
+        Mask(bytes.fromhex(job.open_envelope(payload).mask_seed), sums.size, "", index)
+        for payload, index in zip(payloads, set_indices, strict=True)
+    )
+    (segment,) = create_segments(job.descriptor, 1, {1: bytes(32)})
+    mask_sums = segment.read_sums(masks, sums.size)
+    assert not mask_sums[SALT_SUMS].any()
+    assert mask_sums[STATISTICS_SUMS].any(axis=1).tolist() == [epsilon == 8, True, True]
+    if epsilon == "inf":
+        statistics = job.scheme.unmask_round(1, contributions, sums, mask_sums).statistics
+        assert [item.train_count for item in statistics.set_sums] == [0, 5, 6]
+
+
+@pytest.mark.parametrize(
+    ("epsilon", "cohort_size", "fleet_size", "expected_count"),
+    [(8, 100, 299, 1), (8, 100, 300, 3), ("inf", 399, 10_000, 1), ("inf", 400, 400, 3)],
+)
+def test_a_job_is_split_only_if_each_set_has_the_minimum_sum_size(
+    epsilon, cohort_size, fleet_size, expected_count
+):
+    policy = PrivacyPolicy(max_epsilon=epsilon)
+    job = MaskedJob(policy=policy, clients_per_round=cohort_size, fleet_size=fleet_size).descriptor
+    assert job.masking.evaluation_set_count == expected_count
+    assert find_policy_violation(job, policy, IDENTITY_KEYS) is None
+
+
+def test_clients_and_key_holders_refuse_the_split_of_a_small_cohort_without_noise():
+    policy = PrivacyPolicy(max_epsilon="inf")
+    job = MaskedJob(policy=policy, clients_per_round=299).descriptor
+    job = replace(job, masking=replace(job.masking, evaluation_set_count=3))
+    assert "3 x the minimum sum size" in find_policy_violation(job, policy, IDENTITY_KEYS)

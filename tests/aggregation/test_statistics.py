@@ -1,0 +1,136 @@
+"""The statistics words, and the means and errors that their sums give."""
+
+import itertools
+import math
+
+import numpy as np
+import pytest
+
+from fedlap.aggregation import create_scheme
+from fedlap.aggregation.estimates import PooledStatistics
+from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.statistics import (
+    FIELD_COUNT,
+    compute_statistics_deviation,
+    decode_fields,
+    encode_statistics,
+    is_single_client,
+)
+from fedlap.codec.update import HEADER_SIZE_BYTES, STATISTICS_SIZE_BYTES, InvalidUpdateError
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.statistics import ClientStatistics
+from tests.coordinator.jobs import PARAMETER_COUNT, create_job
+from tests.support.masking import BASE_DIGEST, MaskedJob
+from tests.support.statistics import sum_statistics
+
+LAST_ROUND = 40
+EXACT_JOBS = {
+    "plain": create_job()[0],
+    "masked": MaskedJob(rounds=LAST_ROUND, clients_per_round=5).descriptor,
+}
+EXTREME_VALUES = (-1e30, -0.3, 0.0, 0.77, 1e30, math.inf, math.nan)
+EXTREME_STATISTICS = [
+    ClientStatistics(
+        train_loss=loss, loss_difference=difference, step_share=share, token_share=share, target_share=share
+    )
+    for loss, difference in itertools.product((None, *EXTREME_VALUES), repeat=2)
+    for share in EXTREME_VALUES
+]
+
+
+def plan_private_job(cohort_size, fleet_size):
+    settings = {"rounds": LAST_ROUND, "clients_per_round": cohort_size, "fleet_size": fleet_size}
+    return MaskedJob(10**6, PrivacyPolicy(), block_count=30, **settings).descriptor
+
+
+def pool_round(job, clients, round_number=LAST_ROUND, **options):
+    return PooledStatistics([sum_statistics(job, round_number, clients, **options)])
+
+
+@pytest.mark.parametrize("job", EXACT_JOBS.values(), ids=EXACT_JOBS)
+@pytest.mark.parametrize("losses", [(1.0, 4.0), (0.001, 0.002, 0.006), (-3.0, 0.5), (0.9, 3900.0, 2.0)])
+def test_training_loss_without_noise_is_the_mean(job, losses):
+    pool = pool_round(job, [ClientStatistics(train_loss=loss) for loss in (*losses, None, math.nan)])
+    assert pool.estimate_train_loss() == pytest.approx((np.mean(losses), 0), abs=1e-5)
+    assert pool.estimate_diverged_share().value == pytest.approx(1 / (len(losses) + 2))
+
+
+@pytest.mark.parametrize("job", EXACT_JOBS.values(), ids=EXACT_JOBS)
+def test_a_mean_needs_two_clients_and_a_gain_an_evaluation_round(job):
+    client = ClientStatistics(train_loss=2.0, loss_difference=-0.5)
+    pool = pool_round(job, [client, ClientStatistics()])
+    assert (pool.estimate_train_loss(), pool.estimate_gain()) == (None, None)
+    assert pool_round(job, [client] * 2).estimate_gain().value == 0.5
+    assert not sum_statistics(job, LAST_ROUND - 1, [client] * 2).set_sums[0].evaluated_count
+
+
+def test_words_without_noise_fit_the_smallest_max_level_and_pass_as_one_client():
+    job = EXACT_JOBS["plain"]
+    for statistics in EXTREME_STATISTICS:
+        words = encode_statistics(job, LAST_ROUND, statistics)
+        assert abs(words).max() <= 8 and is_single_client(decode_fields(job, words))
+
+
+@pytest.mark.parametrize("cohort_size", [100, 2000, 20_000])
+def test_the_noise_covers_exactly_the_largest_norm_of_the_words(cohort_size):
+    job = plan_private_job(cohort_size, 10 * cohort_size)
+    words = np.array(
+        [
+            encode_statistics(job, LAST_ROUND, statistics, [uniform] * FIELD_COUNT)
+            for statistics in EXTREME_STATISTICS
+            for uniform in (0, 1 - 2**-16)
+        ]
+    )
+    cost = (np.linalg.norm(words, axis=1).max() / compute_statistics_deviation(job.masking)) ** 2
+    assert cost == pytest.approx(job.guarantee.statistics_share / job.masking.noise_multiplier**2)
+    assert abs(words).max() <= job.masking.max_level
+
+
+@pytest.mark.parametrize(
+    ("job", "client_count"),
+    [
+        (EXACT_JOBS["plain"], 3),
+        (MaskedJob(rounds=LAST_ROUND).descriptor, 42),
+        (plan_private_job(150, 150), 150),
+        (plan_private_job(200, 2000), 200),
+    ],
+    ids=["plain", "three sets", "noise", "noise and three sets"],
+)
+def test_the_interval_of_a_gain_holds_the_mean_of_the_population_19_times_in_20(job, client_count):
+    generator, ratios = np.random.default_rng(0), []
+    for seed in range(200):
+        clients = [
+            ClientStatistics(loss_difference=item) for item in generator.normal(-0.2, 0.2, client_count)
+        ]
+        gain = pool_round(job, clients, seed=seed).estimate_gain()
+        ratios += [abs(gain.value - 0.2) / gain.error] if gain else []
+    assert len(ratios) > 190 and 0.7 < np.quantile(ratios, 0.95) < 1.15
+
+
+def test_noisy_training_loss_and_shares_have_their_stated_errors():
+    job = plan_private_job(500, 5000)
+    clients = [ClientStatistics(train_loss=2.5, step_share=0.6, token_share=0.3, target_share=0.1)] * 500
+    scores = []
+    for pool in (pool_round(job, clients, seed=seed) for seed in range(60)):
+        shares = map(pool.estimate_share, ("step_share", "token_share", "target_share"))
+        values, errors = np.transpose([pool.estimate_train_loss(), *shares])
+        scores.append((values - (2.5, 0.6, 0.3, 0.1)) / errors)
+    assert np.sqrt(np.mean(np.square(scores), axis=0)) == pytest.approx([1] * 4, abs=0.25)
+
+
+def test_noise_rarely_shows_a_loss_that_nobody_sent():
+    job = plan_private_job(100, 1000)
+    pools = [pool_round(job, [ClientStatistics()] * 100, seed=seed) for seed in range(100)]
+    assert sum(bool(pool.estimate_train_loss() or pool.estimate_gain()) for pool in pools) <= 1
+
+
+@pytest.mark.parametrize("word_index", [0, 1, 9, 10, 14, 18, 19, 23, 26, 29, 30])
+@pytest.mark.parametrize("word", [100, -100])
+def test_a_plain_update_that_weighs_more_than_one_client_is_refused(word_index, word):
+    scheme, terms = create_scheme(EXACT_JOBS["plain"], ""), UpdateTerms(round=1, base_digest=BASE_DIGEST)
+    metadata = UpdateMetadata(terms=terms, width=2, step_count=1, weight=1)
+    payload = scheme.create_encoder(metadata, bytes(32)).encode_update(np.zeros(PARAMETER_COUNT, np.float32))
+    scheme.create_validator(terms, len(payload)).feed(payload)
+    payload[HEADER_SIZE_BYTES - STATISTICS_SIZE_BYTES + word_index] = word % 256
+    with pytest.raises(InvalidUpdateError, match="statistics"):
+        scheme.create_validator(terms, len(payload)).feed(payload)
