@@ -306,6 +306,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Reported by the leader only: for how long each follower that is behind has lacked a commit."""
     unix_seconds: float | None = None
     """The replica's clock."""
+    excluded_ids: tuple[str, ...] = ()
+    """Replicas that count in no majority, according to this replica's record."""
+    is_exclusion_complete: bool = False
+    """The other replicas can recover without those."""
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):
