@@ -38,4 +38,7 @@ evicted by the probe that every slow request starts.
 | 20, with work stealing, while other work kept the machine's load above 32 | 5 min 45 s | 91 min |
 
 All 4,456 cases had their usual result in that run. The default is 5 workers for 8 cores, because many tests start a
-cluster of several processes. The 40 port ranges for whole clusters were never released, so these now come from the common pool of ports.
+cluster of several processes.
+
+A failed attempt: taking a cluster's 50 consecutive ports from the common pool. Single reservations fragment that pool,
+so the search ran out of file descriptors late in a run. Clusters keep their own range.

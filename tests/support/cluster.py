@@ -24,7 +24,7 @@ ValueT = TypeVar("ValueT")
 
 # Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 _PORT_RANGE = range(12_000, 32_000)
-_CLUSTER_PORT_COUNT = 50
+_BASE_PORT_RANGE = range(10_000, _PORT_RANGE.start, 50)
 TEST_POLICY = PrivacyPolicy(min_sum_size=2, allow_plain_updates=True, max_epsilon="inf")
 _reservations: list[socket.socket] = []
 
@@ -45,8 +45,17 @@ def reserve_port(port_count: int = 1) -> int:
 
 
 def reserve_base_port() -> int:
-    """Return a `base_port` for create_cluster."""
-    return reserve_port(_CLUSTER_PORT_COUNT)
+    """Return a `base_port` for create_cluster. One reservation covers all ports up to the next one."""
+    while True:
+        base_port = random.Random(os.urandom(8)).choice(_BASE_PORT_RANGE)
+        _reservations.append(socket.socket(type=socket.SOCK_DGRAM))
+        with contextlib.suppress(OSError):
+            _reservations[-1].bind(("127.0.0.1", base_port))
+            # A server that is no test reserves nothing.
+            for port in range(base_port, base_port + _BASE_PORT_RANGE.step):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base_port
+        _reservations.pop().close()
 
 
 def provision_cluster(
