@@ -24,6 +24,7 @@ from fedlap.aggregation.masked_format import (
     compute_check_digest,
 )
 from fedlap.aggregation.planning import add_masking
+from fedlap.aggregation.range_candidates import compute_tags, select_candidates
 from fedlap.aggregation.range_check import sample_mask
 from fedlap.codec.ring import get_word_dtype
 from fedlap.key_holder.mask_sums import Mask, add_masks
@@ -55,6 +56,7 @@ class ZeroUpdates:
         self.header = header = MaskedHeader(
             *(masking.ring_bits, masking.max_stripes, job.count_parameters(round_number)),
             *(FULL_TIME_SHARE, round_number, digest),
+            commitment=digest,
         )
         self.queries, self.contributions, self.abandoned_digests = [], [], set()
         check_sums = np.zeros(FIRST_STATISTICS_SUM, get_word_dtype(masking.ring_bits))
@@ -64,8 +66,9 @@ class ZeroUpdates:
             prefix = header.encode() + seal_envelope(content, key, digest, header.encode())
             set_index = compute_set_index(masking, digest, credential)
             sample, name = sample_mask(header, seed, content, set_index), compute_digest(prefix)
+            tags = compute_tags(sample.tag_key, select_candidates(seed), sample.sums)
             self.queries.append(
-                api.RangeQuery(name, prefix, seed, sample.sums.tobytes(), sample.check_digest)
+                api.RangeQuery(name, prefix, seed, sample.sums.tobytes(), sample.check_digest, tags)
             )
             if index % _UPLOADS_PER_ABANDONED == 0:
                 self.abandoned_digests.add(name)
@@ -126,21 +129,26 @@ def read_usage(nodes: NodeProcesses) -> np.ndarray:
     return np.array([(sum(item.cpu_times()[:2]), item.io_counters().write_bytes) for item in processes])
 
 
+async def register_job(
+    coordinator: KeyHolderClient, update_count: int, parameter_count: int, upload_bits: int = 0
+) -> JobDescriptor:
+    tensors = (TensorLayout("weight", (1, parameter_count)),)
+    layout = ModelLayout("zeros", "bfloat16", 0.02, (BlockLayout("layer", parameter_count, tensors),) * 30)
+    cohort_size = round(update_count / MAX_SELECTION_FACTOR)
+    spec = JobSpec(rounds=300, clients_per_round=cohort_size, upload_bits=upload_bits or "auto")
+    policy, key = (await coordinator.get_policy()).policy, await coordinator.create_key("job")
+    job = add_masking(create_descriptor("job", spec, layout), policy, key, 10 * cohort_size)
+    await coordinator.register_job(encode_message(job))
+    return job
+
+
 async def run_rounds(directory: Path, nodes: NodeProcesses, options: argparse.Namespace) -> None:
     coordinator, aggregator = (
         KeyHolderClient(load_access_profile(get_node_directory(directory, node_id) / "key_holders.toml"))
         for node_id in ("coordinator-1", "aggregator-1")
     )
     async with contextlib.aclosing(coordinator), contextlib.aclosing(aggregator):
-        tensors = (TensorLayout("weight", (1, options.parameters)),)
-        layout = ModelLayout(
-            "zeros", "bfloat16", 0.02, (BlockLayout("layer", options.parameters, tensors),) * 30
-        )
-        cohort_size = round(options.updates / MAX_SELECTION_FACTOR)
-        spec = JobSpec(rounds=300, clients_per_round=cohort_size, upload_bits=options.upload_bits or "auto")
-        policy, key = (await coordinator.get_policy()).policy, await coordinator.create_key("job")
-        job = add_masking(create_descriptor("job", spec, layout), policy, key, 10 * cohort_size)
-        await coordinator.register_job(encode_message(job))
+        job = await register_job(coordinator, options.updates, options.parameters, options.upload_bits)
         issuer = load_authority(nodes.directory).create_token_issuer()
         for number in range(1, options.rounds + 1):
             # Every client is new, so no credential's signature is cached.

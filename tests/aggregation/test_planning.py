@@ -20,6 +20,7 @@ from fedlap.protocol.key_holder_messages import CostQuantile, FleetCosts, Policy
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
+COVERED_COSTS = FleetCosts(origin_entry_digests=())
 MAIN_JOB = {
     "parameter_count": 10**8,
     "block_count": 30,
@@ -217,6 +218,8 @@ def test_continued_job_shares_the_budget_of_its_origin():
     second = MaskedJob(**MAIN_JOB, job_id="second", origin=Origin(first, 150)).descriptor
     assert second.guarantee.account == first.guarantee.account
     assert second.masking.noise_multiplier > 1.1 * first.masking.noise_multiplier
+    assert "epsilon" not in describe_privacy(second)
+    second = add_masking(second, PrivacyPolicy(), BLANK_KEY, origin=Origin(first, 150), costs=COVERED_COSTS)
     assert "together with the jobs that it continues" in describe_privacy(second)
     with pytest.raises(InvalidInputError, match="also covers"):
         MaskedJob(**MAIN_JOB, privacy_epsilon=1, origin=Origin(first, 1))
@@ -292,7 +295,7 @@ def test_continuation_claims_no_epsilon_for_rounds_whose_keys_the_operator_held(
         origin_id = earlier_jobs[-1].job_id
         origin = create_origin(origin_id, [(job, "cancelled", 1) for job in earlier_jobs])
         job = create_descriptor(job_id, first.spec, first.layout, f"{origin_id}@1")
-        return add_masking(job, PrivacyPolicy(), BLANK_KEY, 0, origin, operator_holds_keys)
+        return add_masking(job, PrivacyPolicy(), BLANK_KEY, 0, origin, operator_holds_keys, COVERED_COSTS)
 
     first = MaskedJob(**MAIN_JOB, job_id="first").descriptor
     pilot = continue_job("pilot", [first], operator_holds_keys=True)

@@ -12,8 +12,7 @@ from fedlap.aggregation import budget, masked, masked_encoder, noise, range_chec
 from fedlap.client.state import privacy
 from fedlap.client.state.job import JobState
 from fedlap.codec.ring import get_word_dtype
-from fedlap.key_holder import mask_sums
-from fedlap.key_holder.budgets import JobBudgets
+from fedlap.key_holder import budgets, mask_sums
 from fedlap.key_holder.server import ENDPOINTS
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.job import JobSpec
@@ -169,7 +168,7 @@ async def test_rounds_past_the_budget(tmp_path, monkeypatch):
     compute_stay_cost = budget.compute_stay_cost
     monkeypatch.setattr(budget, "compute_stay_cost", lambda *call: 0.99 * compute_stay_cost(*call))
     monkeypatch.setattr(privacy, "compute_round_cost", lambda *_: 0.0)
-    monkeypatch.setattr(JobBudgets, "charge_round", lambda *_: True)
+    monkeypatch.setattr(budgets, "is_affordable", lambda *_: True)
     assert "exceeds its budget" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]
 
 

@@ -10,7 +10,6 @@ import pytest
 
 from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.provisioning import get_node_directory
-from fedlap.protocol.errors import NotFoundError
 from fedlap.runtime.config import load_node_config
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.coordinator.test_masked_rounds import create_spec, create_trainers
@@ -55,20 +54,24 @@ async def test_job_continues_after_a_transient_read_error(tmp_path, monkeypatch)
 @pytest.mark.parametrize(
     "damage_blob", [Path.unlink, lambda path: path.write_bytes(b"damaged")], ids=["deleted", "corrupt"]
 )
-async def test_lost_blob_pauses_the_job(tmp_path, damage_blob):
+async def test_lost_descriptor_returns_from_the_coordinator(tmp_path, damage_blob):
     async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
         damage_blob(blob_path)
+        version = (await operator.get_job("tiny")).latest_version
+        async with run_tasks([run_key_holder(node_directory)]):
+            status = await wait_for_status(
+                operator, "tiny", lambda item: item.phase == "paused" or item.latest_version > version + 2
+            )
+    assert status.phase == "running"
+
+
+async def test_lost_envelopes_pause_the_job_and_another_one_runs_after_its_cancellation(tmp_path):
+    async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
+        for path in blob_path.parent.iterdir():
+            path.write_bytes(b"damaged")
         async with run_tasks([run_key_holder(node_directory)]):
             status = await wait_for_phase(operator, "tiny", "paused")
-    assert status.reason_code == "key_lost" and "--from" in status.reason
-
-
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="the key holder still reads the lost descriptor")
-async def test_job_is_accepted_after_the_one_with_a_lost_blob_is_cancelled(tmp_path):
-    async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
-        blob_path.write_bytes(b"damaged")
-        async with run_tasks([run_key_holder(node_directory)]):
-            await wait_for_phase(operator, "tiny", "paused")
+            assert status.reason_code == "key_lost" and "--from" in status.reason
             await operator.control_job("tiny", "cancel")
             await submit_tiny_job(operator, tmp_path / "next", create_spec(2), "next")
-            assert (await operator.get_job("next")).phase != "cancelled"
+            await wait_for_phase(operator, "next", "finished")

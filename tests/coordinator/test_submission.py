@@ -123,12 +123,11 @@ async def test_a_refused_submission_leaves_no_key_and_no_blob(tmp_path, monkeypa
 async def test_a_retry_succeeds_although_its_first_attempt_registered_another_plan(tmp_path, monkeypatch):
     register_job, get_policy, attempts = KeyHolderClient.register_job, KeyHolderClient.get_policy, []
 
-    async def lose_first_reply(client, descriptor_bytes):
+    async def lose_first_reply(client, descriptor_bytes, entry_digests):
         attempts.append(descriptor_bytes)
-        recovery_key = await register_job(client, descriptor_bytes)
+        await register_job(client, descriptor_bytes, entry_digests)
         if len(attempts) == 1:
             raise UnavailableError("the reply is lost")
-        return recovery_key
 
     async def enrol_between_attempts(client, *arguments):
         return replace(await get_policy(client, *arguments), enrolled_count=11 if attempts else 10)

@@ -7,6 +7,7 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.coordinator.server import run_coordinator
+from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.operations.operator_client import OperatorClient
@@ -24,6 +25,7 @@ class Deployment:
         provision_cluster(directory)
         self.directory, self.coordinator = directory, get_node_directory(directory, "coordinator-1")
         self.operator = OperatorClient(create_access_profile(directory, "operator", "test"), 120)
+        self.key_holder = None
         self.job_ids = set()
         """Those in the key holder's latest record."""
 
@@ -46,6 +48,11 @@ async def deployment(tmp_path, monkeypatch):
         await write_state(store, state)
         deployment.job_ids = set(state.jobs)
 
+    async def record_leader(leader, run=KeyHolderLeader.run):
+        deployment.key_holder = leader
+        await run(leader)
+
+    monkeypatch.setattr(KeyHolderLeader, "run", record_leader)
     monkeypatch.setattr(KeyHolderStore, "write_state", record_job_ids)
     key_holder = run_key_holder(get_node_directory(deployment.directory, "key-holder-1"))
     async with run_tasks([key_holder]), deployment.operator:

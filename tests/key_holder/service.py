@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import copy
+import io
 import json
-import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,13 +12,14 @@ import numpy as np
 
 from fedlap.aggregation.masked_format import compute_check_digest
 from fedlap.key_holder.leader import KeyHolderLeader
+from fedlap.key_holder.ledger_entries import sum_costs
 from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import compute_digest, encode_message
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.protocol.privacy import DEMO_POLICY
-from fedlap.replication.messages import Lineage
 from fedlap.security.authority import create_authority
 from fedlap.security.tokens import TokenVerifier
 from tests.support.masking import IDENTITY_KEY, IDENTITY_KEYS, UPDATE_RMS, MaskedJob, create_range_query
@@ -28,7 +30,11 @@ class MemoryRecord:
 
     def __init__(self):
         self.payload, self.blobs, self.is_failing = None, {}, False
-        self.written_bytes, self.lineage = 0, Lineage()
+        self.written_bytes = self.read_bytes = 0
+        self.pinned_digests, self.peer_blobs = set(), {}
+
+    def copy(self):
+        return copy.deepcopy(self)
 
     async def write(self, payload, blobs, indexes=()):
         await self.confirm()
@@ -37,7 +43,9 @@ class MemoryRecord:
             links = json.loads(self.blobs[digest])
             live.update([digest, *links["blobs"]])
             pending += links["indexes"]
-        self.payload, self.blobs = payload, {digest: self.blobs[digest] for digest in live}
+        self.pinned_digests -= live
+        kept_digests = self.blobs.keys() & (live | self.pinned_digests)
+        self.payload, self.blobs = payload, {digest: self.blobs[digest] for digest in kept_digests}
         self.written_bytes += len(payload)
 
     async def confirm(self):
@@ -45,13 +53,43 @@ class MemoryRecord:
         if self.is_failing:
             raise UnavailableError("no majority")
 
-    async def write_blob(self, data):
+    async def write_blob(self, data, pin_seconds=None):
+        if pin_seconds:
+            self.pinned_digests.add(compute_digest(data))
         self.blobs[compute_digest(data)] = data
         self.written_bytes += len(data)
         return compute_digest(data)
 
     async def read_blob(self, digest):
+        await self.ensure_blob(digest)
         return self.blobs[digest]
+
+    async def write_chunks(self, chunks, pin_seconds):
+        return await self.write_blob(b"".join(chunks), pin_seconds)
+
+    async def ensure_blob(self, digest):
+        if digest not in self.blobs or compute_digest(self.blobs[digest]) != digest:
+            if digest not in self.peer_blobs:
+                raise NotFoundError(f"no replica has blob {digest}")
+            self.blobs[digest] = self.peer_blobs[digest]
+
+    async def prefetch_blobs(self, digests):
+        await self.confirm()
+
+    def open_blob(self, digest):
+        if digest not in self.blobs:
+            raise FileNotFoundError(digest)
+        return CountedFile(self, self.blobs[digest])
+
+
+class CountedFile(io.BytesIO):
+    def __init__(self, record, data):
+        super().__init__(data)
+        self._record = record
+
+    def read(self, size):
+        self._record.read_bytes += size
+        return super().read(size)
 
 
 class KeyHolders:
@@ -63,7 +101,6 @@ class KeyHolders:
         """Replace the leader with one that knows only the record."""
         if self.task:
             self.task.cancel()
-        self.record.term_id = secrets.token_hex(4)
         verifier = TokenVerifier(
             self.authority.create_node_credentials("key_holder", "key-holder-1").token_keys
         )
@@ -84,6 +121,20 @@ class KeyHolders:
         )
         await self.leader.store.start_term()
         self.task = asyncio.create_task(self.leader.run())
+
+    async def roll_back(self, snapshot):
+        self.record = snapshot.copy()
+        await self.restart()
+
+    async def end_job(self, job=None):
+        await self.leader.end_jobs(api.EndRequest(((job or self.job).masking.envelope_key,)))
+
+    async def get_client_costs(self, account="job", client_count=8, prefix="client"):
+        """Return the costs in the ledger by subject, without those of open rounds."""
+        ledger = self.leader.store.cost_ledger
+        subjects = {hash_client_id(f"{prefix}-{index}"): f"{prefix}-{index}" for index in range(client_count)}
+        spendings = ledger.entry_set.sum_charges(await ledger.read_subjects(subjects))
+        return {subjects[key]: sum_costs(spending, account) for key, spending in spendings.items()}
 
     async def start_job(self, job_id="job", parameter_count=3000, **settings):
         key = await self.leader.create_key(api.KeyRequest(job_id))

@@ -6,15 +6,13 @@ from msgspec.structs import replace
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
 from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
-from fedlap.key_holder.budgets import JobBudgets, SpendingChains
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.operator_messages import Revocation
 from fedlap.protocol.privacy import PrivacyPolicy
-from tests.key_holder.service import MemoryRecord, run_key_holders
-from tests.support.masking import MaskedJob
+from tests.key_holder.service import run_key_holders
 
 POLICY = PrivacyPolicy(min_sum_size=2)
 SETTINGS = {"rounds": 12, "fleet_size": 60}
@@ -128,24 +126,6 @@ async def test_recorded_costs_omit_other_accounts_and_revoked_clients():
         assert await holders.leader.get_costs(api.CostRequest("other")) == api.RecordedCosts()
         costs = await holders.leader.get_costs(api.CostRequest())
         assert (costs.quantiles[-1].last_rank, costs.revoked_count) == (2, 1)
-
-
-async def test_spending_is_written_in_proportion_to_the_cohort_and_loads_whole():
-    job, record = MaskedJob(3000, POLICY, rounds=400).descriptor, MemoryRecord()
-    budgets, chains, sizes = JobBudgets(job), SpendingChains(), []
-    for number in range(1, 401):
-        for index in range(50 * number, 50 * number + 50):
-            assert budgets.charge_round(f"client-{index % 5000:04}", number, 1e9)
-        record.written_bytes = 0
-        chains = await budgets.save_changes(record, chains)
-        await record.write(b"", (), filter(None, (chains.previous, chains.current)))
-        sizes.append(record.written_bytes)
-        if number % 37 == 0:
-            expected, budgets = budgets.costs, JobBudgets(job)
-            await budgets.load_chains(record, chains)
-            assert budgets.costs == expected
-    assert max(sizes) < 4 * sizes[0]
-    assert len(record.blobs) <= 2 * 5000 / 50
 
 
 async def test_record_of_0_2_0_keeps_its_revocations_and_they_add_little_to_a_round():

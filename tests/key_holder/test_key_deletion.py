@@ -2,84 +2,118 @@
 
 import asyncio
 import shutil
+import time
 from types import SimpleNamespace
 
 import pytest
 
+from fedlap.aggregation.budget import Origin
 from fedlap.aggregator.server import run_aggregator
+from fedlap.coordinator import key_registration
 from fedlap.coordinator.server import run_coordinator
-from fedlap.key_holder import claims
+from fedlap.key_holder import maintenance
 from fedlap.operations.backup import create_backup, restore_backup
 from fedlap.operations.key_holders import connect_key_holders
 from fedlap.operations.provisioning import ProfileIssuer, get_node_directory
-from fedlap.protocol import key_holder_messages
-from fedlap.protocol.errors import ConflictError, NotFoundError
+from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.key_holders import KeyHolderClient
-from fedlap.runtime.node import open_node
 from fedlap.storage.toml_files import write_toml_file
-from tests.coordinator.fleet import run_tasks
+from tests.coordinator.fleet import run_tasks, wait_for_phase
+from tests.key_holder.service import run_key_holders
+from tests.key_holder.test_budgets import POLICY, SETTINGS, check_clients, spend_budgets
 from tests.support.cluster import provision_cluster, wait_until
 
-
-async def test_restore_deletes_the_keys_of_jobs_that_are_newer_than_the_backup(
-    deployment, tmp_path, monkeypatch
-):
-    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5, raising=False)
-    async with deployment.run_coordinator():
-        await deployment.submit_job("saved")
-        await asyncio.to_thread(create_backup, deployment.coordinator, tmp_path / "backup")
-        await deployment.submit_job("lost")
-    shutil.rmtree(deployment.coordinator / "data")
-    await asyncio.to_thread(restore_backup, tmp_path / "backup", deployment.coordinator)
-    assert deployment.job_ids == {"saved", "lost"}
-    async with deployment.run_coordinator():
-        await wait_until(lambda: not deployment.job_ids)
+DAY_SECONDS = 86_400
 
 
-async def test_restored_copy_deletes_no_key_while_the_original_cluster_runs(
-    deployment, tmp_path, monkeypatch
-):
-    clock, list_keys, claim_counts = SimpleNamespace(now=0.0), KeyHolderClient.list_keys, []
+@pytest.fixture(autouse=True)
+def renewals(monkeypatch):
+    """The digests of each completed renewal. Renewals are frequent."""
+    renew_keys, renewals = KeyHolderClient.renew_keys, []
 
-    async def count_claims(client, digests):
-        started_at, keys = clock.now, await list_keys(client, digests)
-        claim_counts.append((started_at, len(digests)))
+    async def record_renewal(client, descriptor_digests):
+        keys = await renew_keys(client, digests := tuple(descriptor_digests))
+        renewals.append(digests)
         return keys
 
-    async def advance_clock_and_wait_for_both_leaders():
-        clock.now += 0.3
-        await wait_until(lambda: all(claim_counts.count((clock.now, count)) >= 2 for count in (0, 3)))
+    monkeypatch.setattr(key_registration, "RENEWAL_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(KeyHolderClient, "renew_keys", record_renewal)
+    return renewals
 
-    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
-    monkeypatch.setattr(claims, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    monkeypatch.setattr(KeyHolderClient, "list_keys", count_claims)
+
+async def wait_for_renewals(renewals, *digest_counts):
+    """Wait until a leader with each number of unended jobs has made a whole renewal, and acted on it."""
+    renewals.clear()
+    await wait_until(lambda: all(list(map(len, renewals)).count(count) >= 3 for count in digest_counts))
+
+
+async def test_key_expires_after_30_days_of_uptime_and_its_job_can_be_continued():
+    async def run_for_days(day_count):
+        for _ in range(day_count):
+            await maintenance.add_idle_time(holders.leader.store, DAY_SECONDS)
+            await holders.restart()
+
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await spend_budgets(holders)
+        first, costs = holders.job, await holders.leader.get_costs(api.CostRequest("job"))
+        await run_for_days(29)
+        await holders.leader.list_keys(api.KeyListRequest((first.digest,)))
+        await run_for_days(30)
+        assert [key.name for key in (await holders.leader.list_keys(api.KeyListRequest())).keys] == ["job"]
+        await run_for_days(1)
+        stored = b"".join([holders.record.payload, *holders.record.blobs.values()])
+        assert not any(text in stored for text in (b"private_key", b"mask_seed", b"draw_secrets"))
+        quantiles = (await holders.leader.get_costs(api.CostRequest("job"))).quantiles
+        assert dict(quantiles) == pytest.approx(dict(costs.quantiles))
+        await holders.start_job("second", origin=Origin(first.descriptor, 0), **SETTINGS)
+        assert await check_clients(holders, 1) == ["budget", "accepted"]
+
+
+async def test_clock_step_does_not_age_a_key(monkeypatch):
+    monkeypatch.setattr(maintenance, "EXPIRY_INTERVAL_SECONDS", 0.01)
+    async with run_key_holders() as holders:
+        later_time = time.time() + 365 * DAY_SECONDS
+        monkeypatch.setattr(time, "time", lambda: later_time)
+        await holders.restart()
+        await wait_until(lambda: holders.leader.store.state.jobs["job"].idle_seconds > 0.1)
+        assert holders.leader.store.state.jobs["job"].idle_seconds < DAY_SECONDS
+
+
+async def test_keys_outlast_a_restored_copy_and_expire_only_without_the_original(
+    deployment, tmp_path, renewals
+):
+    async def run_for_60_days(*digest_counts):
+        for _ in range(3):
+            async with deployment.key_holder._lock:
+                await maintenance.add_idle_time(deployment.key_holder.store, 20 * DAY_SECONDS)
+            await wait_for_renewals(renewals, *digest_counts)
+
     provision_cluster(tmp_path / "copy", key_holder_count=0)
     grant = ProfileIssuer(deployment.directory / "key-holders").create_grant()
     write_toml_file(tmp_path / "grant.toml", grant)
     connect_key_holders(tmp_path / "copy", tmp_path / "grant.toml")
     copy_directory = get_node_directory(tmp_path / "copy", "coordinator-1")
-    async with deployment.run_coordinator() as (original,):
-        for job_id in ("running", "queued"):
+    async with deployment.run_coordinator():
+        for job_id in ("paused", "queued"):
             await deployment.submit_job(job_id)
+        await wait_for_phase(deployment.operator, "paused", "running")
+        await deployment.operator.control_job("paused", "pause")
         await asyncio.to_thread(create_backup, deployment.coordinator, tmp_path / "backup")
         await deployment.submit_job("newer")
-        await asyncio.to_thread(restore_backup, tmp_path / "backup", copy_directory)
-        async with run_tasks([run_coordinator(copy_directory)]):
-            for _ in range(4):
-                await advance_clock_and_wait_for_both_leaders()
-            assert deployment.job_ids == {"running", "queued", "newer"}
-            original.cancel()
-
-            def advance_clock_and_check_deletion():
-                clock.now += 1
-                return not deployment.job_ids
-
-            await wait_until(advance_clock_and_check_deletion)
+    await asyncio.to_thread(restore_backup, tmp_path / "backup", copy_directory)
+    async with run_tasks([run_coordinator(copy_directory)]):
+        await wait_for_renewals(renewals, 0)
+        async with deployment.run_coordinator():
+            await run_for_60_days(0, 3)
+        assert deployment.job_ids == {"paused", "queued", "newer"}
+        await run_for_60_days(0)
+        await run_for_60_days(0)  # The stopped leader's last request may have arrived late.
+        assert not deployment.job_ids
 
 
-async def test_only_a_command_deletes_the_key_of_another_cluster_s_job(deployment, monkeypatch):
-    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.1, raising=False)
+async def test_leader_does_not_delete_the_key_of_another_cluster_s_job(deployment):
     async with deployment.run_coordinator():
         await deployment.submit_job("foreign")
     shutil.rmtree(deployment.coordinator / "data")
@@ -98,11 +132,10 @@ async def test_only_a_command_deletes_the_key_of_another_cluster_s_job(deploymen
 async def test_key_of_a_submission_in_progress_survives_the_end_of_another_job(deployment, monkeypatch):
     register_job = KeyHolderClient.register_job
 
-    async def register_and_end_first_job(client, descriptor_bytes):
-        recovery_key = await register_job(client, descriptor_bytes)
+    async def register_and_end_first_job(client, *arguments):
+        await register_job(client, *arguments)
         await deployment.operator.control_job("first", "cancel")
         await wait_until(lambda: "first" not in deployment.job_ids)
-        return recovery_key
 
     async with deployment.run_coordinator():
         await deployment.submit_job("first")
@@ -115,26 +148,16 @@ async def test_key_of_a_submission_in_progress_survives_the_end_of_another_job(d
     assert deployment.job_ids == {"second"}
 
 
-async def test_job_is_claimed_although_its_submission_expires_another(deployment, monkeypatch):
-    list_keys, claimed_digests, key_counts = KeyHolderClient.list_keys, set(), []
-
-    async def record_claims(client, digests):
-        keys = await list_keys(client, digests)
-        claimed_digests.update(digests)
-        key_counts.append(len(keys))
-        return keys
-
-    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
-    monkeypatch.setattr(KeyHolderClient, "list_keys", record_claims)
+async def test_job_is_renewed_although_its_submission_expires_another(deployment, renewals):
     update_node_settings(deployment.coordinator, retained_job_count=1)
     async with deployment.run_coordinator():
         for job_id in ("first", "second"):
             await deployment.submit_job(job_id)
             await deployment.operator.control_job(job_id, "cancel")
-        await wait_until(lambda: not deployment.job_ids and key_counts[-1] == 0)
+        await wait_until(lambda: not deployment.job_ids)
         await deployment.submit_job("third")
         digest = (await deployment.operator.get_job("third")).descriptor_digest
-        await wait_until(lambda: digest in claimed_digests, 60)
+        await wait_until(lambda: digest in renewals[-1], 60)
 
 
 async def test_submission_spares_the_key_of_another_cluster_s_job_with_its_id(deployment):
@@ -142,33 +165,37 @@ async def test_submission_spares_the_key_of_another_cluster_s_job_with_its_id(de
         await deployment.submit_job("nightly")
     (deployment.coordinator / "data").rename(deployment.directory / "volume")
     async with deployment.run_coordinator():
-        with pytest.raises(ConflictError, match="end-job"):
-            await deployment.submit_job("nightly")
-        assert deployment.job_ids == {"nightly"}
-        await deployment.run_command("end-job", "nightly")
         await deployment.submit_job("nightly")
+        assert await deployment.run_command("jobs") == "nightly\nnightly@2\n"
+        await deployment.operator.control_job("nightly", "cancel")
+        await wait_until(lambda: "nightly@2" not in deployment.job_ids)
+        assert deployment.job_ids == {"nightly"}
 
 
-async def test_claim_outlasts_an_outage_of_the_key_holders(deployment, monkeypatch):
-    clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(claims, "time", SimpleNamespace(monotonic=lambda: clock.now))
+async def test_key_of_a_failed_attempt_is_deleted_with_its_job(deployment, monkeypatch):
+    register_job = KeyHolderClient.register_job
+
+    async def lose_first_reply(client, *arguments):
+        await register_job(client, *arguments)
+        monkeypatch.setattr(KeyHolderClient, "register_job", register_job)
+        raise UnavailableError("the reply was lost")
+
+    monkeypatch.setattr(KeyHolderClient, "register_job", lose_first_reply)
     async with deployment.run_coordinator():
         await deployment.submit_job("running")
-    async with open_node(deployment.coordinator) as node:
-        await node.key_holders.list_keys(())
-        clock.now += 10 * key_holder_messages.CLAIM_SECONDS
-        assert [key.is_claimed for key in await node.key_holders.list_keys(())] == [True]
+        assert deployment.job_ids == {"running", "running@2"}
+        await deployment.operator.control_job("running", "cancel")
+        await wait_until(lambda: not deployment.job_ids)
 
 
 async def test_key_is_deleted_although_one_listing_lacked_it(deployment, monkeypatch):
-    list_keys, outage = KeyHolderClient.list_keys, SimpleNamespace(is_over=False, listing_count=0)
+    renew_keys, outage = KeyHolderClient.renew_keys, SimpleNamespace(is_over=False, listing_count=0)
 
     async def hide_keys(client, digests):
-        outage.listing_count += not digests
-        return await list_keys(client, digests) if outage.is_over else ()
+        outage.listing_count += not (digests := tuple(digests))
+        return await renew_keys(client, digests) if outage.is_over else ()
 
-    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
-    monkeypatch.setattr(KeyHolderClient, "list_keys", hide_keys)
+    monkeypatch.setattr(KeyHolderClient, "renew_keys", hide_keys)
     async with deployment.run_coordinator():
         await deployment.submit_job("ended")
         outage.listing_count = 0
@@ -178,21 +205,9 @@ async def test_key_is_deleted_although_one_listing_lacked_it(deployment, monkeyp
         await wait_until(lambda: not deployment.job_ids, 30)
 
 
-async def test_leader_on_an_old_copy_of_its_disk_spares_the_claimed_key_of_a_later_job(
-    deployment, tmp_path, monkeypatch
+async def test_leader_on_an_old_copy_of_its_disk_spares_the_key_of_a_later_job(
+    deployment, tmp_path, renewals
 ):
-    clock, list_keys, listings = SimpleNamespace(now=0.0), KeyHolderClient.list_keys, []
-
-    async def record_listing(client, digests):
-        listings.append(await list_keys(client, digests))
-        return listings[-1]
-
-    def advance_clock_and_check_deletion():
-        clock.now += 1
-        return deployment.job_ids == {"earlier"}
-
-    monkeypatch.setattr(key_holder_messages, "CLAIM_SECONDS", 0.5)
-    monkeypatch.setattr(claims, "time", SimpleNamespace(monotonic=lambda: clock.now))
     data_directory = deployment.coordinator / "data"
     async with deployment.run_coordinator():
         await deployment.submit_job("earlier")
@@ -202,11 +217,9 @@ async def test_leader_on_an_old_copy_of_its_disk_spares_the_claimed_key_of_a_lat
         await deployment.submit_job("later")
     shutil.rmtree(data_directory)
     (tmp_path / "snapshot").rename(data_directory)
-    monkeypatch.setattr(KeyHolderClient, "list_keys", record_listing)
     async with deployment.run_coordinator():
-        await wait_until(lambda: len(listings) >= 3)
+        await wait_for_renewals(renewals, 1)
         assert deployment.job_ids == {"earlier", "later"}
-        await wait_until(advance_clock_and_check_deletion)
 
 
 async def test_leader_logs_the_audit_entry_of_a_restore_once(deployment, tmp_path, caplog):

@@ -1,6 +1,5 @@
 """No mask, blinding value or noise is missing, repeated, or derivable by the party that it hides from."""
 
-import json
 from concurrent.futures import Future
 from types import SimpleNamespace
 
@@ -8,13 +7,12 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.envelope import EnvelopeContent
-from fedlap.aggregation.keystream import derive_seed, generate_normals
+from fedlap.aggregation.keystream import generate_normals
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
 from fedlap.aggregation.noise import generate_noise
 from fedlap.aggregation.range_check import sample_mask
 from fedlap.client.compute.learner import _TrainedRound
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, create_segments
-from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
@@ -133,24 +131,6 @@ def assert_noise_follows_secret(holders, updates, words, secret, round_number):
     noise = generate_noise(holders.job.descriptor, secret, round_number, 0, words.size)
     levels = (holders.fold_updates(updates).astype(np.int64) - words - noise)[FIRST_VALUE_SUM:]
     assert noise[FIRST_VALUE_SUM:].any() and not (levels % 2**holders.job.masking.ring_bits).any()
-
-
-async def test_running_job_of_0_3_0_keeps_its_released_draws_and_gets_new_ones_for_later_rounds():
-    async with run_key_holders(
-        NOISY_POLICY, rounds=20, fleet_size=80, block_count=1, overlap=False
-    ) as holders:
-        await holders.release_round(updates := await holders.accept_updates(2, delta=ZEROS))
-        state = json.loads(holders.record.payload) | {"format_version": 2}
-        del state["jobs"]["job"]["draw_secrets"], state["jobs"]["job"]["last_derived_round"]
-        holders.record.payload, job = json.dumps(state).encode(), holders.job
-        private_key = bytes.fromhex(state["jobs"]["job"]["private_key"])
-        old_secret = derive_seed(private_key, f"noise {job.digest}".encode())
-        await holders.restart()
-        words = await holders.read_mask_sum()
-        assert_noise_follows_secret(holders, updates, words, old_secret, 1)
-        await holders.release_round(await holders.accept_updates(2, 2), 2)
-        secrets = decode_state(holders.record.payload).jobs["job"].draw_secrets
-    assert secrets[1] == old_secret != secrets[2]
 
 
 async def test_record_and_envelopes_hold_no_loss():

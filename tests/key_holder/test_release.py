@@ -254,8 +254,9 @@ async def test_noise_has_its_deviation_and_hides_the_difference_of_two_jobs():
 async def test_key_serves_one_descriptor_within_the_policy_and_ends_with_the_job():
     async with run_key_holders(PrivacyPolicy(min_sum_size=4)) as holders:
         job, updates = holders.job, await holders.accept_updates(4)
+        other_descriptor = encode_message(replace(job.descriptor, nonce="other"))
         with pytest.raises(ConflictError):
-            await holders.start_job(seed=2)
+            await holders.leader.register_job(api.JobRegistration(other_descriptor))
         with pytest.raises(InvalidInputError, match="sum size"):
             await holders.start_job("weak", policy=DEMO_POLICY)
         holders.job = job

@@ -144,7 +144,7 @@ class ScriptedLeader:
         )
         if self.job.spec.secure_aggregation:
             self.job = plan_job(self.job, await self.node.key_holders.get_policy())
-            self.job, _ = await register_job(self.job, self.node.key_holders, lambda: asyncio.sleep(0))
+            self.job = await register_job(self.job, self.node.key_holders)
         else:
             # Below what a spec permits, so that a test can read back one update.
             self.job = msgspec.structs.replace(self.job, min_updates=self.job.spec.min_updates or 1)

@@ -10,6 +10,9 @@ import pytest
 
 from fedlap.client import events
 from fedlap.operations import create_backup, export_job, restore_backup, verify_export
+from fedlap.operations.jobs import validate_continuation
+from fedlap.operations.key_holder_merge import merge_history
+from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.replication.state_files import read_record
@@ -43,7 +46,8 @@ async def continue_job(root, operator, origin_id, **settings):
 def test_exports_verify_with_their_statements(root):
     authorities = (root / "cluster" / "authorities.pem").read_text()
     assert verify_export(root / "export", authorities).version == 18
-    assert "epsilon 8" in verify_export(root / "private-export", authorities).privacy
+    statement = verify_export(root / "private-export", authorities).privacy
+    assert "is not known to cover" in statement and "epsilon" not in statement
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True])
@@ -68,3 +72,22 @@ async def test_backup_restores_and_a_plain_job_continues(root):
     async with run_nodes(root) as operator:
         await check_jobs(root, operator, ENDED_PHASES | CANCELLED_PHASES)
         assert (await continue_job(root, operator, "plain", secure_aggregation=False)).version == 3
+
+
+@pytest.mark.parametrize("data", ["lost", "rolled_back"])
+async def test_continuation_states_an_epsilon_only_once_the_key_holders_have_every_round(root, data):
+    directories = sorted((root / "cluster").glob("**/nodes/key-holder-*/data"))
+    shutil.copytree(directories[0], root / "latest")
+    for directory in directories[:2]:
+        shutil.rmtree(directory)
+        shutil.copytree(directories[2], directory)
+    for directory in directories if data == "lost" else ():
+        shutil.rmtree(directory)
+    (path := root / "job.toml").write_text("rounds = 3\nclients_per_round = 2\nprivacy_epsilon = 16\n")
+    async with run_nodes(root) as operator:
+        assert not (await validate_continuation(operator, path, "running")).guarantee.covers_origin
+        guarantee = (await validate_continuation(operator, path, "cancelled")).guarantee
+        assert guarantee.covers_origin == (data == "rolled_back")
+        async with open_operator_client(root / "cluster" / "key-holders" / "operator.toml") as key_holders:
+            await merge_history(key_holders, root / "latest")
+        assert (await validate_continuation(operator, path, "running")).guarantee.covers_origin

@@ -1,23 +1,53 @@
-"""A leader corrects the privacy statements that release 0.3.0 stored for jobs of 0.2.0."""
+"""A leader corrects the privacy statements that earlier releases stored."""
 
+import json
+
+import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.planning import BLANK_KEY, UNRECORDED_KEYS_WARNING, add_masking, describe_privacy
+from fedlap.aggregation.planning import (
+    BLANK_KEY,
+    UNRECORDED_KEYS_WARNING,
+    add_masking,
+    describe_guarantee,
+    describe_privacy,
+)
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
+from fedlap.operations.export_statements import verify_statement
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.log import BlobLog
+from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.jobs import create_job
 from tests.replication.test_service import find_leader, run_services
 
 
-async def test_statement_is_corrected_in_a_cluster_that_has_an_id(tmp_path):
+@pytest.mark.parametrize(
+    ("format_version", "origin", "has_epsilon"),
+    [(2, None, False), (3, None, True), (3, "first@1", False), (4, None, True), (4, "first@1", False)],
+)
+async def test_upgrade_keeps_an_epsilon_only_for_a_job_that_had_no_origin(
+    tmp_path, format_version, origin, has_epsilon
+):
     descriptor, job = create_job(clients_per_round=100)
-    descriptor = replace(add_masking(descriptor, PrivacyPolicy(), BLANK_KEY), format_version=2)
-    statement = describe_privacy(descriptor)
+    descriptor = add_masking(descriptor, PrivacyPolicy(), BLANK_KEY)
+    descriptor = replace(descriptor, format_version=format_version, origin=origin)
+    statement, scope = (
+        describe_privacy(descriptor),
+        ", together with the jobs that it continues" * bool(origin),
+    )
+    assert ("epsilon" in statement) == has_epsilon
+    noise = f"Noise multiplier {descriptor.masking.noise_multiplier:.3g}."
+    stored_statement = statement.replace(f" {UNRECORDED_KEYS_WARNING}", "").replace(
+        describe_guarantee(descriptor),
+        f"Differential privacy per client: epsilon 8, delta 1e-06{scope}. {noise}",
+    )
+    content = json.loads(encode_message(descriptor))
+    content["masking"]["guarantee"]["max_client_rounds"] = 2  # Only format 2 reads it.
+    verify_statement(ManifestChain(encode_message(content)), stored_statement, is_signed=True)
     async with run_services(tmp_path, 1) as services:
         leader, leadership = await find_leader(services)
         digest = leader.blobs.write_blob(encode_message(descriptor))
@@ -25,12 +55,12 @@ async def test_statement_is_corrected_in_a_cluster_that_has_an_id(tmp_path):
             job,
             spec=replace(job.spec, secure_aggregation=True),
             phase="cancelled",
-            privacy=statement.replace(f" {UNRECORDED_KEYS_WARNING}", ""),
+            privacy=stored_statement,
             descriptor_digest=digest,
             manifest_digests=BlobLog([digest]),
             permanent_blobs=BlobLog([digest]),
         )
-        assert job.privacy != statement
+        assert "epsilon" in job.privacy
         blobs = LocalBlobs(leader)
         store = StateStore(leadership, blobs, ServiceState())
         await store.update_state(lambda state: replace(state, jobs=(job,), cluster_id="cluster"))

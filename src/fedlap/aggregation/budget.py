@@ -52,25 +52,6 @@ class Origin(NamedTuple):
     def list_runs(self) -> Sequence[JobRun]:
         return self.runs or [JobRun(self.job, "cancelled", self.round_count)]
 
-    def has_unrecorded_costs(self, is_account_recorded: bool) -> bool:
-        """Return whether key holders that lack some of the account's costs could grant its budget again.
-
-        Once a job has run under such key holders, only its `covers_origin` still shows that.
-        """
-        job_ids = {run.job.job_id for run in self.list_runs()}
-
-        def may_have_costs(run: JobRun) -> bool:
-            origin_id = (run.job.origin or "").partition("@")[0]
-            follows_expired_job = run.job.job_id != self.account and origin_id not in job_ids
-            return run.latest_version > 0 or follows_expired_job
-
-        return any(
-            (may_have_costs(run) and not is_account_recorded)
-            or not (guarantee.covers_origin or run.is_cancelled_unassigned)
-            for run in self.list_runs()
-            if (guarantee := run.job.guarantee) and guarantee.account == self.account
-        )
-
     def has_operator_held_keys(self) -> bool:
         """Return whether the operator could read the updates of this job, or of one that it continues."""
         jobs = {run.job.job_id: run.job for run in self.runs}
@@ -201,7 +182,9 @@ def plan_guarantee(
     spec, inherited = job.spec, origin.job.guarantee if origin else None
     fleet_size = spec.fleet_size or max(reply.enrolled_count, spec.clients_per_round)
     account_costs = reply.costs.account_costs.quantiles
+    is_covered = not (job.origin or job.layout.origin)
     if origin and inherited:
+        is_covered = inherited.covers_origin and reply.costs.origin_entry_digests is not None
         if epsilon < inherited.epsilon:
             raise InvalidInputError(
                 f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
@@ -214,7 +197,7 @@ def plan_guarantee(
     guarantee = FormalGuarantee(
         epsilon=epsilon,
         account=inherited.account if inherited else job.job_id,
-        covers_origin=inherited.covers_origin if inherited else not (job.origin or job.layout.origin),
+        covers_origin=is_covered,
         noise_correlation=correlation,
         statistics_share=choose_statistics_share(job, noise_multiplier),
         fleet_size=fleet_size,

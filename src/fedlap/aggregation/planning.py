@@ -80,9 +80,6 @@ def add_masking(
     if guarantee and origin and origin.has_operator_held_keys() and not operator_holds_keys:
         # The statement would otherwise lose the warning that limits the earlier rounds' guarantee.
         guarantee = replace(guarantee, covers_origin=False)
-    is_uncovered = not costs.account_costs.covers_origin
-    if guarantee and origin and (is_uncovered or origin.has_unrecorded_costs(costs.is_account_recorded)):
-        guarantee = replace(guarantee, covers_origin=False)
     if guarantee and noise < policy.min_noise:
         round_cost = guarantee.mean_round_cost * (noise / policy.min_noise) ** 2
         guarantee, noise = replace(guarantee, mean_round_cost=round_cost), policy.min_noise
@@ -157,23 +154,7 @@ def describe_privacy(job: JobDescriptor) -> str:
     if (masking := job.masking) is None:
         return PLAIN_PRIVACY
     sentences = [f"Masked updates, in sums of at least {masking.min_sum_size} clients."]
-    if (guarantee := masking.guarantee) is None:
-        noise = f"Noise multiplier {masking.noise_multiplier:.3g}" if masking.noise_multiplier else "No noise"
-        sentences.append(f"{noise}, and no formal guarantee: a version can reveal a client's text.")
-    elif (origin := job.origin or job.layout.origin) and (
-        job.has_unaccounted_masking or not guarantee.covers_origin
-    ):
-        sentences.append(
-            f"No formal guarantee for the model: it continues {origin}, whose training this job's noise "
-            f"does not cover. Noise multiplier {masking.noise_multiplier:.3g}, which bounds only what the "
-            "later rounds add."
-        )
-    else:
-        scope = ", together with the jobs that it continues" if job.origin else ""
-        sentences.append(
-            f"Differential privacy per client: epsilon {guarantee.epsilon:g}, delta {PRIVACY_DELTA:g}"
-            f"{scope}. Noise multiplier {masking.noise_multiplier:.3g}."
-        )
+    sentences.append(describe_guarantee(job))
     if masking.operator_holds_keys:
         sentences.append(OPERATOR_KEYS_WARNING)
     elif masking.guarantee and masking.min_sum_size < DEFAULT_MIN_SUM_SIZE:
@@ -193,6 +174,28 @@ def describe_privacy(job: JobDescriptor) -> str:
     return " ".join(sentences)
 
 
-def may_omit_key_custody(statement: str) -> bool:
-    """Return whether a masked job's stored `statement` can be the one that 0.3.0 gave a job of 0.2.0."""
-    return "of each block's values" not in statement and UNRECORDED_KEYS_WARNING not in statement
+def describe_guarantee(job: JobDescriptor, *, trusts_retired_job: bool = False) -> str:
+    """State an epsilon only if the key holders' ledger covered every round behind the masked `job`.
+
+    No release checked that for a retired job's origin. `trusts_retired_job` gives their wording.
+    """
+    masking = job.get_masking()
+    noise = f"Noise multiplier {masking.noise_multiplier:.3g}" if masking.noise_multiplier else "No noise"
+    origin = job.origin or job.layout.origin
+    # Format 2 did not record whether its model was an export.
+    may_have_origin = job.has_unaccounted_masking and not (origin or trusts_retired_job)
+    if (guarantee := masking.guarantee) is None or may_have_origin:
+        return f"{noise}, and no formal guarantee: a version can reveal a client's text."
+    is_unchecked = job.has_unaccounted_masking or (job.is_retired and not trusts_retired_job)
+    if origin and (is_unchecked or not guarantee.covers_origin):
+        is_unknown = guarantee.covers_origin and not job.has_unaccounted_masking
+        verb = "is not known to cover" if is_unknown else "does not cover"
+        return (
+            f"No formal guarantee for the model: it continues {origin}, whose training this job's noise "
+            f"{verb}. {noise}, which bounds only what the later rounds add."
+        )
+    scope = ", together with the jobs that it continues" if job.origin else ""
+    return (
+        f"Differential privacy per client: epsilon {guarantee.epsilon:g}, delta {PRIVACY_DELTA:g}{scope}. "
+        f"{noise}."
+    )

@@ -209,20 +209,15 @@ def revoke_credential(
 
 
 @app.command("jobs")
-def list_jobs(
-    directory: DirectoryOption = _DEFAULT_DIRECTORY,
-    is_suspended: Annotated[
-        bool, typer.Option("--suspended", help="List the keys that a restore has left encrypted.")
-    ] = False,
-) -> None:
+def list_jobs(directory: DirectoryOption = _DEFAULT_DIRECTORY) -> None:
     """List the jobs whose keys the key holders have."""
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
 
-    key_list = run_operator_call(
-        directory / OPERATOR_PROFILE_NAME, lambda client: client.get_key_list(), _DIRECTORY_HINT
+    keys = run_operator_call(
+        directory / OPERATOR_PROFILE_NAME, lambda client: client.list_job_keys(), _DIRECTORY_HINT
     )
-    for key in key_list.suspended_keys if is_suspended else key_list.keys:
-        typer.echo(key.job_id)
+    for key in keys:
+        typer.echo(key.name)
     _synchronise_registry(directory)
 
 
@@ -230,19 +225,16 @@ def list_jobs(
 def end_job(
     job_id: Annotated[str, typer.Argument(help="A job that `key-holder jobs` lists.")],
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
-    is_suspended: Annotated[
-        bool, typer.Option("--suspended", help="Delete only the encrypted keys with this id.")
-    ] = False,
 ) -> None:
     """Delete the key and the seeds of a job whose cluster is gone. The job can never continue."""
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
 
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME,
-        lambda client: client.delete_job_key(job_id, is_suspended=is_suspended),
+        lambda client: client.delete_job_key(job_id),
         _DIRECTORY_HINT,
     )
-    typer.echo(f"Deleted the {'suspended ' * is_suspended}key of {job_id}.")
+    typer.echo(f"Deleted the key of {job_id}.")
 
 
 @app.command("merge")

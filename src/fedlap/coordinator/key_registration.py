@@ -1,13 +1,12 @@
 """A job's registration with the key holders, from its submission to its end."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import logging
 from functools import partial
 
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
-from fedlap.coordinator.key_expiry import KeyExpiry, is_key_free
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, pause_for_lost_key
 from fedlap.coordinator.state.store import StateStore
@@ -20,47 +19,31 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.runtime.retry import Backoff
 from fedlap.runtime.tasks import run_until_first_exit
+
+RENEWAL_INTERVAL_SECONDS = 15.0
+
+logger = logging.getLogger(__name__)
 
 
 async def register_job(
     job: JobDescriptor,
     key_holders: KeyHolderClient,
-    confirm_leadership: Callable[[], Awaitable[None]],
-    cluster_id: str = "",
     lineage_id: str = "",
-) -> tuple[JobDescriptor, bytes]:
-    """Return the masked `job` with a registered key, and its recovery key. No job may have its id yet."""
-
-    async def delete_abandoned_key(key: EnvelopeKey) -> None:
-        """Key holders know a key by its job's id, which another cluster or a restored copy can use too."""
-        for held in await key_holders.list_keys({}):
-            is_own = held.cluster_id == cluster_id and is_key_free(held, lineage_id)
-            if held.envelope_key == key and held.descriptor_digest and not is_own:
-                raise ConflictError(
-                    f"the key holders have a job {job.job_id!r} of another cluster or lineage: "
-                    "use another id, or have them run `key-holder end-job` if that job has ended"
-                )
-        await confirm_leadership()  # The key is not that of a later leader's job.
-        await key_holders.suspend_jobs([key])
-
-    while True:
-        key = await key_holders.create_key(job.job_id, cluster_id, lineage_id)
-        job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
-        try:
-            return job, await key_holders.register_job(encode_message(job))
-        except ConflictError:
-            # Descriptors have a nonce, so an earlier attempt can no longer be committed.
-            await delete_abandoned_key(key)
-        except NotFoundError as error:
-            raise UnavailableError(
-                f"the key of job {job.job_id} was deleted during its submission"
-            ) from error
-        except InvalidInputError:
-            await delete_abandoned_key(key)
-            raise
+    origin_entry_digests: tuple[str, ...] = (),
+) -> JobDescriptor:
+    """Return the masked `job` with a registered key. That of a failed attempt is deleted at the job's end."""
+    key = await key_holders.create_key(job.job_id, lineage_id)
+    job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
+    try:
+        await key_holders.register_job(encode_message(job), origin_entry_digests)
+    except (ConflictError, NotFoundError) as error:
+        raise UnavailableError(
+            f"the key of job {job.job_id} changed during its submission: {error}"
+        ) from error
+    return job
 
 
 class RegistrationKeeper:
@@ -79,9 +62,39 @@ class RegistrationKeeper:
         self._key_holders = key_holders
 
     async def run(self) -> None:
-        await run_until_first_exit(
-            self._watch_running_jobs(), KeyExpiry(self._store, self._key_holders, self.lock).run()
+        await run_until_first_exit(self._watch_running_jobs(), self._renew_continuously())
+
+    async def _renew_continuously(self) -> None:
+        """Act at each end of a job, and at regular intervals."""
+        store, backoff = self._store, Backoff(1.0, RENEWAL_INTERVAL_SECONDS)
+        await store.changed.wait_until(lambda: self._key_holders.is_configured and store.state.jobs)
+
+        def has_job_ended() -> bool:
+            return len(store.state.ended_job_ids) > ended_count
+
+        while True:
+            ended_count = len(store.state.ended_job_ids)
+            try:
+                await self._renew_keys()
+            except FedlapError as error:
+                logger.warning("the key holders were not told which jobs still run: %s", error)
+                await backoff.sleep()
+            else:
+                backoff.reset()
+                await store.changed.wait_until(has_job_ended, RENEWAL_INTERVAL_SECONDS)
+
+    async def _renew_keys(self) -> None:
+        """Renew the keys of the jobs that have not ended, and delete those of the others.
+
+        A restored cluster may be a copy beside the original, so only a key's own lineage deletes it.
+        """
+        state = self._store.state
+        keys = await self._key_holders.renew_keys(
+            job.descriptor_digest for job in state.jobs if not job.has_ended
         )
+        own_keys = [key for key in keys if key.lineage_id == self._store.lineage_id]
+        if ended_keys := [key.envelope_key for key in own_keys if key.job_id in state.ended_job_ids]:
+            await self._key_holders.end_jobs(ended_keys)
 
     async def _watch_running_jobs(self) -> None:
         while True:
@@ -110,9 +123,7 @@ class RegistrationKeeper:
                 self._pool.request_timeout_seconds,
             )
             try:
-                released_round = await self._key_holders.get_released_round(
-                    descriptor_digest, timeout_seconds / 4
-                )
+                released_round = await self._get_released_round(descriptor_digest, timeout_seconds / 4)
             except NotFoundError:
                 await self._store.update_job(job_id, pause_for_lost_key)
             except FedlapError as error:
@@ -127,6 +138,14 @@ class RegistrationKeeper:
                 if released_round < version:
                     await self._store.update_job(job_id, pause_for_lost_key)
         self.error = None
+
+    async def _get_released_round(self, descriptor_digest: str, timeout_seconds: float) -> int:
+        try:
+            return await self._key_holders.get_released_round(descriptor_digest, timeout_seconds)
+        except NotFoundError:
+            # The key holders may have the key, and have lost only their copy of the descriptor.
+            await self._key_holders.register_job(await self._blobs.read_blob(descriptor_digest))
+        return await self._key_holders.get_released_round(descriptor_digest, timeout_seconds)
 
     async def _have_key_holders_lost_data(self, timeout_seconds: float) -> bool:
         """A conflict with another lineage halts only one of them."""

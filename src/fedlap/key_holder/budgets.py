@@ -1,236 +1,209 @@
-"""What each client has spent of its privacy budget, and how that is stored.
+"""The clients' privacy budgets: their costs in the ledger, plus those of the rounds that are still open.
 
-A chain is a list of index blobs, each of which names the previous one, so one digest keeps all of them.
-See journal/key-holder-records.md.
+An open round's costs are stored with its envelopes. They enter the ledger at its release, or when its job's
+key is deleted. Neither needs the job's descriptor, so its loss affects no other job.
 """
 
+import asyncio
+import contextlib
 import itertools
-from collections import Counter
-from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple, Protocol
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import NamedTuple
 
 import msgspec
 
-from fedlap.aggregation.accounting import add_round, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost, merge_ranges
 from fedlap.aggregation.fleet_costs import summarise_costs
-from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
+from fedlap.key_holder.charge_runs import Charges
+from fedlap.key_holder.cost_ledger import BlobReader, LedgerReader
+from fedlap.key_holder.ledger_entries import RoundKey, Spending, sum_costs
+from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, RoundRecord
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import RecordedCosts
-from fedlap.protocol.log import IndexBlob, LogSet
-from fedlap.protocol.privacy import RoundRanges
-from fedlap.replication.blobs import ReplicaBlobs
+from fedlap.protocol.key_holder_messages import CostQuantile, RecordedCosts
+from fedlap.protocol.ledger_messages import (
+    COST_TOLERANCE,
+    Coverage,
+    CoverageRequest,
+    LedgerEntry,
+    compute_entry_digest,
+    hash_client_id,
+)
 
-# A cost's rounding depends on the order in which its open rounds were charged.
-_COST_TOLERANCE = 1e-9
-RELEASE_COUNT_SUFFIX = "+releases"
-"""Follows the term id in a key of `batch_counts` whose count includes releases. Earlier formats lack it."""
-FINGERPRINT_SUFFIX = "+fingerprint"
-"""Follows the digest of a job's state in an earlier format, in a key of `batch_counts` with the count 1."""
+# Subjects whose spending is in memory at once.
+_SUBJECTS_PER_READ = 512
+
+_RoundCosts = Mapping[RoundKey, Mapping[str, float]]
+"""By round and subject."""
 
 
-class BlobReader(Protocol):
-    async def read_blob(self, digest: str) -> bytes: ...
-
-
-class Spending(NamedTuple):
+class _ChargedEnvelope(msgspec.Struct):
+    subject: str
     cost: float = 0.0
-    rounds: RoundRanges = ()
 
 
-class SpendingChains(msgspec.Struct, frozen=True):
-    """Chains of dict[subject, Spending], in which a later entry replaces an earlier one."""
-
-    previous: str | None = None
-    current: str | None = None
+class _LoadedRound(NamedTuple):
+    batches: set[str]
+    costs: dict[str, float]
 
 
-async def _read_chain(blobs: BlobReader, head: str | None, content_type: Any) -> list[IndexBlob[Any]]:
-    """Return the links from the oldest."""
-    links: list[IndexBlob[Any]] = []
-    while head is not None:
-        links.append(decode_message(await blobs.read_blob(head), IndexBlob[content_type]))
-        head = next(iter(links[-1].indexes), None)
-    return links[::-1]
+def compute_charge(job: JobDescriptor, key: RoundKey, spending: Spending) -> float:
+    """Return what the round `key` of `job` adds to `spending`."""
+    rounds = [item.round for item in spending if item.descriptor_digest == key.descriptor_digest]
+    return compute_round_cost(job, merge_ranges(zip(rounds, rounds, strict=True)), key.round)
 
 
-async def _extend_chain(blobs: ReplicaBlobs, head: str | None, content: object, *digests: str) -> str:
-    link = IndexBlob(indexes=(head,) if head else (), blobs=digests, content=content)
-    return await blobs.write_blob(encode_message(link))
+def is_affordable(cost: float, spending: Spending, epsilons: Mapping[str | None, float]) -> bool:
+    """`epsilons` is by account. None stands for all accounts together."""
+    return all(sum_costs(spending, key) + cost <= compute_max_cost(value) for key, value in epsilons.items())
 
 
-class JobBudgets:
-    """The spending of each subject in one job."""
+def _list_open_keys(job: JobKeyRecord, descriptor: JobDescriptor) -> list[RoundKey]:
+    last_round = min(job.released_round + descriptor.open_round_count, descriptor.spec.rounds)
+    return [job.get_round_key(number) for number in range(job.released_round + 1, last_round + 1)]
 
-    def __init__(self, job: JobDescriptor) -> None:
-        self._job = job
-        self.costs: dict[str, float] = {}
-        self._rounds: dict[str, RoundRanges] = {}
-        self._unsaved_subjects: set[str] = set()
-        self._previous_subjects: set[str] = set()
-        """Those without an entry in the current chain."""
 
-    async def load_chains(self, blobs: BlobReader, chains: SpendingChains) -> None:
-        for head in (chains.previous, chains.current):
-            self._previous_subjects = set(self.costs)
-            for link in await _read_chain(blobs, head, dict[str, Spending]):
-                self._previous_subjects.difference_update(link.content)
-                for subject, (cost, rounds) in link.content.items():
-                    self.costs[subject], self._rounds[subject] = cost, rounds
+class Budgets:
+    """`ledger` must have loaded the root of the states that the calls receive."""
 
-    def charge_round(self, subject: str, round_number: int, max_cost: float) -> bool:
-        """Return whether `subject` can pay for the round within `max_cost`. A round is paid for once."""
-        rounds = self._rounds.get(subject, ())
-        if round_cost := compute_round_cost(self._job, rounds, round_number):
-            if (cost := self.costs.get(subject, 0.0) + round_cost) > max_cost:
-                return False
-            self.costs[subject], self._rounds[subject] = cost, add_round(rounds, round_number)
-            self._unsaved_subjects.add(subject)
-        return True
+    def __init__(self, blobs: BlobReader, ledger: LedgerReader) -> None:
+        self._blobs = blobs
+        self._ledger = ledger
+        self._rounds: dict[bytes, _LoadedRound] = {}
+        """By tag key."""
 
-    def estimate_open_costs(self, subjects: Iterable[str], released_round: int) -> dict[str, float]:
-        """Return what `subjects` may have paid for the open rounds in their own ledgers, but not here."""
-        job, costs = self._job, dict[str, float]()
-        last_round = min(released_round + job.open_round_count, job.spec.rounds)
-        for subject in subjects:
-            rounds = self._rounds.get(subject, ())
-            for number in range(released_round + 1, last_round + 1):
-                if cost := compute_round_cost(job, rounds, number):
-                    costs[subject], rounds = costs.get(subject, 0.0) + cost, add_round(rounds, number)
+    def discard_closed_rounds(self, state: KeyHolderState) -> None:
+        self._rounds = {key: self._rounds[key] for key in state.list_tag_keys() & self._rounds.keys()}
+
+    async def load_round_costs(self, record: RoundRecord) -> Mapping[str, float]:
+        """Return the costs by subject. The envelopes of a lost batch can enter no release any more."""
+        batches, costs = self._rounds.setdefault(record.tag_key, _LoadedRound(set(), {}))
+        for digest in record.batches if len(batches) < len(record.batches) else ():
+            if digest not in batches:
+                with contextlib.suppress(NotFoundError):
+                    for item in decode_message(await self._blobs.read_blob(digest), list[_ChargedEnvelope]):
+                        costs[item.subject] = max(item.cost, costs.get(item.subject, 0.0))
+                    batches.add(digest)
         return costs
 
-    async def save_changes(self, blobs: ReplicaBlobs, chains: SpendingChains) -> SpendingChains:
-        """Write the changed entries, and as many of the previous chain, which is dropped once it is empty.
+    async def compute_charges(
+        self,
+        state: KeyHolderState,
+        job: JobDescriptor,
+        key: RoundKey,
+        subjects: Collection[str],
+        epsilons: Mapping[str | None, float],
+    ) -> dict[str, float]:
+        """Return the cost of the round `key` for those of `subjects` for which it is_affordable."""
+        costs: dict[str, float] = {}
 
-        So a call writes at most twice its changes, and the chains hold each subject a few times.
+        def charge_subject(subject: str, spending: Spending) -> None:
+            if is_affordable(cost := compute_charge(job, key, spending), spending, epsilons):
+                costs[subject] = cost
+
+        await self._visit_subjects(subjects, await self._load_open_costs(state.jobs.values()), charge_subject)
+        return costs
+
+    async def list_unreleased_entries(self, job: JobKeyRecord) -> list[tuple[LedgerEntry, dict[str, float]]]:
+        """Return the entries that replace the open rounds of `job`, with their costs by subject.
+
+        A client also pays for an update that never arrives, so the latest cohorts pay for every open round.
         """
-        subjects, self._unsaved_subjects = self._unsaved_subjects, set()
-        self._previous_subjects -= subjects
-        moved_count = min(len(subjects), len(self._previous_subjects))
-        subjects.update([self._previous_subjects.pop() for _ in range(moved_count)])
-        entries = {subject: (self.costs[subject], self._rounds[subject]) for subject in sorted(subjects)}
-        head = await _extend_chain(blobs, chains.current, entries)
-        if self._previous_subjects:
-            return SpendingChains(chains.previous, head)
-        self._previous_subjects = set(self.costs)
-        return SpendingChains(previous=head)
+        open_costs = await self._load_open_costs([job])
+        costs = defaultdict(dict, {key: dict(item) for key, item in open_costs.items()})
+        if descriptor := await self._find_descriptor(job):
+            keys = _list_open_keys(job, descriptor)
 
+            def charge_subject(subject: str, spending: Spending) -> None:
+                for key in keys:
+                    costs[key][subject] = spending.setdefault(key, compute_charge(descriptor, key, spending))
 
-class JobCosts(NamedTuple):
-    """By subject."""
+            subjects = await self._list_subjects(job) if keys else set()
+            await self._visit_subjects(subjects, open_costs, charge_subject)
+        return [
+            (key.create_entry("unreleased", compute_entry_digest((key, sorted(item.items())))), item)
+            for key, item in costs.items()
+            if item
+        ]
 
-    charged_costs: Mapping[str, float]
-    open_costs: Mapping[str, float]
-    """See JobBudgets.estimate_open_costs. They enter plans, and no verdict."""
+    async def summarise_costs(
+        self, state: KeyHolderState, account: str | None, revoked_subjects: Iterable[str]
+    ) -> RecordedCosts:
+        """Return the costs in `account`, or with None in all, as they would be if all jobs ended now."""
+        jobs = [job for job in state.jobs.values() if account in (None, job.account)]
+        open_costs = {key: dict(costs) for key, costs in (await self._load_open_costs(jobs)).items()}
+        cohorts = [
+            (descriptor, _list_open_keys(job, descriptor), await self._list_subjects(job))
+            for job in jobs
+            if (descriptor := await self._find_descriptor(job))
+        ]
+        charges, sample_bits = await self._ledger.read_sample(account)
 
+        def summarise_sample() -> RecordedCosts:
+            spendings = self._ledger.entry_set.sum_charges(charges)
 
-class CostSource(NamedTuple):
-    """The job of a link of the archive."""
+            def select_sampled(subjects: Iterable[str]) -> dict[str, Spending]:
+                hashes = ((subject, hash_client_id(subject)) for subject in subjects)
+                return {subject: spendings[key] for subject, key in hashes if key >> (64 - sample_bits) == 0}
 
-    digest: str
-    """Its descriptor's, or the `source_digest` of ForeignCosts."""
-    lineage_id: str | None = None
-    """Of the history that charged the costs, if they were merged."""
-    batch_counts: dict[str, int] = {}  # noqa: RUF012
-    """As in JobKeyRecord."""
+            for key, costs in open_costs.items():
+                for subject, spending in select_sampled(costs).items():
+                    spending.setdefault(key, costs[subject])
+            for descriptor, keys, subjects in cohorts:
+                for spending in select_sampled(subjects).values():
+                    for key in keys:
+                        spending.setdefault(key, compute_charge(descriptor, key, spending))
+            revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
+            totals = [sum(item.values()) for key, item in spendings.items() if key not in revoked_hashes]
+            quantiles = (CostQuantile(rank << sample_bits, cost) for rank, cost in summarise_costs(totals))
+            return RecordedCosts(tuple(quantiles), len(revoked_hashes) << sample_bits)
 
+        return await asyncio.to_thread(summarise_sample)
 
-class JobProgress(NamedTuple):
-    """How far one history has run a job."""
+    async def check_coverage(self, request: CoverageRequest) -> Coverage:
+        entry_set, uncovered_ids = self._ledger.entry_set, list[str]()
 
-    charged_costs: Mapping[str, float]
-    batch_counts: Mapping[str, int]
+        def check_subject(subject: str, spending: Spending) -> None:
+            totals = {key: cost for key, cost in spending.items() if key.round == 0}
+            if sum_costs(totals, request.account) < request.client_costs[subject] * (1 - COST_TOLERANCE):
+                uncovered_ids.append(subject)
 
-    @property
-    def identifies_branch(self) -> bool:
-        """False for an earlier format, in which another branch can look like an earlier state."""
-        return any(key.endswith((RELEASE_COUNT_SUFFIX, FINGERPRINT_SUFFIX)) for key in self.batch_counts)
+        await self._visit_subjects(request.client_costs, {}, check_subject)
+        is_covered = not uncovered_ids and entry_set.digests.issuperset(request.entry_digests)
+        return Coverage(is_covered, entry_set.list_total_digests(request.account))
 
-    def includes(self, other: "JobProgress") -> bool:
-        """Return whether `other` is this state or an earlier one, and not another branch."""
-        # Without a version vector, lower costs can be those of another branch.
-        is_comparable = other.identifies_branch or not other.charged_costs
-        return self._dominates(other) and (is_comparable or other._dominates(self))
+    async def _visit_subjects(
+        self, subjects: Iterable[str], open_costs: _RoundCosts, visit: Callable[[str, Spending], None]
+    ) -> None:
+        """Call `visit` in a thread with each subject, and its spending in the ledger and in `open_costs`."""
 
-    def _dominates(self, other: "JobProgress") -> bool:
-        return all(
-            count <= self.batch_counts.get(term_id, 0) for term_id, count in other.batch_counts.items()
-        ) and all(
-            cost <= self.charged_costs.get(subject, 0.0) + _COST_TOLERANCE
-            for subject, cost in other.charged_costs.items()
-        )
+        def visit_part(hashes: Mapping[str, int], charges: Charges) -> None:
+            spendings = self._ledger.entry_set.sum_charges(charges)
+            for subject, subject_hash in hashes.items():
+                unreleased = {key: costs[subject] for key, costs in open_costs.items() if subject in costs}
+                visit(subject, spendings[subject_hash] | unreleased)
 
+        remaining = iter(subjects)
+        while hashes := {key: hash_client_id(key) for key in itertools.islice(remaining, _SUBJECTS_PER_READ)}:
+            await asyncio.to_thread(visit_part, hashes, await self._ledger.read_subjects(hashes.values()))
 
-async def read_link(blobs: BlobReader, link: IndexBlob[str]) -> tuple[JobCosts, CostSource | None]:
-    """A link from before release 0.4.0 has only the charged costs."""
-    charged_costs, *open_costs = [
-        decode_message(await blobs.read_blob(digest), dict[str, float]) for digest in link.blobs[:2]
-    ]
-    source = decode_message(await blobs.read_blob(link.blobs[2]), CostSource) if link.blobs[2:] else None
-    return JobCosts(charged_costs, open_costs[0] if open_costs else {}), source
+    async def _load_open_costs(self, jobs: Iterable[JobKeyRecord]) -> _RoundCosts:
+        return {
+            job.get_round_key(number): await self.load_round_costs(record)
+            for job in jobs
+            for number, record in job.rounds.items()
+            if job.account is not None and number > job.released_round
+        }
 
+    async def _list_subjects(self, job: JobKeyRecord) -> set[str]:
+        """Return those with an envelope in the latest released round, or in a later one."""
+        return {subject for record in job.rounds.values() for subject in await self.load_round_costs(record)}
 
-async def archive_costs(
-    blobs: ReplicaBlobs, head: str | None, account: str, costs: JobCosts, source: CostSource
-) -> tuple[str, tuple[str, ...]]:
-    """Append the `costs` of a job that ends to the chain `head`. Return the new head, and its blobs."""
-    digests = tuple([await blobs.write_blob(encode_message(item)) for item in (*costs, source)])
-    return await _extend_chain(blobs, head, account, *digests), digests
-
-
-async def remove_archived_costs(
-    blobs: ReplicaBlobs, head: str | None, account: str, digests: tuple[str, ...]
-) -> str | None:
-    """Undo one call of archive_costs, unless a merge has replaced its link. Return the new head."""
-    links = await _read_chain(blobs, head, str)
-    if (account, digests) not in (entries := [(link.content, link.blobs) for link in links]):
-        return head
-    index = entries.index((account, digests))
-    head = next(iter(links[index].indexes), None)
-    for link in links[index + 1 :]:
-        head = await _extend_chain(blobs, head, link.content, *link.blobs)
-    return head
-
-
-async def read_archive(blobs: BlobReader, head: str | None) -> dict[str, IndexBlob[str]]:
-    """Return the links of the chain `head` by an id, which for those with a source omits their predecessor.
-
-    remove_archived_costs changes that predecessor.
-    """
-    links = await _read_chain(blobs, head, str)
-    digests = [*(link.indexes[0] for link in links[1:]), head or ""]
-    return {
-        compute_digest(encode_message(link.blobs)) if link.blobs[2:] else digest: link
-        for digest, link in zip(digests, links, strict=False)
-    }
-
-
-async def load_archived_costs(blobs: ReplicaBlobs, head: str | None, account: str | None) -> JobCosts:
-    """Return the costs in the ended jobs of `account`, or with None in all of them."""
-    totals = Counter[str](), Counter[str]()
-    for link in await _read_chain(blobs, head, str):
-        if account in (None, link.content):
-            for total, costs in zip(totals, (await read_link(blobs, link))[0], strict=True):
-                total.update(costs)
-    return JobCosts(*totals)
-
-
-def is_uncovered_continuation(job: JobDescriptor) -> bool:
-    """Return whether the account of `job` may lack the costs of the jobs that it continues."""
-    return bool(job.origin and job.guarantee and not job.guarantee.covers_origin)
-
-
-def summarise_client_costs(jobs: Iterable[JobCosts], revocations: LogSet) -> RecordedCosts:
-    totals = Counter[str]()
-    for costs in itertools.chain.from_iterable(jobs):
-        totals.update(costs)
-    kept_costs = [cost for subject, cost in totals.items() if f"subject:{subject}" not in revocations]
-    return RecordedCosts(summarise_costs(kept_costs), len(totals) - len(kept_costs))
-
-
-class CostLimit(NamedTuple):
-    max_cost: float
-    other_costs: Iterable[Mapping[str, float]]
-    """By subject, of the other jobs that share the limit."""
-
-    def compute_remainder(self, subject: str) -> float:
-        return self.max_cost - sum(costs.get(subject, 0.0) for costs in self.other_costs)
+    async def _find_descriptor(self, job: JobKeyRecord) -> JobDescriptor | None:
+        """Return None unless `job` has a budget, an envelope and a readable descriptor."""
+        if job.account is not None and job.rounds and job.descriptor_digest:
+            with contextlib.suppress(NotFoundError, UnavailableError):
+                return decode_message(await self._blobs.read_blob(job.descriptor_digest), JobDescriptor)
+        return None

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from typing import TypeVar
@@ -17,20 +17,21 @@ from fedlap.aggregation.envelope import certify_envelope_key
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.codec.ring import Words
-from fedlap.key_holder.budgets import summarise_client_costs
-from fedlap.key_holder.claims import KeyClaims
+from fedlap.key_holder.charge_runs import Charges, parse_charges
+from fedlap.key_holder.cost_ledger import PIN_SECONDS, EntryBatch
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.ledger import CheckedEnvelope
+from fedlap.key_holder.maintenance import compact_continuously, expire_continuously
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import JobKeyRecord
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import (
     ConflictError,
-    IntegrityError,
     InvalidInputError,
     NotFoundError,
     UnavailableError,
@@ -65,6 +66,7 @@ class _PendingCheck:
     reference: api.RoundReference
     envelopes: list[CheckedEnvelope | None]
     results: list[api.CheckResult] | None = None
+    error: NotFoundError | None = None
 
 
 class KeyHolderLeader:
@@ -84,6 +86,7 @@ class KeyHolderLeader:
         self.store = KeyHolderStore(leadership, blobs, cache, revocations, policy.policy.total_epsilon)
         self._get_confirmed_time = get_confirmed_time
         self._leadership = leadership
+        self._blobs = blobs
         self._cache = cache
         self._verifier = verifier
         self._revocations = revocations
@@ -96,14 +99,18 @@ class KeyHolderLeader:
         self._checkers: dict[api.RoundReference, EnvelopeChecker] = {}
         self._violations: dict[str | None, str | None] = {}
         """By descriptor digest."""
-        self._claims = KeyClaims()
         self._changed = ChangeSignal()
         self._has_ended = False
 
     async def run(self) -> None:
         """Record the verdicts in batches, and sum the masks ahead of the release. An error ends the term."""
         try:
-            await run_until_first_exit(self._record_continuously(), self._sum_continuously())
+            await run_until_first_exit(
+                self._record_continuously(),
+                self._sum_continuously(),
+                compact_continuously(self.store, self._lock, self._leadership),
+                expire_continuously(self.store, self._lock),
+            )
         finally:
             self._has_ended = True
             self._changed.notify()
@@ -115,7 +122,12 @@ class KeyHolderLeader:
             checks = [check for check in self._pending_checks if check.reference == reference]
             self._pending_checks = [check for check in self._pending_checks if check.reference != reference]
             async with self._lock:
-                await self._record_checks(reference, checks)
+                try:
+                    await self._record_checks(reference, checks)
+                except NotFoundError as error:  # A lost blob must not stop the other jobs.
+                    for check in checks:
+                        check.error = error
+            self._changed.notify()
             job = self.store.state.find_job(reference.descriptor_digest)
             batch_count = (
                 len(job.rounds[reference.round].batches) if job and reference.round in job.rounds else 0
@@ -140,15 +152,16 @@ class KeyHolderLeader:
         return replace(self._policy, enrolled_count=count)
 
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
-        async with self._lock:
-            await self._leadership.confirm()
-            parts = await self.store.list_client_costs(request.account)
-            covers_origin = request.account is None or await self.store.is_origin_covered(request.account)
-        costs = await asyncio.to_thread(summarise_client_costs, parts, self._revocations.entries)
-        costs = replace(costs, covers_origin=covers_origin)
+        await self._leadership.confirm()
+        revoked_subjects = self._revocations.iterate_subjects()
+        costs = await self.store.budgets.summarise_costs(self.store.state, request.account, revoked_subjects)
         if (earlier_count := self.store.state.released_enrolled_count) is None:
             return costs
         return replace(costs, new_count=max(self._get_enrolments().count - earlier_count, 0))
+
+    async def check_coverage(self, request: ledger_api.CoverageRequest) -> ledger_api.Coverage:
+        await self._leadership.confirm()
+        return await self.store.budgets.check_coverage(request)
 
     async def record_enrolled_count(self, request: api.EnrolledCount) -> None:
         async with self._lock:
@@ -158,52 +171,72 @@ class KeyHolderLeader:
             await self.store.write_state(state)
 
     async def create_key(self, request: api.KeyRequest) -> EnvelopeKey:
+        """Return a key without a descriptor. A repetition returns the same one until its registration."""
+        job_id, lineage_id = request.job_id, request.lineage_id
         async with self._lock:
-            if (job := self.store.state.jobs.get(request.job_id)) is None:
+            state = self.store.state
+            for job in state.jobs.values():
+                if (job.job_id, job.lineage_id, job.descriptor_digest) == (job_id, lineage_id, None):
+                    break
+            else:
                 private_key = X25519PrivateKey.generate().private_bytes_raw().hex()
-                envelope_key = certify_envelope_key(self._identity_key, request.job_id, private_key)
-                job = JobKeyRecord(job_id=request.job_id, private_key=private_key, envelope_key=envelope_key)
-            if job.descriptor_digest is None:
-                job = replace(job, cluster_id=request.cluster_id, lineage_id=request.lineage_id)
-            await self.store.write_state(self.store.state.put_job(job))
+                job = JobKeyRecord(
+                    name=state.choose_key_name(job_id),
+                    job_id=job_id,
+                    private_key=private_key,
+                    envelope_key=certify_envelope_key(self._identity_key, job_id, private_key),
+                    lineage_id=lineage_id,
+                )
+            await self.store.write_state(state.put_job(job))
             return job.envelope_key
 
     async def list_keys(self, request: api.KeyListRequest) -> api.KeyList:
-        for digest in request.claims.keys() & self.store.state.suspended_jobs.keys():
-            async with self._lock:
-                try:
-                    if digest in self.store.state.suspended_jobs:
-                        await self.store.resume_job(digest, request.claims[digest])
-                except (ConflictError, IntegrityError) as error:
-                    logger.warning("the key of descriptor %s stays suspended: %s", digest, error)
-        await self._leadership.confirm()
-        return self._claims.list_keys(self.store.state, request.claims)
+        async with self._lock:
+            state = self.store.state
+            for job in filter(None, map(state.find_job, request.renewed_digests)):
+                state = state.put_job(replace(job, idle_seconds=0.0))
+            await self.store.write_state(state)
+        return api.KeyList(
+            tuple(
+                api.HeldKey(job.name, job.job_id, job.lineage_id, job.envelope_key)
+                for job in state.jobs.values()
+            )
+        )
 
-    async def register_job(self, request: api.JobRegistration) -> api.RegistrationReply:
+    async def register_job(self, request: api.JobRegistration) -> None:
         descriptor = decode_message(request.descriptor, JobDescriptor)
         if violation := find_policy_violation(descriptor, self._policy.policy, self._policy.identity_keys):
             raise InvalidInputError(f"the key holders refuse the job: {violation}")
         async with self._lock:
-            job = self.store.state.jobs.get(descriptor.job_id)
-            if job is None or job.envelope_key != descriptor.get_masking().envelope_key:
+            jobs = {(job.job_id, job.envelope_key): job for job in self.store.state.jobs.values()}
+            if (job := jobs.get((descriptor.job_id, descriptor.get_masking().envelope_key))) is None:
                 await self._leadership.confirm()
                 raise NotFoundError("the key holders do not have the job's key")
             if job.descriptor_digest not in (None, compute_digest(request.descriptor)):
-                raise ConflictError(f"another job already has the id {job.job_id!r}")
-            await self.store.record_descriptor(job, request.descriptor)
-            return api.RegistrationReply(self.store.state.jobs[job.job_id].recovery_key)
+                raise ConflictError(f"another descriptor already has this key of job {job.job_id}")
+            if not self.store.cost_ledger.entry_set.digests.issuperset(request.origin_entry_digests):
+                raise UnavailableError("the key holders have lost costs since the job was planned")
+            account = descriptor.guarantee.account if descriptor.guarantee else None
+            await self.store.record_descriptor(replace(job, account=account), request.descriptor)
 
     async def end_jobs(self, request: api.EndRequest) -> None:
         async with self._lock:
             await self.store.delete_jobs(request.envelope_keys)
 
-    async def suspend_jobs(self, request: api.EndRequest) -> None:
-        async with self._lock:
-            await self.store.delete_jobs(request.envelope_keys, is_suspension=True)
+    async def stage_charges(self, request: ledger_api.ChargeChunk) -> ledger_api.StagedCharges:
+        return ledger_api.StagedCharges(await self._blobs.write_blob(request.rows, PIN_SECONDS))
 
-    async def merge_costs(self, request: api.ForeignCosts) -> None:
+    async def merge_entries(self, request: ledger_api.MergeRequest) -> None:
+        async def iterate_charges() -> AsyncIterator[Charges]:
+            for digest in request.chunk_digests:
+                try:
+                    data = await self._blobs.read_blob(digest)
+                except NotFoundError as error:
+                    raise ConflictError("the key holders' leader has changed: repeat the merge") from error
+                yield parse_charges(data, len(request.entries))
+
         async with self._lock:
-            await self.store.merge_costs(request)
+            await self.store.merge_entries(EntryBatch(request.entries, iterate_charges))
 
     async def add_revocation(self, request: Revocation) -> None:
         validate_revocation(request.entry)
@@ -233,9 +266,9 @@ class KeyHolderLeader:
         check = _PendingCheck(request.round, envelopes)
         self._pending_checks.append(check)
         self._changed.notify()
-        await self._changed.wait_until(lambda: check.results or self._has_ended)
+        await self._changed.wait_until(lambda: check.results or check.error or self._has_ended)
         if check.results is None:
-            raise UnavailableError("the key holders' leader has changed")
+            raise check.error or UnavailableError("the key holders' leader has changed")
         return api.CheckReply(tuple(check.results))
 
     async def get_recorded_release(self, reference: api.RoundReference) -> api.RecordedRelease:
@@ -244,6 +277,7 @@ class KeyHolderLeader:
             if reference.round > job.released_round:
                 await self._enforce_policy(job)
                 await self._leadership.confirm()
+                await self.store.load_rounds(job)
                 return api.RecordedRelease(None, job.released_round)
             released = await self.store.load_released_round(job, reference.round)
             return api.RecordedRelease(released.release, job.released_round)
@@ -318,11 +352,6 @@ class KeyHolderLeader:
 
     async def _get_job(self, reference: api.RoundReference) -> JobKeyRecord:
         if (job := self.store.state.find_job(reference.descriptor_digest)) is None:
-            if suspended_job := self.store.state.suspended_jobs.get(reference.descriptor_digest):
-                raise UnavailableError(
-                    f"a copy of the cluster has suspended the key of job {suspended_job.job_id}. If the job "
-                    "does not continue, end that copy's job with this id, or continue it with --from"
-                )
             # A successor may know the job.
             await self._leadership.confirm()
             raise NotFoundError(
@@ -340,4 +369,3 @@ class KeyHolderLeader:
             results = iter(await self.store.record_envelopes(job, reference.round, envelopes))
         for check in checks:
             check.results = list(islice(results, len(check.envelopes)))
-        self._changed.notify()

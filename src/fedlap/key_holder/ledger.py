@@ -2,7 +2,7 @@
 
 import hmac
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -31,6 +31,8 @@ class CheckedEnvelope(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     header: MaskedHeader
     mask_seed: bytes
     set_index: int = 0
+    cost: float = 0.0
+    """What the round costs `subject`. Later batches of the round repeat no cost."""
 
 
 def list_masks(envelopes: Iterable[CheckedEnvelope]) -> list[Mask]:
@@ -50,6 +52,8 @@ class RoundLedger:
         self.envelopes: dict[str, CheckedEnvelope] = {}
         self.envelope_counts: Counter[str] = Counter()
         """By subject. A subject that is listed has used this round of its budget."""
+        self.costs: dict[str, float] = {}
+        """By subject."""
         self._refusal_counts: Counter[str] = Counter()
         self._max_refusal_count = (
             MAX_REFUSALS_WITH_GUARANTEE if descriptor.guarantee else MAX_REFUSALS_PER_CREDENTIAL
@@ -59,12 +63,16 @@ class RoundLedger:
         for envelope in envelopes:
             self.envelopes[envelope.envelope_digest] = envelope
             self.envelope_counts[envelope.subject] += 1
+            self.costs.setdefault(envelope.subject, envelope.cost)
             self._refusal_counts[envelope.subject] += envelope.verdict != "accepted"
 
     def admit_envelope(
-        self, envelope: CheckedEnvelope | None, charge_round: Callable[[str], bool]
+        self, envelope: CheckedEnvelope | None, charged_subjects: Container[str]
     ) -> CheckResult:
-        """Record `envelope` if it is new. The result may be sent once the new envelopes are durable."""
+        """Record `envelope` if it is new. The result may be sent once the new envelopes are durable.
+
+        A subject's first envelope is refused unless the subject is in `charged_subjects`.
+        """
         if envelope is None:
             return CheckResult("envelope")
         if envelope.envelope_digest not in self.envelopes:
@@ -74,7 +82,7 @@ class RoundLedger:
                 or self._refusal_counts[envelope.subject] >= self._max_refusal_count
             ):
                 return CheckResult("repeated")
-            if not envelope_count and not charge_round(envelope.subject):
+            if not envelope_count and envelope.subject not in charged_subjects:
                 return CheckResult("budget")
             self.add_envelopes([envelope])
         recorded = self.envelopes[envelope.envelope_digest]

@@ -1,7 +1,7 @@
 """The key holders' revocations: a log in the record, which every replica follows as a set."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from fedlap.protocol.log import Log, LogLoader, LogReference, LogSet
 from fedlap.replication.blobs import ReplicaBlobs
@@ -23,6 +23,10 @@ class Revocations:
 
     def list_entries(self) -> tuple[str, ...]:
         return tuple(self._log)
+
+    def iterate_subjects(self) -> Iterator[str]:
+        """A thread may consume the result."""
+        yield from (entry.removeprefix("subject:") for entry in self._log if entry.startswith("subject:"))
 
     def count_subjects(self) -> int:
         return sum(entry.startswith("subject:") for entry in self._log)

@@ -1,6 +1,7 @@
 """The sums that the leader builds ahead of a release, from the hints and from the record."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import Executor
@@ -14,6 +15,7 @@ from fedlap.key_holder.ledger import CheckedEnvelope, list_masks
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, Mask, MaskSegment, create_segments
 from fedlap.key_holder.state import JobKeyRecord, KeyHolderState
 from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor
 
 # Masks per pass of the background work, which a release may have to wait for.
@@ -71,17 +73,24 @@ class RoundCache:
         self._descriptors = {digest: item for digest, item in self._descriptors.items() if digest in digests}
         self._rounds = {tag_key: sums for tag_key, sums in self._rounds.items() if tag_key in tag_keys}
         for job in state.jobs.values():
-            for number in sorted(job.rounds.keys() - {job.released_round}):
-                sums = await self._load_round(job, number)
-                for digest in set(job.rounds[number].batches) - sums.read_batches:
-                    sums.queue_masks(list_masks(await self.load_batch(digest)))
-                    sums.read_batches.add(digest)
-                if masks := frozenset(sums.pending_masks[-_MAX_PASS_MASKS:]):
-                    del sums.pending_masks[-_MAX_PASS_MASKS:]
-                    run = asyncio.get_running_loop().run_in_executor
-                    segments = (sums.check_segment, *sums.segments)
-                    await asyncio.gather(*(run(self._executor, item.add_masks, masks) for item in segments))
+            # The job's own requests report its unreadable blobs.
+            with contextlib.suppress(NotFoundError, UnavailableError):
+                if await self._add_job_masks(job):
                     return True
+        return False
+
+    async def _add_job_masks(self, job: JobKeyRecord) -> bool:
+        for number in sorted(job.rounds.keys() - {job.released_round}):
+            sums = await self._load_round(job, number)
+            for digest in set(job.rounds[number].batches) - sums.read_batches:
+                sums.queue_masks(list_masks(await self.load_batch(digest)))
+                sums.read_batches.add(digest)
+            if masks := frozenset(sums.pending_masks[-_MAX_PASS_MASKS:]):
+                del sums.pending_masks[-_MAX_PASS_MASKS:]
+                run = asyncio.get_running_loop().run_in_executor
+                segments = (sums.check_segment, *sums.segments)
+                await asyncio.gather(*(run(self._executor, item.add_masks, masks) for item in segments))
+                return True
         return False
 
     async def compute_check_digest(self, job: JobKeyRecord, round_number: int, masks: frozenset[Mask]) -> str:

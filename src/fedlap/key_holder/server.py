@@ -18,6 +18,7 @@ from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import KeyHolderState, decode_state
 from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.operator_messages import (
     NODE_STATUS_PATH,
@@ -52,14 +53,15 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.KEY_PATH: (api.KeyRequest, KeyHolderLeader.create_key, ["coordinator"]),
     api.REGISTRATION_PATH: (api.JobRegistration, KeyHolderLeader.register_job, ["coordinator"]),
     api.END_PATH: (api.EndRequest, KeyHolderLeader.end_jobs, ["coordinator", "operator"]),
-    api.SUSPEND_PATH: (api.EndRequest, KeyHolderLeader.suspend_jobs, ["coordinator"]),
     api.KEY_LIST_PATH: (api.KeyListRequest, KeyHolderLeader.list_keys, ["coordinator", "operator"]),
     api.RECORDED_RELEASE_PATH: (api.RoundReference, KeyHolderLeader.get_recorded_release, ["coordinator"]),
     api.RELEASE_PATH: (api.ReleaseRequest, KeyHolderLeader.release_round, ["coordinator"]),
     api.MASK_SUM_PATH: (api.MaskSumRequest, KeyHolderLeader.read_mask_sum, ["coordinator"]),
     api.CHECK_PATH: (api.CheckRequest, KeyHolderLeader.check_updates, ["aggregator"]),
     api.ENROLLED_COUNT_PATH: (api.EnrolledCount, KeyHolderLeader.record_enrolled_count, ["operator"]),
-    api.MERGE_PATH: (api.ForeignCosts, KeyHolderLeader.merge_costs, ["operator"]),
+    ledger_api.COVERAGE_PATH: (ledger_api.CoverageRequest, KeyHolderLeader.check_coverage, ["coordinator"]),
+    ledger_api.CHARGES_PATH: (ledger_api.ChargeChunk, KeyHolderLeader.stage_charges, ["operator"]),
+    ledger_api.MERGE_PATH: (ledger_api.MergeRequest, KeyHolderLeader.merge_entries, ["operator"]),
     api.REVOCATION_LIST_PATH: (api.RevocationListRequest, KeyHolderLeader.list_revocations, ["operator"]),
     REVOCATIONS_PATH: (Revocation, KeyHolderLeader.add_revocation, ["operator"]),
 }

@@ -87,9 +87,11 @@ async def _resolve_version(client: OperatorClient, reference: str) -> tuple[JobS
     return status, status.latest_version if version is None else version
 
 
-async def get_cluster_policy(client: OperatorClient, account: str | None) -> PolicyReply | None:
+async def get_cluster_policy(
+    client: OperatorClient, account: str | None, origin_id: str | None = None
+) -> PolicyReply | None:
     try:
-        return await client.get_policy(account)
+        return await client.get_policy(account, origin_id)
     except InvalidInputError:
         return None  # The cluster has no key holders.
 
@@ -113,7 +115,7 @@ async def validate_continuation(client: OperatorClient, path: Path, origin: str)
     earlier = create_origin(status.job_id, jobs)
     spec, _ = load_job_file(path)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.job.layout, f"{status.job_id}@{version}")
-    return plan_job(job, await get_cluster_policy(client, earlier.account), earlier)
+    return plan_job(job, await get_cluster_policy(client, earlier.account, status.job_id), earlier)
 
 
 async def submit_job_file(

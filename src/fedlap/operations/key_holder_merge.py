@@ -1,29 +1,26 @@
 """Adds what a former data directory of a key holder has charged and revoked to the running key holders.
 
-Keys and releases are never merged: a round could then be released twice.
+Keys are never merged: a round could then be released twice.
 """
 
 import json
 import logging
-from collections.abc import AsyncIterator, Iterable, Iterator
-from math import inf
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
-from msgspec.structs import replace
-
-from fedlap.key_holder.budgets import JobBudgets, is_uncovered_continuation, read_archive, read_link
-from fedlap.key_holder.ledger import CheckedEnvelope
-from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, decode_state
+from fedlap.key_holder.budgets import Budgets
+from fedlap.key_holder.cost_ledger import EntryBatch, LedgerReader, create_batch
+from fedlap.key_holder.migration import convert_costs
+from fedlap.key_holder.state import FORMAT_VERSION, KeyHolderState, decode_state
 from fedlap.operations import revocation_entries
 from fedlap.operations.enrolment_registry import record_revocation
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
-from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import ForeignCosts
+from fedlap.protocol.ledger_messages import MAX_MERGE_ENTRY_COUNT, MergeRequest
 from fedlap.protocol.log import LogLoader
 from fedlap.replication.messages import Record
-from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, COMMITTED_FILE_NAME, read_record
+from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record
 from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
 
@@ -36,6 +33,15 @@ class _StoredBlobs:
 
     async def read_blob(self, digest: str) -> bytes:
         return self._store.read_blob(digest)
+
+    async def ensure_blob(self, digest: str) -> None:
+        if not self._store.verify_blob(digest):
+            raise IntegrityError(
+                f"{self._store.get_path(digest)} is missing or corrupt: merge another key holder's directory"
+            )
+
+    def open_blob(self, digest: str) -> BinaryIO:
+        return self._store.get_path(digest).open("rb")
 
 
 async def replace_revoked_operator(directory: Path, data_directory: Path) -> str | None:
@@ -64,29 +70,19 @@ async def merge_history(
 ) -> tuple[int, int]:
     """Return how many charged jobs and revocations `data_directory` has. A repetition adds nothing.
 
-    The key holders' directory `registry_directory` records the revocations, even if the costs must wait.
+    The key holders' directory `registry_directory` records the revocations too.
     """
     record, state, entries = await _read_history(data_directory)
     blobs = _StoredBlobs(data_directory)
     revocations = list(_select_valid_revocations(entries))
-    # Revocations come first, because the costs may have to wait for the end of a job.
     for entry in revocations:
         await client.add_revocation(entry)
     if registry_directory is not None:
         record_revocation(registry_directory, *revocations)
-    for key in await client.list_job_keys():
-        if key.descriptor_digest and state.find_job(key.descriptor_digest):
-            raise ConflictError(
-                f"merged {len(revocations)} revocations, but no costs: both histories have job {key.job_id}, "
-                f"so its costs would count twice. If {data_directory} is not the current data of a key "
-                "holder, merge it again once that job has ended"
-            )
-    state = _omit_unconfirmed_batch(state, record, data_directory)
-    job_costs = [item async for item in _read_costs(record.lineage.id, state, blobs)]
-    for costs in job_costs:
-        covers_origin = costs.covers_origin and costs.account not in state.uncovered_accounts
-        await client.merge_costs(replace(costs, covers_origin=covers_origin))
-    return len(job_costs), len(revocations)
+    batches = await _read_entries(blobs, record.payload or b"", state)
+    for batch in batches:
+        await _send_entries(client, batch)
+    return len({entry.descriptor_digest for batch in batches for entry in batch.entries}), len(revocations)
 
 
 def _select_valid_revocations(entries: Iterable[str]) -> Iterator[str]:
@@ -100,74 +96,22 @@ def _select_valid_revocations(entries: Iterable[str]) -> Iterator[str]:
             yield entry
 
 
-def _omit_unconfirmed_batch(state: KeyHolderState, record: Record, data_directory: Path) -> KeyHolderState:
-    """A stopped leader's last batch may be on no other disk. No release followed it, so it is no branch.
-
-    Only `batch_counts` omits it. Its costs still count. A release is never omitted: it may have been sent.
-    """
-    try:
-        committed = read_record(data_directory, COMMITTED_FILE_NAME)
-    except IntegrityError:
-        return state
-    if (committed.lineage, committed.position) != (record.lineage, (record.epoch, record.index - 1)):
-        return state
-    for job_id, job in decode_state(committed.payload).jobs.items():
-        if job_id in state.jobs and state.jobs[job_id].released_round == job.released_round:
-            state = state.put_job(replace(state.jobs[job_id], batch_counts=job.batch_counts))
-    return state
+async def _read_entries(blobs: _StoredBlobs, payload: bytes, state: KeyHolderState) -> list[EntryBatch]:
+    """Return the entries that the directory's ledger would have after the deletion of all its keys."""
+    if 1 < state.format_version < FORMAT_VERSION:
+        return [await convert_costs(blobs, payload)]
+    ledger = LedgerReader(blobs)
+    await ledger.load_root(state.cost_ledger)
+    budgets = Budgets(blobs, ledger)
+    unreleased = [create_batch(await budgets.list_unreleased_entries(job)) for job in state.jobs.values()]
+    return [ledger.export_entries(), *unreleased]
 
 
-async def _read_costs(
-    lineage_id: str, state: KeyHolderState, blobs: _StoredBlobs
-) -> AsyncIterator[ForeignCosts]:
-    for digest, link in (await read_archive(blobs, state.archived_costs)).items():
-        costs, source = await read_link(blobs, link)
-        charged_costs, open_costs = map(dict, costs)
-        if source is None or source.lineage_id is None:
-            descriptor_digest = source.digest if source else None
-            yield ForeignCosts(
-                lineage_id,
-                digest,
-                link.content,
-                charged_costs,
-                open_costs,
-                descriptor_digest=descriptor_digest,
-                batch_counts=source.batch_counts if source else {},
-            )
-        else:
-            yield ForeignCosts(
-                source.lineage_id,
-                source.digest,
-                link.content,
-                charged_costs,
-                open_costs,
-                is_relayed=True,
-                batch_counts=source.batch_counts,
-            )
-    for job in state.jobs.values():
-        if job.rounds and job.descriptor_digest:
-            descriptor = decode_message(await blobs.read_blob(job.descriptor_digest), JobDescriptor)
-            if guarantee := descriptor.guarantee:
-                charged_costs, open_costs = await _read_unended_costs(job, descriptor, blobs)
-                yield ForeignCosts(
-                    lineage_id,
-                    job.descriptor_digest,
-                    guarantee.account,
-                    charged_costs,
-                    open_costs,
-                    batch_counts=job.batch_counts,
-                    covers_origin=not (charged_costs and is_uncovered_continuation(descriptor)),
-                )
-
-
-async def _read_unended_costs(
-    job: JobKeyRecord, descriptor: JobDescriptor, blobs: _StoredBlobs
-) -> tuple[dict[str, float], dict[str, float]]:
-    budgets, subjects = JobBudgets(descriptor), set[str]()
-    await budgets.load_chains(blobs, job.spending)
-    for number, record in job.rounds.items():
-        for digest in record.batches:
-            for envelope in decode_message(await blobs.read_blob(digest), tuple[CheckedEnvelope, ...]):
-                budgets.charge_round(envelope.subject, number, inf)
-                subjects.add(envelope.subject)
-    return budgets.costs, budgets.estimate_open_costs(subjects, job.released_round)
+async def _send_entries(client: OperatorClient, batch: EntryBatch) -> None:
+    for start in range(0, len(batch.entries), MAX_MERGE_ENTRY_COUNT):
+        stop, digests = start + MAX_MERGE_ENTRY_COUNT, []
+        async for chunk in batch.iterate_charges():
+            if len(charges := chunk[(chunk["entry"] >= start) & (chunk["entry"] < stop)]):
+                charges["entry"] -= start
+                digests.append(await client.stage_charges(charges.tobytes()))
+        await client.merge_entries(MergeRequest(tuple(batch.entries[start:stop]), tuple(digests)))

@@ -11,6 +11,7 @@ from urllib.parse import quote, urlencode
 
 from fedlap.operations.blob_upload import BlobUploader
 from fedlap.protocol import key_holder_messages as key_api
+from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import (
     AUDIT_LOG_PATH,
@@ -20,7 +21,6 @@ from fedlap.protocol.accountability import (
     SignatureReply,
 )
 from fedlap.protocol.errors import (
-    ConflictError,
     FencedError,
     NotFoundError,
     TokenRefusedError,
@@ -124,29 +124,42 @@ class OperatorClient:
                 f"Repeat it with another operator's token, because this one was refused: {error}"
             ) from error
 
-    async def get_policy(self, account: str | None = None) -> PolicyReply:
-        """Return the policy of the cluster's key holders, and what clients have spent in `account`."""
-        query = "" if account is None else f"?account={quote(account, safe='')}"
-        return await self._call_leader("GET", api.POLICY_PATH + query, None, PolicyReply)
+    async def get_policy(self, account: str | None = None, origin_id: str | None = None) -> PolicyReply:
+        """Return the key holders' policy, the costs in `account`, and whether they cover `origin_id`."""
+        parameters = {"account": account, "origin": origin_id}
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        return await self._call_leader("GET", f"{api.POLICY_PATH}?{query}", None, PolicyReply)
 
     async def send_enrolled_count(self, count: int, summary: key_api.CredentialSummary | None = None) -> None:
         """The profile must be that of the key holders."""
         request = EnrolledCount(count, summary or key_api.CredentialSummary())
         await self._call_leader("POST", ENROLLED_COUNT_PATH, request)
 
-    async def merge_costs(self, costs: key_api.ForeignCosts) -> None:
-        """The profile must be that of the key holders."""
-        await self._call_leader("POST", key_api.MERGE_PATH, costs)
+    async def stage_charges(self, rows: bytes) -> str:
+        """Return the digest of `rows` for merge_entries. The profile must be that of the key holders."""
+        reply: ledger_api.StagedCharges = await self._call_leader(
+            "POST", ledger_api.CHARGES_PATH, ledger_api.ChargeChunk(rows), ledger_api.StagedCharges
+        )
+        return reply.digest
+
+    async def merge_entries(self, request: ledger_api.MergeRequest) -> None:
+        """The profile must be that of the key holders. They answer once they have sorted all charges."""
+        await self._run_on_leader(
+            lambda url: self.http.request_json(
+                "POST",
+                url + ledger_api.MERGE_PATH,
+                request,
+                timeout_seconds=_REPLY_TIMEOUT_SECONDS,
+                connect_timeout_seconds=_CALL_TIMEOUT_SECONDS,
+            )
+        )
 
     async def list_job_keys(self) -> tuple[key_api.HeldKey, ...]:
         """The profile must be that of the key holders."""
-        return (await self.get_key_list()).keys
-
-    async def get_key_list(self) -> key_api.KeyList:
-        """The profile must be that of the key holders."""
-        return await self._call_leader(
+        reply: key_api.KeyList = await self._call_leader(
             "POST", key_api.KEY_LIST_PATH, key_api.KeyListRequest(), key_api.KeyList
         )
+        return reply.keys
 
     async def list_key_holder_revocations(self) -> tuple[str, ...]:
         """The profile must be that of the key holders."""
@@ -155,24 +168,10 @@ class OperatorClient:
         )
         return reply.entries
 
-    async def delete_job_key(self, job_id: str, *, is_suspended: bool = False) -> None:
-        """The profile must be that of the key holders. No round of the job can be released afterwards.
-
-        With `is_suspended`, a key that is in use under the same `job_id` is kept.
-        """
-        key_list = await self.get_key_list()
-        live_keys = [key.envelope_key for key in key_list.keys if key.job_id == job_id and not is_suspended]
-        suspended_keys = [key.envelope_key for key in key_list.suspended_keys if key.job_id == job_id]
-        if live_keys and suspended_keys:
-            raise ConflictError(
-                f"job {job_id!r} has a suspended key, and another one that a running job may need. "
-                "Delete the suspended one with `end-job --suspended`; `end-job` then deletes the other"
-            )
-        if not (keys := (*live_keys, *suspended_keys)):
-            raise NotFoundError(
-                f"the key holders have no {'suspended ' * is_suspended}key of job {job_id!r}; "
-                f"see `fedlap key-holder jobs{' --suspended' * is_suspended}`"
-            )
+    async def delete_job_key(self, name: str) -> None:
+        """The profile must be that of the key holders. No round of the job can be released afterwards."""
+        if not (keys := tuple(key.envelope_key for key in await self.list_job_keys() if key.name == name)):
+            raise NotFoundError(f"the key holders have no key of job {name!r}; see `fedlap key-holder jobs`")
         await self._call_leader("POST", key_api.END_PATH, key_api.EndRequest(keys))
 
     async def drain_aggregator(self, node_id: str, is_draining: bool = True) -> None:

@@ -12,10 +12,9 @@ from fedlap.protocol.privacy import EnvelopeKey, Key, PrivacyPolicy
 POLICY_PATH = "/key-holder/v1/policy"  # empty -> PolicyReply
 COSTS_PATH = "/key-holder/v1/costs"  # CostRequest -> RecordedCosts
 KEY_PATH = "/key-holder/v1/keys"  # KeyRequest -> EnvelopeKey
-REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> RegistrationReply
+REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> empty
 KEY_LIST_PATH = "/key-holder/v1/keys/list"  # KeyListRequest -> KeyList
 END_PATH = "/key-holder/v1/jobs/end"  # EndRequest -> empty
-SUSPEND_PATH = "/key-holder/v1/jobs/suspend"  # EndRequest -> empty
 RECORDED_RELEASE_PATH = "/key-holder/v1/releases/recorded"  # RoundReference -> RecordedRelease
 RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> Release; 409 if the selection is refused
 MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian words
@@ -23,11 +22,8 @@ MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian
 CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
 # For whoever runs the key holders, who may also call KEY_LIST_PATH and END_PATH.
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
-MERGE_PATH = "/key-holder/v1/costs/merge"  # ForeignCosts -> empty
 REVOCATION_LIST_PATH = "/key-holder/v1/revocations/list"  # RevocationListRequest -> RevokedEntries
 
-CLAIM_SECONDS = 60.0
-"""For this long after a leader has claimed a job, no restored copy of its cluster suspends the job's key."""
 MAX_QUERIES_PER_REQUEST = 1024
 MAX_MASK_SUM_COUNT = 2**23
 
@@ -60,8 +56,6 @@ class RecordedCosts(Message, frozen=True):
     """Subjects with a cost that `quantiles` omits, because they are revoked."""
     new_count: Count | None = None
     """Clients that were enrolled after the latest release of any job. None if no release is recorded."""
-    covers_origin: bool = True
-    """False if a continuation whose guarantee does not cover its origin has costs in the account."""
 
 
 class FleetCosts(Message, frozen=True):
@@ -73,8 +67,8 @@ class FleetCosts(Message, frozen=True):
     """Clients that were enrolled while the earlier jobs ran, and have not checked in."""
     present_count: Count = 0
     """Clients that have checked in."""
-    is_account_recorded: bool = True
-    """False if the key holders have no cost in the account. `account_costs` includes the clients' reports."""
+    origin_entry_digests: tuple[str, ...] | None = None
+    """The ledger's entries for all committed rounds behind the requested origin. None if it lacks any."""
 
 
 class PolicyReply(Message, frozen=True):
@@ -115,26 +109,6 @@ class EnrolledCount(Message, frozen=True):
         return max(self.count - expired_count - revoked_count, 0)
 
 
-class ForeignCosts(Message, frozen=True):
-    """What clients spent in one job of another history of these key holders."""
-
-    lineage_id: Annotated[str, msgspec.Meta(max_length=64)]
-    source_digest: Digest
-    """The id of the job's link in that history's archive, or its descriptor's digest if it had not ended."""
-    account: Annotated[str, msgspec.Meta(max_length=64)]
-    charged_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]]
-    open_costs: dict[str, Annotated[float, msgspec.Meta(ge=0)]] = msgspec.field(default_factory=dict)
-    """Both are by subject, as in JobCosts."""
-    is_relayed: bool = False
-    """The merged directory had itself merged them, possibly from the receiver."""
-    descriptor_digest: Digest | None = None
-    """Of a job that has ended. A directory that lags has the same job under this `source_digest`."""
-    batch_counts: dict[str, int] = msgspec.field(default_factory=dict)
-    """As in JobKeyRecord."""
-    covers_origin: bool = True
-    """As in RecordedCosts."""
-
-
 class RevocationListRequest(Message, frozen=True):
     pass
 
@@ -145,54 +119,37 @@ class RevokedEntries(Message, frozen=True):
 
 class KeyRequest(Message, frozen=True):
     job_id: Identifier
-    cluster_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
-    """That cluster's leader deletes the key if it has no such job, as after a restore."""
     lineage_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
-    """Of the coordinators' history. A restore keeps cluster_id, and changes this."""
+    """Of the coordinators' history. A restore changes it."""
 
 
 class KeyListRequest(Message, frozen=True):
-    claims: dict[Digest, bytes] = msgspec.field(default_factory=dict)
-    """The recovery keys of the caller's jobs that have not ended, by descriptor. Each ends a suspension."""
+    renewed_digests: tuple[Digest, ...] = ()
+    """The descriptors of the caller's jobs that have not ended. Their keys' lifetimes start again."""
 
 
 class HeldKey(Message, frozen=True):
+    name: str
+    """`job_id`, with a suffix such as "@2" if another key had that name."""
     job_id: Identifier
-    cluster_id: str
     lineage_id: str
-    """Both ids are empty for a job from before release 0.4.0."""
-    envelope_key: EnvelopeKey
-    descriptor_digest: Digest | None
-    """None until the registration."""
-    is_claimed: bool
-    """A claim, or the key's first listing in this term, is less than CLAIM_SECONDS ago."""
-    recovery_key: bytes = b""
-    """Only for a job that the request claims."""
-
-
-class SuspendedKey(Message, frozen=True):
-    job_id: Identifier
     envelope_key: EnvelopeKey
 
 
 class KeyList(Message, frozen=True):
     keys: tuple[HeldKey, ...]
-    suspended_keys: tuple[SuspendedKey, ...] = ()
 
 
 class JobRegistration(Message, frozen=True):
     """Binds the job's envelope key to this one descriptor."""
 
     descriptor: bytes
-
-
-class RegistrationReply(Message, frozen=True):
-    recovery_key: bytes
-    """Decrypts the job's key after a suspension, when the key holders no longer have either."""
+    origin_entry_digests: tuple[str, ...] = ()
+    """The ledger's entries on which the job's privacy statement relies."""
 
 
 class EndRequest(Message, frozen=True):
-    """Deletes the keys of jobs, so that nothing of them can be unmasked. SUSPEND_PATH keeps a ciphertext."""
+    """Deletes the keys of jobs, so that nothing of them can be unmasked."""
 
     envelope_keys: tuple[EnvelopeKey, ...]
 

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import BinaryIO
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
 from fedlap.replication.service import ReplicationService
@@ -34,6 +35,10 @@ class ReplicaBlobs:
                     raise error.__cause__ from None
                 raise
 
+    def open_blob(self, digest: str) -> BinaryIO:
+        """This call blocks. The caller verifies what it reads."""
+        return self.store.get_path(digest).open("rb", buffering=0)
+
     async def ensure_blob(self, digest: str) -> None:
         """Replace a damaged or missing local copy from a peer, in constant memory."""
         async with self._report_disk_errors("read from"):
@@ -52,6 +57,10 @@ class ReplicaBlobs:
 
     async def write_blob(self, data: bytes | memoryview, pin_seconds: float = COMMIT_PIN_SECONDS) -> str:
         return self.pin_blob(await self._run_write(lambda: self.store.write_blob(data)), pin_seconds)
+
+    async def write_chunks(self, chunks: Iterable[bytes], pin_seconds: float) -> str:
+        """A thread consumes `chunks`."""
+        return self.pin_blob(await self._run_write(lambda: self.store.write_chunks(chunks)), pin_seconds)
 
     async def finish_blob(self, writer: BlobWriter) -> str:
         return self.pin_blob(await self._run_write(writer.finish), COMMIT_PIN_SECONDS)

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import TypeVar
 
 import aiohttp
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.ledger_messages import COVERAGE_PATH, Coverage, CoverageRequest
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, ReplicaReport
 from fedlap.protocol.privacy import EnvelopeKey
@@ -30,7 +31,7 @@ ResultT = TypeVar("ResultT")
 
 _ADMINISTRATION_TIMEOUT_SECONDS = 2.0
 _RETRY_TIMEOUTS = 5
-_WRITE_PATHS = (api.KEY_PATH, api.REGISTRATION_PATH, api.SUSPEND_PATH, api.END_PATH, api.COSTS_PATH)
+_WRITE_PATHS = (api.KEY_PATH, api.REGISTRATION_PATH, api.END_PATH, api.COSTS_PATH)
 """These wait for a commit. A submission that fails at one of them starts again with another descriptor."""
 _MAX_WRITE_TIMEOUT_SECONDS = 300.0
 _CONNECT_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0)
@@ -155,23 +156,22 @@ class KeyHolderClient:
         # Key holders cannot see a link to their directory.
         return replace(reply, operator_holds_keys=reply.operator_holds_keys or self._operator_holds_keys)
 
-    async def create_key(self, job_id: str, cluster_id: str = "", lineage_id: str = "") -> EnvelopeKey:
-        return await self._call(api.KEY_PATH, api.KeyRequest(job_id, cluster_id, lineage_id), EnvelopeKey)
+    async def create_key(self, job_id: str, lineage_id: str = "") -> EnvelopeKey:
+        return await self._call(api.KEY_PATH, api.KeyRequest(job_id, lineage_id), EnvelopeKey)
 
-    async def list_keys(self, claims: Mapping[str, bytes]) -> tuple[api.HeldKey, ...]:
-        request = api.KeyListRequest(dict(claims))
+    async def renew_keys(self, descriptor_digests: Iterable[str]) -> tuple[api.HeldKey, ...]:
+        """Return all keys, of any cluster."""
+        request = api.KeyListRequest(tuple(descriptor_digests))
         return (await self._call(api.KEY_LIST_PATH, request, api.KeyList)).keys
 
     async def get_costs(self, account: str | None) -> api.RecordedCosts:
         return await self._call(api.COSTS_PATH, api.CostRequest(account), api.RecordedCosts)
 
-    async def register_job(self, descriptor_bytes: bytes) -> bytes:
-        """Return the job's recovery key."""
-        request = api.JobRegistration(descriptor_bytes)
-        return (await self._call(api.REGISTRATION_PATH, request, api.RegistrationReply)).recovery_key
+    async def check_coverage(self, request: CoverageRequest) -> Coverage:
+        return await self._call(COVERAGE_PATH, request, Coverage)
 
-    async def suspend_jobs(self, envelope_keys: Iterable[EnvelopeKey]) -> None:
-        await self._post(api.SUSPEND_PATH, api.EndRequest(tuple(envelope_keys)))
+    async def register_job(self, descriptor_bytes: bytes, origin_entry_digests: tuple[str, ...] = ()) -> None:
+        await self._post(api.REGISTRATION_PATH, api.JobRegistration(descriptor_bytes, origin_entry_digests))
 
     async def end_jobs(self, envelope_keys: Iterable[EnvelopeKey]) -> None:
         await self._post(api.END_PATH, api.EndRequest(tuple(envelope_keys)))

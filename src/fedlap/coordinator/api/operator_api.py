@@ -101,7 +101,8 @@ class OperatorApi:
             raise
 
     async def _get_policy(self, request: web.Request) -> web.Response:
-        return create_response(await fetch_policy(self._require_leader(), request.query.get("account")))
+        account, origin_id = request.query.get("account"), request.query.get("origin")
+        return create_response(await fetch_policy(self._require_leader(), account, origin_id))
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()

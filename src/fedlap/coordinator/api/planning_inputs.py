@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, include_reported_costs, predict_costs
+from fedlap.coordinator.api.origin_coverage import find_ledger_entries
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.scheduling.client_charges import ReportedCosts
@@ -42,7 +43,7 @@ def _include_job_costs(
     return recorded
 
 
-async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
+async def fetch_policy(leader: Leader, account: str | None, origin_id: str | None) -> PolicyReply:
     """Return the key holders' reply with the costs and the clients that limit a new job in `account`."""
     key_holders = leader.key_holders
     reply = await key_holders.get_policy()
@@ -53,7 +54,9 @@ async def fetch_policy(leader: Leader, account: str | None) -> PolicyReply:
     account_ids = {job.job_id for job, *_ in runs if job.guarantee and job.guarantee.account == account}
     account_costs = {job_id: item.account for job_id, item in job_costs.items() if job_id in account_ids}
     costs = FleetCosts(_include_job_costs(leader, recorded, account_costs))
-    costs = replace(costs, is_account_recorded=bool(recorded.quantiles or recorded.revoked_count))
+    if origin_id is not None:
+        digests = await find_ledger_entries(origin_id, leader.store.state, leader.blobs, key_holders)
+        costs = replace(costs, origin_entry_digests=digests)
     if reply.policy.total_epsilon < math.inf:
         recorded = await key_holders.get_costs(None)
         paid = _include_job_costs(

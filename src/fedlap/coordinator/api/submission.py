@@ -65,7 +65,7 @@ class Submission:
         assert model is not None
         _check_layout(model)
         descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)
-        planned = await self._plan_job(descriptor)
+        planned, _ = await self._plan_job(descriptor)
         await self._space.require_cluster_space(self._store.state, planned, dict(list_blob_sizes(model)))
         return _CheckedJob(descriptor, planned, model, chain)
 
@@ -122,12 +122,15 @@ class Submission:
             )
         return True
 
-    async def _plan_job(self, descriptor: JobDescriptor) -> JobDescriptor:
+    async def _plan_job(self, descriptor: JobDescriptor) -> tuple[JobDescriptor, tuple[str, ...]]:
+        """Return the planned job, and the ledger's entries on which its privacy statement relies."""
         origin, policy = await self._load_origin(), None
         if self._leader.key_holders.is_configured:
             # The key holders keep the account of a job that a restore has dropped, under the job's id.
-            policy = await fetch_policy(self._leader, (origin and origin.account) or descriptor.job_id)
-        return await asyncio.to_thread(plan_job, descriptor, policy, origin)
+            account = (origin and origin.account) or descriptor.job_id
+            policy = await fetch_policy(self._leader, account, origin.job.job_id if origin else None)
+        entry_digests = policy.costs.origin_entry_digests if policy else None
+        return await asyncio.to_thread(plan_job, descriptor, policy, origin), entry_digests or ()
 
     async def _load_origin(self) -> Origin | None:
         if (origin := self._message.origin) is None:
@@ -168,16 +171,10 @@ class Submission:
         async with self._leader.submission_lock:
             if await self._is_repeated():
                 return
-            descriptor = await self._plan_job(replace(descriptor, nonce=secrets.token_hex(8)))
-            recovery_key = b""
+            descriptor, entry_digests = await self._plan_job(replace(descriptor, nonce=secrets.token_hex(8)))
             if descriptor.masking is not None:
-                descriptor, recovery_key = await register_job(
-                    descriptor,
-                    self._leader.key_holders,
-                    store.confirm_state,
-                    store.state.cluster_id,
-                    store.lineage_id,
-                )
+                key_holders = self._leader.key_holders
+                descriptor = await register_job(descriptor, key_holders, store.lineage_id, entry_digests)
             descriptor_digest = await blobs.write_blob(encode_message(descriptor))
             manifest = Manifest(
                 job_id=descriptor.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests
@@ -190,7 +187,7 @@ class Submission:
                 has_imported_model=descriptor.origin is None,
                 privacy=describe_privacy(descriptor),
                 descriptor_digest=descriptor_digest,
-                recovery_key=recovery_key,
+                origin_entry_digests=entry_digests,
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
                 permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model))]),
             )

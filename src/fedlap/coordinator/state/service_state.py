@@ -68,10 +68,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The descriptor's privacy settings in words."""
     quality: JobQuality = JobQuality()
     descriptor_digest: str
-    recovery_key: bytes = b""
-    """Undoes a suspension of its key at the key holders. No ended job has one, and so no backup."""
-    key_lineage_id: str = ""
-    """The lineage that first claimed a key from before release 0.4.0. Later keys record their own."""
+    origin_entry_digests: tuple[str, ...] = ()
+    """The entries of the key holders' ledger that cover the jobs which it continues. Those may expire."""
     manifest_digests: BlobLog
     permanent_blobs: BlobLog
     """Descriptor, assets, version 0's blocks, patches and contributor lists."""
@@ -128,6 +126,8 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
 
     cluster_id: str = ""
     """Set by the first leader. Clients compare record positions only within one cluster."""
+    job_format_version: int = 0
+    """The FORMAT_VERSION for which a leader has run upgrade_state."""
     jobs: tuple[JobRecord, ...] = ()
     """In submission order."""
     current_job_id: str | None = None
@@ -298,4 +298,4 @@ def _require_running(job: JobRecord) -> None:
 
 
 def _release_working_state(job: JobRecord) -> JobRecord:
-    return replace(job, masters={}, cohorts=(), sealed_round=None, recovery_key=b"", timing=TimingHints())
+    return replace(job, masters={}, cohorts=(), sealed_round=None, timing=TimingHints())
