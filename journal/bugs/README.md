@@ -233,7 +233,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A coordinator ignored a correction of its clock](new-corrected-clock-ignored.md)
 - [A synthetic phone's `corrupt_disk` could miss every block](new-ineffective-corrupt-disk.md)
 - [`key-holder status` reset the enrolled count after the loss of the registry](new-status-resets-enrolled-count.md)
-- [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md) (partly open)
+- [`key-holder merge` mishandled disks of 0.3.0, and suspended jobs](new-merge-of-earlier-formats.md) (closed by the [cost ledger](../cost-ledger.md))
 - [Without its node directories, the key holders' directory recorded no revocation](new-moved-node-directory-loses-revocations.md)
 - [A copy into a running replica can still lose blobs](new-undetected-copy-loses-blobs.md)
 - [A start during read errors erased the cluster](new-read-error-at-start-erases-cluster.md)
@@ -264,7 +264,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An aggregator served an expired job's files indefinitely](new-expired-job-downloadable.md)
 - [The JavaScript client ignored a policy line that it could not parse](new-javascript-ignores-policy-line.md)
 - [One download URL had other bytes in a later job](new-full-download-changes-bytes.md)
-- [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md) (partly open)
+- [Under new key holders, a continuation still claimed a joint epsilon](new-joint-epsilon-without-costs.md) (closed by the [cost ledger](../cost-ledger.md))
 - [The duration of an outage became the period](new-outage-becomes-pace.md)
 - [A template with the current date ended the held-out loss](new-dated-template.md)
 - [`key-holder revoke` reported success for the cluster's directory](new-key-holder-command-on-cluster-directory.md)
@@ -287,5 +287,5 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A follower of another branch looked healthy and stored nothing](new-reused-epoch-hides-other-branch.md)
 - [An id without its suffix was reported as revoked](new-unqualified-id-reported-revoked.md)
 - [A restore into a new cluster revoked its `operator.toml`](new-restore-revokes-new-operator.md)
-- [A single key holder with a corrupt descriptor refuses later jobs](new-lost-descriptor-blocks-submissions.md) (open)
+- [A single key holder with a corrupt descriptor refuses later jobs](new-lost-descriptor-blocks-submissions.md) (closed by the [cost ledger](../cost-ledger.md))
 - [`make test` failed with Debian 12's Python](new-tests-fail-with-debian-python.md)
