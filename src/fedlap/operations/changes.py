@@ -19,7 +19,6 @@ from fedlap.operations.node_certificates import has_external_certificate
 from fedlap.operations.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
-    add_key_holders,
     create_cluster_directory,
     get_node_directory,
     has_topology,
@@ -91,8 +90,7 @@ def create_cluster(
             )
         return create_cluster_directory(directory, topology)
     key_holder_topology = plan_key_holders(key_holders, options, topology, base_port, operator_holds_keys)
-    create_cluster_directory(directory, topology)
-    add_key_holders(directory, key_holder_topology)
+    create_cluster_directory(directory, topology, key_holder_topology)
 
 
 def _list_all_peers(directory: Path) -> list[PeerConfig]:

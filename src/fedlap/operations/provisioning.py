@@ -4,7 +4,7 @@ import contextlib
 import functools
 import logging
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -40,6 +40,7 @@ from fedlap.security.files import load_authority_file
 from fedlap.security.machines import GRANT_NAME
 from fedlap.security.roles import NODE_ROLES, Role
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
+from fedlap.storage.durable import write_file_durably
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 from fedlap.transport.config import AccessProfile, load_access_profile, write_access_profile
@@ -53,6 +54,7 @@ KEY_HOLDER_GRANT_NAME = "key_holder_grant.toml"
 """In any other cluster directory with key holders."""
 _AUTHORITIES_FILE_NAME = "authorities.pem"
 _AUTHORITY_FILE_NAME = "authority.toml"
+_UNFINISHED_MARKER_NAME = ".unfinished"
 
 ChangeT = TypeVar("ChangeT", bound=Callable[..., Any])
 
@@ -93,18 +95,41 @@ def initialise_cluster(
 @serialise_changes
 def add_key_holders(directory: Path, key_holders: Topology) -> None:
     """Create `key_holders` inside the cluster `directory`, and connect its nodes to them."""
-    validate_directory(directory, topology := load_topology(directory), load_authority(directory))
-    create_cluster_directory(directory / KEY_HOLDER_DIRECTORY_NAME, key_holders)
-    write_cluster(directory, topology, load_authority(directory))
+    topology, own_directory = load_topology(directory), directory / KEY_HOLDER_DIRECTORY_NAME
+    if not own_directory.exists():
+        validate_directory(directory, topology, load_authority(directory))
+    with _mark_unfinished(own_directory, key_holders) as authority:
+        write_cluster(own_directory, key_holders, authority)
+        write_cluster(directory, topology, load_authority(directory))
 
 
-def create_cluster_directory(directory: Path, topology: Topology) -> None:
+def create_cluster_directory(
+    directory: Path, topology: Topology, key_holders: Topology | None = None
+) -> None:
     """Create new keys, one self-contained directory per node, and the operator's profile."""
-    if has_authority(directory):
+    with _mark_unfinished(directory, topology) as authority:
+        if not (key_holders and (directory / KEY_HOLDER_DIRECTORY_NAME).exists()):
+            write_cluster(directory, topology, authority)
+        if key_holders:
+            add_key_holders(directory, key_holders)
+
+
+@contextlib.contextmanager
+def _mark_unfinished(directory: Path, topology: Topology) -> Iterator[Authority]:
+    """Yield the authority of the new `directory`. After an interruption, the same command completes it."""
+    marker_path = directory / _UNFINISHED_MARKER_NAME
+    if not has_authority(directory):
+        write_file_durably(marker_path, b"")
+        yield create_authority(has_identity_key=topology.key_holder_policy is not None)
+    elif not marker_path.exists():
         raise ConflictError(f"{directory} already holds a cluster")
-    write_cluster(
-        directory, topology, create_authority(has_identity_key=topology.key_holder_policy is not None)
-    )
+    elif load_topology(directory) != topology:
+        raise ConflictError(
+            f"a command with other options was interrupted in {directory}; repeat it with those"
+        )
+    else:
+        yield load_authority(directory)
+    marker_path.unlink()
 
 
 def write_cluster(directory: Path, topology: Topology, authority: Authority) -> None:
