@@ -13,6 +13,10 @@ INIT = "cluster init --coordinators 1 --aggregators 1"
 REMOTE_INIT = "cluster init --coordinators 192.0.2.1 --aggregators 1"
 
 
+class InjectedError(Exception):
+    pass
+
+
 def run_command(command):
     assert CliRunner().invoke(app, command, catch_exceptions=False).exit_code == 0
 
@@ -48,7 +52,7 @@ async def test_a_repetition_completes_the_command(tmp_path, monkeypatch, command
 
         def replace_or_fail(source, target, outcomes=outcomes):
             if not next(outcomes, True):
-                raise InterruptedError
+                raise InjectedError
             replace_file(source, target)
 
         with monkeypatch.context() as patch:
@@ -56,7 +60,7 @@ async def test_a_repetition_completes_the_command(tmp_path, monkeypatch, command
             try:
                 run_command(commands[-1])
                 break
-            except InterruptedError:
+            except InjectedError:
                 run_command(commands[-1])
         file_lists.append(list_files(directory))
     assert file_lists and file_lists == [list_files(directory)] * len(file_lists)

@@ -142,7 +142,7 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     grant = load_grant(directory)
     has_key_holders = (directory / KEY_HOLDER_DIRECTORY_NAME).exists()
     grant_issuer = ProfileIssuer(directory / KEY_HOLDER_DIRECTORY_NAME) if has_key_holders else None
-    if not has_topology(directory):
+    if not has_authority(directory):
         # The certificates of a new directory would count as external ones without their authority.
         _write_definition(directory, topology, authority)
     write_authorities(directory / _AUTHORITIES_FILE_NAME, authority)
@@ -159,11 +159,11 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
         )
         if grant is not None:
             write_access_profile(config.key_holder_profile_path, grant.create_profile(config.role))
+    subject = read_operator_subject(profile_path := directory / OPERATOR_PROFILE_NAME)
+    token = authority.create_token_issuer().issue_token("operator", subject)
+    urls = tuple(peer.url for peer in topology.coordinators)
+    write_access_profile(profile_path, AccessProfile(urls, trust_bundle, token))
     _write_definition(directory, topology, authority)
-    operator_profile = create_access_profile(
-        directory, "operator", read_operator_subject(directory / OPERATOR_PROFILE_NAME)
-    )
-    write_access_profile(directory / OPERATOR_PROFILE_NAME, operator_profile)
 
 
 def validate_directory(
@@ -200,8 +200,12 @@ def read_operator_subject(profile_path: Path) -> str:
 
 
 def _write_definition(directory: Path, topology: Topology, authority: Authority) -> None:
-    write_toml_file(directory / TOPOLOGY_FILE_NAME, topology)
-    write_toml_file(directory / _AUTHORITY_FILE_NAME, authority)
+    """The file that changes is written last, because it completes the command."""
+    documents: list[tuple[str, object]] = [(TOPOLOGY_FILE_NAME, topology), (_AUTHORITY_FILE_NAME, authority)]
+    if has_authority(directory) and load_topology(directory) != topology:
+        documents.reverse()
+    for name, document in documents:
+        write_toml_file(directory / name, document)
 
 
 def _load_node_configs(directory: Path, topology: Topology) -> list[NodeConfig]:
