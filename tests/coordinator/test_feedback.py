@@ -36,7 +36,8 @@ def test_the_status_shows_refusals_as_plain_text_and_explains_unreleased_stripes
         client_refusals=feedback.summarise_refusals(),
         history=(create_summary(1, released_share=0.25),),
     )
-    assert "3 clients cannot load the model. Most say: no \\x1b[2Jmodel" in format_status(status)
+    assert "1 client cannot load the model: other" in format_status(status)
+    assert "2 clients cannot load the model: no \\x1b[2Jmodel" in format_status(status)
     assert "release only 25% of the trained values" in format_status(status)
     assert format_status(status).endswith(" 25%  -")
     assert "privacy noise" not in format_status(status)
@@ -72,3 +73,13 @@ def test_every_refusing_client_is_counted_and_hides_no_other_reason():
         RefusalSummary("policy", 11_000, "epsilon"),
         RefusalSummary("load_error", 1, "no model"),
     )
+
+
+def test_many_distinct_messages_give_a_bounded_summary_that_counts_every_client():
+    feedback = FeedbackCollector(create_job()[0])
+    for name in map(str, range(100)):
+        check_in = CheckIn("job", is_available=False, refusal=JobRefusal("load_error", name))
+        feedback.record_reports([ClientReport(name, check_in)], (), 0)
+    first, *others = feedback.summarise_refusals()
+    assert first == RefusalSummary("load_error", 95, "other causes")
+    assert [summary.client_count for summary in others] == [1] * 5

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from fedlap.cli.options import inspect_model, require_extra
+from fedlap.protocol.wording import format_count
 
 app = typer.Typer(rich_markup_mode=None)
 
@@ -65,5 +66,6 @@ def seed_client(
 
     model = seed_store(directory, checkpoint, None if custom_trainer else inspect_model)
     typer.echo(
-        f"stored {len(model.block_digests)} blocks and {len(model.layout.assets)} assets in {directory}"
+        f"stored {format_count(len(model.block_digests), 'block')} "
+        f"and {format_count(len(model.layout.assets), 'asset')} in {directory}"
     )

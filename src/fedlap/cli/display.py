@@ -103,14 +103,7 @@ def format_status(status: JobStatus) -> str:
             f"{item.delivered_count} of {item.assigned_count} updates delivered, {deadline}"
         )
     lines += [f"Plan: {escape_text(reason)}" for reason in status.plan_reasons]
-    for refusal in status.client_refusals:
-        if refusal.reason == "no_examples":
-            lines.append(f"{refusal.client_count} clients have no usable training examples.")
-            continue
-        cause = (
-            "cannot load the model" if refusal.reason == "load_error" else "refuse the job by their policy"
-        )
-        lines.append(f"{refusal.client_count} clients {cause}. Most say: {escape_text(refusal.message)}")
+    lines += [escape_text(refusal.describe_refusal()) for refusal in status.client_refusals]
     shares = [item.released_share or 1.0 for item in status.history[-_RECENT_ROUND_COUNT:]]
     if shares and (share := statistics.median(shares)) < 1:
         lines.append(

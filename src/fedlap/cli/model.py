@@ -16,6 +16,7 @@ from fedlap.cli.options import (
     run_operator_call,
 )
 from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.wording import format_count
 
 if TYPE_CHECKING:
     from fedlap.operations.verification import Verification
@@ -29,7 +30,8 @@ def _format_verification(export: "Verification") -> str:
     if export.replayed_patch_count is None:
         history = "Earlier versions' weights were not replayed; `job export --history` includes them."
     else:
-        history = f"Replayed {export.replayed_patch_count} patches from version 0; every version matches."
+        patches = format_count(export.replayed_patch_count, "patch", "patches")
+        history = f"Replayed {patches} from version 0; every version matches."
     if not export.is_finished:
         history = f"{describe_unfinished_version(export.version, export.round_count)}\n{history}"
     if export.signer is None:
@@ -40,7 +42,7 @@ def _format_verification(export: "Verification") -> str:
         origin = f"{escape_text(signer.node_id)} of authority {signer.authority_fingerprint} ({trust})"
     return (
         f"{export.job_id}@{export.version} (from {escape_text(export.source)}): "
-        f"{export.version + 1} manifests, all tensors and all assets match.\n"
+        f"{format_count(export.version + 1, 'manifest')}, all tensors and all assets match.\n"
         f"{history}\nPrivacy: {export.privacy}\nOrigin: {origin}\nManifest digest: {export.manifest_digest}"
     )
 

@@ -14,6 +14,7 @@ from fedlap.cli.options import (
     run_operator_call,
     send_enrolled_count,
 )
+from fedlap.protocol.wording import format_count
 
 app = typer.Typer(help="Issue and revoke tokens.", no_args_is_help=True)
 
@@ -51,7 +52,7 @@ def issue_token(
             raise typer.BadParameter("--devices needs --output DIRECTORY, and takes no SUBJECT or --role")
         token_ids = write_device_profiles(cluster, read_client_ids(devices), output, days * 86_400)
         typer.echo("\n".join(map(",".join, [("client_id", "token_id"), *token_ids.items()])))
-        typer.echo(f"Wrote {len(token_ids)} profiles to {output}.", err=True)
+        typer.echo(f"Wrote {format_count(len(token_ids), 'profile')} to {output}.", err=True)
         return
     if subject is None:
         raise typer.BadParameter("give a SUBJECT or --devices FILE")

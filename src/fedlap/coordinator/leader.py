@@ -21,6 +21,7 @@ from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
+from fedlap.protocol.wording import format_count
 from fedlap.replication.service import Leadership
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.tasks import run_until_first_exit
@@ -83,13 +84,15 @@ class Leader:
             reason += f", after this error: {failure.message}"
         refusals = runner.feedback.summarise_refusals() if runner else ()
         if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
-            reason += f"; {sum(item.client_count for item in refusals)} clients cannot take part"
+            clients = format_count(sum(item.client_count for item in refusals), "client")
+            reason += f"; {clients} cannot take part"
         is_unexplained = reason_code == "below_min_updates" and BUDGET_REMEDY not in reason
         # A client that has lost its ledger may still report a full budget.
         if is_unexplained and (
             count := self.pool.count_refusals(job.job_id, job.latest_version + 1).get("budget")
         ):
-            reason += f"; the key holders refused {count} updates for lack of privacy budget; {BUDGET_REMEDY}"
+            updates = format_count(count, "update")
+            reason += f"; the key holders refused {updates} for lack of privacy budget; {BUDGET_REMEDY}"
         now = get_time()
         return JobStatus(
             job_id=job.job_id,

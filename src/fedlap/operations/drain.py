@@ -9,6 +9,7 @@ from fedlap.operations.diagnosis import diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ConflictError, NotFoundError, UnavailableError
 from fedlap.protocol.operator_messages import AggregatorHealth
+from fedlap.protocol.wording import format_count
 
 _POLL_SECONDS = 0.2
 # An aggregator keeps its updates through a pause, and a new leader needs a moment to reach it.
@@ -61,7 +62,7 @@ async def _wait_for_updates(client: OperatorClient, node_id: str, report: Callab
             )
         if held_count != reported_count:
             reported_count = held_count
-            report(f"{node_id} holds {reported_count} updates of open rounds.")
+            report(f"{node_id} holds {format_count(reported_count, 'update')} of open rounds.")
 
 
 async def _list_aggregators(client: OperatorClient) -> dict[str, AggregatorHealth]:

@@ -10,6 +10,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.layout import ModelLayout
 from fedlap.protocol.statistics import Gain, JobQuality, RoundStatistics
+from fedlap.protocol.wording import format_count
 
 JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
@@ -163,6 +164,14 @@ class RefusalSummary(msgspec.Struct, frozen=True):
     client_count: int
     message: str
     """Untrusted text from the clients."""
+
+    def describe_refusal(self) -> str:
+        count = self.client_count
+        if self.reason == "no_examples":
+            return f"{format_count(count, 'client has', 'clients have')} no usable training examples."
+        if self.reason == "load_error":
+            return f"{format_count(count, 'client')} cannot load the model: {self.message}"
+        return f"The policy of {format_count(count, 'client')} refuses the job: {self.message}"
 
 
 class OpenRoundStatus(msgspec.Struct, frozen=True, kw_only=True):

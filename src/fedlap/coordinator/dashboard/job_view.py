@@ -90,10 +90,7 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
             "transfers": transfers,
             "privacy": _describe_privacy(job),
         },
-        refusals=[
-            f"{refusal.client_count} clients cannot take part. Most say: {refusal.message}"
-            for refusal in job.client_refusals
-        ],
+        refusals=[refusal.describe_refusal() for refusal in job.client_refusals],
         plan_reasons=job.plan_reasons,
         charts=_create_charts(job.history, periods, rounds_per_point),
         rounds_per_point=rounds_per_point,

@@ -9,6 +9,7 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RefusalSummary
 
 _MAX_MESSAGES_PER_REASON = 10_000
+_SHOWN_MESSAGES_PER_REASON = 5
 
 
 class FeedbackCollector:
@@ -47,13 +48,16 @@ class FeedbackCollector:
         return median(seconds) if len(seconds) >= max(counted_count / 2, 1) else None
 
     def summarise_refusals(self) -> tuple[RefusalSummary, ...]:
-        """Return each reason with its most common message, which one client cannot choose."""
+        """Return the most common messages of each reason, and the count of its other clients."""
         summaries = []
         for reason, client_ids in self._refusing_ids.items():
-            if client_ids:
-                counts = Counter(self._messages[reason].values())
-                message = max(counts, key=counts.__getitem__, default="")
-                summaries.append(RefusalSummary(reason, len(client_ids), message))
+            messages, other_count = self._messages[reason].values(), len(client_ids)
+            for message, count in Counter(messages).most_common(_SHOWN_MESSAGES_PER_REASON):
+                # Beyond _MAX_MESSAGES_PER_REASON clients, the messages are a sample.
+                summaries.append(RefusalSummary(reason, count * len(client_ids) // len(messages), message))
+                other_count -= summaries[-1].client_count
+            if other_count:
+                summaries.append(RefusalSummary(reason, other_count, "other causes"))
         return tuple(sorted(summaries, key=lambda summary: -summary.client_count))
 
     def _record_refusal(self, client_id: str, reason: str, message: str) -> None:
