@@ -15,6 +15,8 @@ from fedlap.client.runner import run_client
 from fedlap.client.trainer import RoundResult
 from fedlap.transport.config import load_access_profile
 
+HELD_OUT_COUNT = 32
+
 
 def create_model():
     return torch.nn.Sequential(torch.nn.Linear(16, 64), torch.nn.Tanh(), torch.nn.Linear(64, 16))
@@ -22,7 +24,8 @@ def create_model():
 
 class RegressionTrainer:
     def __init__(self, inputs, targets):
-        self.inputs, self.targets = inputs, targets
+        self.inputs, self.targets = inputs[HELD_OUT_COUNT:], targets[HELD_OUT_COUNT:]
+        self.held_out_inputs, self.held_out_targets = inputs[:HELD_OUT_COUNT], targets[:HELD_OUT_COUNT]
 
     def load_model(self, job, asset_directory, read_block):
         self.job, self.model = job, create_model().requires_grad_(False)
@@ -61,7 +64,7 @@ class RegressionTrainer:
         return RoundResult(delta.numpy(), self.example_count)
 
     def evaluate_held_out(self):
-        return None
+        return torch.nn.functional.mse_loss(self.model(self.held_out_inputs), self.held_out_targets).item()
 
 
 if __name__ == "__main__":

@@ -113,6 +113,7 @@ def simulate_job(scenario, fleet, rise, forger_sign, seed):
     # docs/quality.md has the gain of 2,000 clients a round.
     losses = -(0.7 if cohort_size >= 1000 else 0.15) * scenario.has_gain * np.log1p(versions) / np.log1p(300)
     if scenario.rise_rounds:
+        losses[start_round:] = losses[start_round - 1]
         losses += rise * np.clip((versions - start_round + 1) / scenario.rise_rounds, 0, 1)
     factors = generator.lognormal(-(FACTOR_SIGMA**2) / 2, FACTOR_SIGMA, fleet_size)
     offsets = generator.normal(0, OFFSET_DEVIATION_NATS, fleet_size)

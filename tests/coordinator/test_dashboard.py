@@ -91,7 +91,7 @@ async def test_the_selected_job_stays_while_other_jobs_come_and_go(tmp_path):
             await expect(page.locator("img")).to_have_count(0)
             for width in (1200, 390):
                 await page.set_viewport_size({"width": width, "height": 800})
-                await expect(page.locator("svg")).to_have_count(4)
+                await expect(page.locator("svg")).to_have_count(5)
                 assert await page.evaluate(LAYOUT_CHECK_SCRIPT) == []
 
             await page.select_option("#job-picker", "second")

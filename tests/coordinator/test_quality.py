@@ -75,7 +75,7 @@ def test_a_rise_after_a_larger_gain_pauses_the_job(job):
 
 @job_parameter
 def test_a_slow_rise_pauses_the_job_once_it_exceeds_the_margin(job):
-    history = create_history(job, lambda number: [create_member(2, slope=0.004)] * 10)
+    history = create_history(job, lambda number: [create_member(2, slope=0.0035)] * 10)
     assert find_pause_round(job, history) == 30
     assert not assess_quality(history, 1.5).divergence
 
@@ -143,7 +143,7 @@ def test_neither_the_default_noise_nor_a_forger_pauses_a_healthy_job(name, fleet
     assert [simulate_job(SCENARIOS[name], fleet, 0, 1, seed).pause_delay for seed in range(3)] == [None] * 3
 
 
-@pytest.mark.parametrize(("fleet", "rise"), [((100, 1000), 1.0), ((2000, 20_000), 0.4)])
+@pytest.mark.parametrize(("fleet", "rise"), [((100, 1000), 1.0), ((2000, 20_000), 0.2)])
 @pytest.mark.parametrize("name", ["step", "majority"])
 def test_neither_the_default_noise_nor_a_forger_hides_a_divergence(name, fleet, rise):
     assert all(simulate_job(SCENARIOS[name], fleet, rise, -1, seed).pause_delay >= 0 for seed in range(3))

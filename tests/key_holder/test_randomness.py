@@ -139,4 +139,4 @@ async def test_record_and_envelopes_hold_no_loss():
         await holders.release_round(updates)
         stored = holders.record.payload + b"".join(holders.record.blobs.values())
     assert b"mask_seed" in stored and b"loss" not in stored and b"34375" not in stored
-    assert EnvelopeContent.__struct_fields__ == ("mask_seed", "credential")
+    assert EnvelopeContent.__struct_fields__ == ("mask_seed", "credential", "set_digest")

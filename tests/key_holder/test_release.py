@@ -6,7 +6,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, count_summed_words, get_sum_offset
+from fedlap.aggregation.masked_format import (
+    FIRST_STATISTICS_SUM,
+    PREFIX_SIZE_BYTES,
+    count_summed_words,
+    get_sum_offset,
+)
 from fedlap.aggregation.noise import compute_draw_deviation, generate_noise, list_draw_weights
 from fedlap.key_holder.ledger import MAX_ENVELOPES_PER_CREDENTIAL
 from fedlap.protocol import key_holder_messages as api
@@ -231,7 +236,7 @@ async def test_stripe_with_one_sender_gets_its_noise_and_no_mask():
         noise = generate_noise(holders.job.descriptor, job.draw_secrets, 1, 0, words.size)
         has_mask = (words + noise) % 2**holders.job.masking.ring_bits != 0
         released_count = count_summed_words(3000, 128)
-        assert has_mask[:released_count].mean() > 0.99
+        assert has_mask[FIRST_STATISTICS_SUM:released_count].mean() > 0.99
         assert noise[released_count:].any() and not has_mask[released_count:].any()
 
 

@@ -20,6 +20,7 @@ _MIN_COUNT = 2
 _MIN_COUNT_ERRORS = 3.0
 # The noise would hide the clients' spread, so under a guarantee their differences are taken to have this one.
 _ASSUMED_DEVIATION_NATS = 0.3
+_MAX_ASSUMED_RELATIVE_DEVIATION = 0.6
 # As a share of the clip. The words of the squared differences resolve no smaller spread.
 _MIN_RELATIVE_DEVIATION = 2**-7
 # A few clients can agree by chance, so a test adds one deviation of this size to their sum of squares.
@@ -55,7 +56,9 @@ class PooledStatistics:
         return self._estimate_mean(name, "client_count", 0, 1)
 
     def estimate_diverged_share(self) -> Estimate | None:
-        return self._estimate_mean("diverged_count", "client_count", -1, 1)
+        """Its error is that of one set, because a forger can make the highest honest set the median."""
+        mean = self._estimate_mean("diverged_count", "client_count", -1, 1)
+        return mean and Estimate(mean.value, mean.error / self._median_factor)
 
     def estimate_gain(self) -> Gain | None:
         first, last = self._rounds[0].evaluation, self._rounds[-1].evaluation
@@ -103,7 +106,7 @@ class PooledStatistics:
     def _estimate_variance(self, sums: StatisticsFields, prior_deviation: float) -> float:
         """Return that of one client's difference, in units of the clip."""
         if self._has_noise:
-            return (_ASSUMED_DEVIATION_NATS / self._clip) ** 2
+            return min(_ASSUMED_DEVIATION_NATS / self._clip, _MAX_ASSUMED_RELATIVE_DEVIATION) ** 2
         square_sum = max(sums.squared_difference - sums.difference**2 / sums.evaluated_count, 0)
         degrees_of_freedom = max(sums.evaluated_count / len(self._rounds) - 1, 1)
         return (square_sum / len(self._rounds) + prior_deviation**2) / degrees_of_freedom

@@ -137,7 +137,10 @@ def _plan_ring(
         vector_rate_factor=tuning.choose_vector_rate_factor(job, noise),
         guarantee=guarantee,
     )
-    deviation = compute_max_deviation(unit, parameter_count)
+    # The statistics need a max_level of 8.
+    deviation = (
+        compute_max_deviation(replace(unit, max_level=2 * _VALUE_LIMIT, clip_level=2.0), parameter_count) / 2
+    )
     largest_sum = unit.max_stripe_updates * _VALUE_LIMIT + MAX_NOISE_DEVIATIONS * deviation
     level = (2 ** (ring_bits - 1) - 1) / max(largest_sum, compute_min_half_ring(unit))
     level = min(level, _MAX_CLIP_LEVEL, (MAX_DEVIATION - 1) / max(deviation, 1))

@@ -25,7 +25,9 @@ _MAX_NOISY_NORM = math.hypot(*StatisticsFields(*NOISY_AMPLITUDES)._replace(diver
 _WORD_BASE = 16
 _WORD_WEIGHTS = np.concatenate([_WORD_BASE ** np.arange(count) for count in WORD_COUNTS])
 _EXACT_AMPLITUDES = 4 * _WORD_BASE ** (WORD_COUNTS - 1)
-_MIN_RECENT_CLIP = 0.5
+# Without noise, a narrower clip would too often make the differences of a small cohort equal.
+_RECENT_CLIP = 0.5
+_NOISY_RECENT_CLIP = 0.25
 _RECENT_CLIP_MARGINS = 4
 
 
@@ -36,7 +38,8 @@ def get_train_loss_range(has_noise: bool) -> tuple[float, float]:
 def compute_difference_clip(job: JobDescriptor, evaluation: Evaluation) -> float:
     """The noise grows with the clip, so a recent change gets a narrower one than the whole gain needs."""
     if evaluation.kind == "recent":
-        return max(_MIN_RECENT_CLIP, _RECENT_CLIP_MARGINS * math.log(job.spec.divergence_factor))
+        clip = _NOISY_RECENT_CLIP if job.guarantee else _RECENT_CLIP
+        return max(clip, _RECENT_CLIP_MARGINS * math.log(job.spec.divergence_factor))
     return job.masking.gain_clip if job.masking else MAX_GAIN_CLIP
 
 

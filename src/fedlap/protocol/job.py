@@ -75,7 +75,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Aggregators refuse an update with a larger RMS. None derives it from Adam's largest step."""
     tenure_rounds: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """Mean consecutive rounds per client. Shorter costs catch-up traffic. None follows a traffic budget."""
-    divergence_factor: Annotated[float, msgspec.Meta(gt=1)] = 1.05
+    divergence_factor: Annotated[float, msgspec.Meta(gt=1)] = 1.03
     """The job pauses when its held-out perplexity has risen by this factor: its loss, by the logarithm."""
     secure_aggregation: bool = True
     """False lets aggregators read each update, and only clients whose policy allows that take part."""
