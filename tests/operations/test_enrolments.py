@@ -52,7 +52,7 @@ async def test_revocation_of_an_id_that_no_credential_has_is_not_reported_as_a_r
         profile = create_access_profile(tmp_path, "device", "a")
         assert not await is_reported_as_revoked(f"token:{read_unverified_claims(profile.token).jti}")
         assert await is_reported_as_revoked(enrol_client(tmp_path, "b"))
-        assert await is_reported_as_revoked("token:aggregator-9.0")
+        assert await is_reported_as_revoked("token:aggregator-9.0123abcd.0")
 
 
 async def test_subject_of_a_node_or_a_grant_is_not_reported_as_revoked(tmp_path):

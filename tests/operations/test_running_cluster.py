@@ -127,7 +127,7 @@ async def test_rolling_restart_and_replacement_during_a_job(tmp_path, run_in_thr
             cluster.start_node(node_id)
         await cluster.wait_until_ready()
         await cluster.reconnect_operator()
-        await run_in_thread("token", "revoke", re.search(r"token:coordinator-2[^`]+", steps.stdout)[0])
+        await run_in_thread("token", "revoke", re.search(r"before:coordinator-2[^`]+", steps.stdout)[0])
         cluster.kill_node("coordinator-1")  # Every commit now needs the replacement.
         await clients.wait_for_progress("tiny")
         await verify_job(cluster, clients, "tiny")
@@ -284,7 +284,7 @@ async def test_status_names_a_dead_key_holder_and_aggregators_cannot_read_master
         assert result.exit_code == 1 and "Masked jobs are halted" in result.stdout
         directory_option = ("--directory", tmp_path / "key-holders")
         steps = (await run_in_thread("key-holder", "replace", "key-holder-1", *directory_option)).stdout
-        assert "fedlap key-holder revoke token:key-holder-1.0" in steps
+        assert "fedlap key-holder revoke before:key-holder-1." in steps
         await run_in_thread("key-holder", "renew", *directory_option)
         cluster.start_node("key-holder-1")
         await cluster.wait_until_ready()
@@ -308,7 +308,7 @@ async def test_token_that_a_second_replacement_names_covers_the_old_machine(tmp_
         url = load_topology(tmp_path).coordinators[0].url + NODE_BLOB_PATH.format(digest="a" * 64)
         for _ in range(2):
             steps = (await run_in_thread("cluster", "replace", "aggregator-2")).stdout
-        await run_in_thread("token", "revoke", re.search(r"token:aggregator[^`]+", steps)[0])
+        await run_in_thread("token", "revoke", re.search(r"before:aggregator[^`]+", steps)[0])
         for directory, expected_error in (
             (old_directory, UnauthenticatedError),
             (cluster.get_node_directory("aggregator-2"), NotFoundError),
