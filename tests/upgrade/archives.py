@@ -11,7 +11,6 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.model.provenance import verify_export
-from fedlap.operations.credential_upgrade import upgrade_credentials
 from fedlap.operations.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn
@@ -41,8 +40,8 @@ def extract_archive(name, tmp_path, monkeypatch):
 
 @contextlib.asynccontextmanager
 async def run_nodes(root):
-    """Upgrade the credentials. Yield an operator with the profile that is in the cluster directory."""
-    upgrade_credentials(root / "cluster")
+    """Upgrade the directory. Yield an operator with the profile that is in the cluster directory."""
+    run_command("upgrade", root / "cluster")
     cluster = LocalCluster(root / "cluster")
     try:
         for node_directory in (root / "cluster").glob("**/nodes/*"):

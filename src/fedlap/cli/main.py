@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from fedlap.cli import client, cluster, demo, job, key_holder, model, node, simulate, token
+from fedlap.cli import client, cluster, demo, job, key_holder, model, node, simulate, token, upgrade
 from fedlap.protocol.errors import FedlapError
 
 app = typer.Typer(
@@ -27,6 +27,7 @@ app.command("demo")(demo.run_demo)
 app.command("eval")(model.evaluate_models)
 app.command("verify")(model.verify_model)
 app.command("node")(node.run_node)
+app.command("upgrade")(upgrade.upgrade_directory)
 app.command("simulate")(simulate.simulate_scenario)
 app.add_typer(simulate.hosts_app, name="simulate-hosts")
 

@@ -25,5 +25,7 @@ from .operator_client import OperatorClient as OperatorClient
 from .operator_client import open_operator_client as open_operator_client
 from .processes import run_local_cluster as run_local_cluster
 from .provisioning import ProfileIssuer as ProfileIssuer
+from .upgrade import UpgradeReport as UpgradeReport
+from .upgrade import upgrade_directory as upgrade_directory
 from .verification import Verification as Verification
 from .verification import verify_export as verify_export
