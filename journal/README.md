@@ -114,3 +114,6 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The tests that the fixes of 0.4.0 changed](changed-tests.md) |
 |  | [The promises that 0.4.0 states more weakly](changed-promises.md) |
 |  | [What the fixes of 0.4.0 cost together](cost-of-fixes.md) |
+| Operator's tools | [Repeated submissions, late commands and unfinished exports](operator-requests.md) |
+|  | [The environment's conventions, and interrupted commands](environment.md) |
+|  | [Kernels that are compiled at installation](precompiled-kernels.md) |

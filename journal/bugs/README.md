@@ -122,7 +122,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [One replica's 401 stopped every command, and every masked job](new-one-replica-refuses-token.md)
 - [A raw download needed twice its size on a client's disk](new-raw-download-doubles-disk.md)
 - [A refused submission deleted the blobs that another one was uploading](new-refusal-deletes-staged-model.md)
-- [A retried command undid a later one](new-retried-commands.md) (partly open)
+- [A retried command undid a later one](new-retried-commands.md)
 - [A change of a small cohort paused a healthy job](new-cohort-change-pauses-job.md)
 - [A masked job paused for a rise while every loss fell](new-falling-outlier-pauses-job.md)
 - [One client blanked a large cohort's losses, or paused its job](new-forged-losses-in-large-cohorts.md) (partly open)

@@ -16,7 +16,7 @@ program could then pause a job only once, and a refused pause lets a job spend b
 its transition, but proves nothing: the close may arrive after the copy.
 
 Requiring the id would break every program that pauses a job over HTTP. A redirect to a URL with a new id stops a late copy, but not a retry after a lost reply, and many clients do not follow it.
-So this is a [limit without a fix](../../docs/guarantees.md#limits-without-a-fix).
+So 0.4.0 left this open. Release 0.5.0 [requires the id](../operator-requests.md).
 
 **Tests.** `tests/coordinator/test_commands.py`; four fail on 4d3e2e4. The one without an id shows that an equal request is a new command. The tester's script passes.
 
