@@ -47,11 +47,12 @@ async def test_wrong_patch_adds_no_blob_and_the_download_starts_again(tmp_path: 
 
 async def test_restart_keeps_intact_updates_and_drops_damaged_ones(tmp_path: Path) -> None:
     with DiskStore(tmp_path) as store:
-        for round_number, data in enumerate((b"intact", b"damaged")):
+        for round_number, data in enumerate((b"intact", b"damaged", b"interrupted")):
             await store.save_update(
                 PendingUpdate("job", round_number, 0, "t", MemoryPayload(data, hash_update(data).digest))
             )
     (tmp_path / "updates" / hash_update(b"damaged").digest).write_bytes(b"dam")
+    (tmp_path / "updates" / f"{hash_update(b'interrupted').digest}.json").unlink()
     with DiskStore(tmp_path) as store:
         (update,) = await store.load_updates()
         assert (update.round, await update.payload.read(2, 100)) == (0, b"tact")

@@ -10,9 +10,9 @@ import msgspec
 from fedlap.aggregation.update_hash import UpdateHasher
 from fedlap.client.interfaces import PendingUpdate, UpdatePayload
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
-from fedlap.protocol.errors import IntegrityError
+from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.job import FORMAT_VERSION
-from fedlap.storage.blobs import BlobStore
+from fedlap.storage.blobs import BlobStore, convert_read_errors
 from fedlap.storage.durable import create_private_file
 
 _COPY_BYTES = 4 * 2**20
@@ -55,7 +55,7 @@ async def _write_payload(payload: UpdatePayload, path: Path) -> None:
 
 def _compute_file_digest(path: Path) -> str:
     hasher = UpdateHasher(path.stat().st_size)
-    with path.open("rb") as file:
+    with convert_read_errors(path.name), path.open("rb") as file:
         while data := file.read(_COPY_BYTES):
             hasher.feed(data)
     return hasher.finish().digest
@@ -91,7 +91,7 @@ class UpdateDirectory:
         updates = []
         for digest in self._payloads.list_digests():
             path = self._payloads.get_path(digest)
-            with contextlib.suppress(FileNotFoundError, IntegrityError):
+            with contextlib.suppress(FileNotFoundError, NotFoundError, IntegrityError):
                 record, _ = read_checked_file(path.with_suffix(".json"), _UpdateRecord)
                 if record.format_version == FORMAT_VERSION and _compute_file_digest(path) == digest:
                     payload = _FilePayload(path, path.stat().st_size, digest)
