@@ -4,8 +4,7 @@ import contextlib
 import math
 import mmap
 from collections.abc import Hashable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from queue import Empty, SimpleQueue
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 import numpy as np
 import torch
@@ -16,7 +15,6 @@ from fedlap.protocol.errors import IntegrityError
 
 # A page fault also maps the cached pages around it, up to the size of a huge page.
 _FAULT_AROUND_BYTES = 2**21
-_PREFETCH_TILE_COUNT = 4
 WORD_BYTES = 8
 
 Words = NDArray[np.uint64]
@@ -102,58 +100,57 @@ class Tile:
 
 
 class TileReader:
-    """Prefetches tiles on a second thread, in the previous pass's order, so that I/O overlaps compute."""
+    """Reads the next tile on a second thread, in the previous pass's order, so that I/O overlaps compute.
+
+    More than two buffers would not stay in the processor's cache. See journal/client-store.md.
+    """
 
     def __init__(self) -> None:
         self._executor = ThreadPoolExecutor(1, "fedlap-weights")
         self._successors: dict[tuple[Tile, Hashable], tuple[Tile, Hashable]] = {}
         self._previous_access: tuple[Tile, Hashable] | None = None
-        self._prefetches: dict[Tile, Future[tuple[Words, Words]]] = {}
-        self._free_buffers: SimpleQueue[Words] = SimpleQueue()
-        """Reusing them within a pass avoids page faults."""
+        self._prefetch: tuple[Tile, Future[Words]] | None = None
+        self._buffers = [np.empty(0, np.uint64)] * 2
 
     @contextlib.contextmanager
-    def open_tile(self, tile: Tile, phase: Hashable) -> Iterator[NDArray[np.uint64]]:
-        """Yield the verified words of `tile`. `phase` distinguishes the accesses to it within one pass."""
+    def open_tile(self, tile: Tile, phase: Hashable) -> Iterator[Words]:
+        """Yield the verified words of `tile`, which are valid until the next call.
+
+        `phase` distinguishes the accesses to it within one pass.
+        """
         access = (tile, phase)
         if self._previous_access is not None:
             self._successors[self._previous_access] = access
         self._previous_access = access
-        future = self._prefetches.pop(tile, None)
-        next_tiles: list[Tile] = []
-        while len(next_tiles) < _PREFETCH_TILE_COUNT and access in self._successors:
-            access = self._successors[access]
-            next_tiles.append(access[0])
-        self._cancel_prefetches(next_tiles)
-        for next_tile in next_tiles:
-            if next_tile is not tile and next_tile not in self._prefetches:
-                self._prefetches[next_tile] = self._executor.submit(self._read_tile, next_tile)
+        future = self._take_prefetch(tile)
         try:
-            words, buffer = future.result() if future else self._read_tile(tile)
+            words = future.result() if future else tile.read_words(self._get_free_buffer(tile))
+            self._buffers.reverse()
+            if (next_tile := self._successors.get(access, access)[0]) is not tile:
+                buffer = self._get_free_buffer(next_tile)
+                self._prefetch = next_tile, self._executor.submit(next_tile.read_words, buffer)
             yield words
-            self._free_buffers.put(buffer)
         finally:
             tile.release_pages()
 
     def finish_pass(self) -> None:
-        """Drop the unused prefetches, whose verification would be outdated by the next pass."""
+        """Drop an unused prefetch, whose verification would be outdated by the next pass."""
         self._previous_access = None
-        self._cancel_prefetches([])
-        # A running read would otherwise race with the next assignment to its tile.
-        self._executor.submit(lambda: None).result()
-        self._free_buffers = SimpleQueue()
+        self._take_prefetch(None)
 
-    def _read_tile(self, tile: Tile) -> tuple[Words, Words]:
-        """Return the verified words and their buffer. A mapped tile never touches the buffer's pages."""
-        try:
-            buffer = self._free_buffers.get_nowait()
-        except Empty:
-            buffer = np.empty(0, np.uint64)
-        if buffer.size < (word_count := math.prod(tile.shape)):
-            buffer = np.empty(word_count, np.uint64)
-        return tile.read_words(buffer), buffer
+    def _take_prefetch(self, tile: Tile | None) -> Future[Words] | None:
+        """Return the prefetch if it is that of `tile`. Otherwise wait until its buffer is free."""
+        prefetch, self._prefetch = self._prefetch, None
+        if prefetch is None:
+            return None
+        if prefetch[0] is tile:
+            return prefetch[1]
+        wait([prefetch[1]])
+        prefetch[0].release_pages()
+        return None
 
-    def _cancel_prefetches(self, retained_tiles: list[Tile]) -> None:
-        for tile in self._prefetches.keys() - retained_tiles:
-            if not self._prefetches.pop(tile).cancel():
-                self._executor.submit(tile.release_pages)
+    def _get_free_buffer(self, tile: Tile) -> Words:
+        """A mapped tile never touches the buffer's pages."""
+        if self._buffers[0].size < (word_count := math.prod(tile.shape)):
+            self._buffers[0] = np.empty(word_count, np.uint64)
+        return self._buffers[0]
