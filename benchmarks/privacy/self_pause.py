@@ -51,6 +51,8 @@ class Scenario(NamedTuple):
     has_gain: bool = True
     rise_rounds: int = 0
     """The rise takes this many rounds, and begins between rounds 50 and 150. 0 is no rise."""
+    transient_rise: float = 0.0
+    """It builds up over the first pass, and is gone at the end."""
     held_out_share: float = 0.9
     diverged_share: float = 0.0
     """From the same round on."""
@@ -60,6 +62,7 @@ SCENARIOS = {
     "learning": Scenario("Learns"),
     "flat": Scenario("Learns nothing", has_gain=False),
     "sparse": Scenario("Learns nothing, and 15% evaluate", has_gain=False, held_out_share=0.15),
+    "transient": Scenario("Learns, after its noise has cost 0.15", transient_rise=0.15),
     "minority": Scenario("10% are not finite", diverged_share=0.1),
     "majority": Scenario("All are not finite", diverged_share=1.0),
     "step": Scenario("Learns, then rises at once", rise_rounds=1),
@@ -112,6 +115,7 @@ def simulate_job(scenario, fleet, rise, forger_sign, seed):
     start_round = int(generator.integers(50, 151))
     # docs/quality.md has the gain of 2,000 clients a round.
     losses = -(0.7 if cohort_size >= 1000 else 0.15) * scenario.has_gain * np.log1p(versions) / np.log1p(300)
+    losses += np.interp(versions, (0, BLOCK_COUNT, ROUND_COUNT), (0, scenario.transient_rise, 0))
     if scenario.rise_rounds:
         losses[start_round:] = losses[start_round - 1]
         losses += rise * np.clip((versions - start_round + 1) / scenario.rise_rounds, 0, 1)

@@ -137,6 +137,11 @@ def test_any_words_in_one_set_neither_cause_nor_prevent_a_pause_without_noise(se
         assert (history[-1].train_loss, history[-1].gain.value) == pytest.approx((2.5, -rise), abs=1e-3)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fleet below three minimum sums has one set")
+def test_a_forger_does_not_pause_the_job_of_a_small_fleet():
+    assert simulate_job(SCENARIOS["learning"], (100, 200), 0, 1, 0).pause_delay is None
+
+
 @pytest.mark.parametrize("fleet", [(100, 300), (2000, 20_000)])
 @pytest.mark.parametrize("name", ["flat", "sparse", "minority"])
 def test_neither_the_default_noise_nor_a_forger_pauses_a_healthy_job(name, fleet):

@@ -74,12 +74,13 @@ class Gain(Message, frozen=True, kw_only=True):
         subject = f"version {self.version} gains"
         if self.first_version < self.version:
             subject = f"versions {self.first_version} to {self.version} gain"
-        clause = (
-            f"{subject} {self.format_value()} nats of held-out loss over version {self.reference_version} "
-            "(95% interval"
+        note = "95% interval"
+        if abs(self.value) > self.clip / 2:
+            note += f"; a client counts with at most ±{self.clip:.2g}, so the real change can be larger"
+        return (
+            f"{subject} {self.format_value()} nats of held-out loss "
+            f"over version {self.reference_version} ({note})"
         )
-        is_near_clip = abs(self.value) > self.clip / 2
-        return clause + (f"; each client counts with at most ±{self.clip:.2g})" if is_near_clip else ")")
 
 
 class JobQuality(Message, frozen=True, kw_only=True):
