@@ -49,11 +49,14 @@ export class Budget {
   /** The key holders have counted more than the ledger, which a reinstallation may have deleted. */
   isRefused = false;
 
-  constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon) {
+  /** An account is a job id, so it belongs to one cluster. A cost without a cluster_id counts in all of them. */
+  constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon, clusterId) {
     const { epsilon, account = "" } = descriptor.masking.guarantee;
     [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, readRecord(ledgerPath).jobs ?? {}, descriptor];
     this.#charges = this.#jobs[descriptorDigest] ??= { account, cost: 0, rounds: [] };
-    const jobs = Object.values(this.#jobs);
+    this.#charges.cluster_id = clusterId;
+    const allJobs = Object.values(this.#jobs);
+    const jobs = allJobs.filter((job) => !job.cluster_id || !clusterId || job.cluster_id === clusterId);
     const sumEarlierCosts = (items) =>
       Math.min(sumValues(items.filter((job) => job !== this.#charges).map((job) => job.cost)), MAX_REPORTED_COST);
     this.#earlierCosts = {
@@ -62,7 +65,7 @@ export class Budget {
     };
     this.#remainingCost = Math.min(
       computeMaxCost(epsilon) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
-      computeMaxCost(totalEpsilon) - sumValues(jobs.map((job) => job.cost)),
+      computeMaxCost(totalEpsilon) - sumValues(allJobs.map((job) => job.cost)),
     );
   }
 

@@ -16,6 +16,7 @@ import { RequestError, Transport } from "./transport.mjs";
 import { encodeUpdate } from "./update.mjs";
 import { Upload } from "./upload.mjs";
 
+const RELEASE = "0.5.0";
 const MAX_DESCRIPTOR_BYTES = 2 ** 26;
 const EXPIRED_MESSAGE = "the credential has expired: the key holders must renew it";
 const MAX_BACKOFF_SECONDS = 10;
@@ -78,7 +79,8 @@ export class Client extends EventEmitter {
   #applyPolicy(job) {
     job.violation = findPolicyViolation(job.chain.descriptor, this.#privacy);
     const hasBudget = !job.violation && job.chain.descriptor.masking?.guarantee;
-    job.budget = hasBudget ? new Budget(this.#ledgerPath, job.chain, getTotalEpsilon(this.#privacy)) : null;
+    const [totalEpsilon, clusterId] = [hasBudget && getTotalEpsilon(this.#privacy), this.#position?.cluster_id];
+    job.budget = hasBudget ? new Budget(this.#ledgerPath, job.chain, totalEpsilon, clusterId) : null;
     if (job.violation) job.uploads.clear();
   }
 
@@ -176,6 +178,8 @@ export class Client extends EventEmitter {
     return {
       // The aggregator defers the refusal while a round that the client has paid for is open.
       ...(message && { is_available: false, refusal: { reason: "policy", message } }),
+      format_version: 5,
+      attributes: { release: RELEASE },
       job_id: job?.id,
       manifest_version: job?.chain.latestVersion,
       pending_bytes: job?.model.computePendingBytes(),
@@ -286,7 +290,9 @@ export class Client extends EventEmitter {
     let payload;
     if (masking) {
       const timeShare = Math.max(Math.round((16 * stepCount) / maxStepCount), 1);
-      Object.assign(header, { stripeCount: masking.max_stripes, timeShare });
+      const latest = this.#reply.assignments?.find((item) => item.round === assignment.round) ?? assignment;
+      const stripeCount = Math.min(Math.max(latest.max_stripes ?? Infinity, masking.min_stripes), masking.max_stripes);
+      Object.assign(header, { stripeCount, timeShare });
       payload = encodeMaskedUpdate(delta, header, job.chain, this.#privacy.credential);
     } else {
       header.bits = uploadBits === "auto" ? 4 : uploadBits;

@@ -166,7 +166,6 @@ async def test_enrolled_clients_finish_a_private_job_and_keep_their_ledgers(tmp_
             assert "at most 8" in str(status.client_refusals) and await first.wait() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger records no cluster_id")
 async def test_jobs_of_two_clusters_with_equal_ids_have_separate_budgets(tmp_path):
     blobs = open_model_store(tmp_path)
     spec = JobSpec(rounds=2, clients_per_round=2, local_steps=2, privacy_epsilon=8.0, fleet_size=2)
