@@ -18,7 +18,7 @@ x-image: &image
 x-node: &node
   <<: *image
   restart: unless-stopped
-  stop_grace_period: 20s
+  stop_grace_period: 620s  # An aggregator first waits for the commit of the updates that it holds.
   ulimits:
     nofile: 65536
     # A core dump would keep updates or keys past their round or job.

@@ -14,6 +14,7 @@ from fedlap.aggregator import disk
 from fedlap.protocol.device_messages import BLOB_PATH
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.layout import BlockLayout, ModelLayout
+from fedlap.protocol.node_messages import MergeRequest
 from fedlap.storage.blobs import BlobWriter
 from tests.support.aggregators import list_spool_files, run_aggregators
 from tests.support.cluster import wait_until
@@ -124,7 +125,9 @@ async def test_full_spool_is_reported_until_the_leader_has_a_duplicate_dropped(l
     assert [await is_received(leader, name, 1, payload) for name in "abcde"] == [True] * 4 + [False]
     status = await wait_for_status(leader, lambda status: status.storage_problem)
     assert "4 updates of round 1" in status.storage_problem and "spool_limit_bytes" in status.storage_problem
-    reply = await leader.exchange_messages(leader.urls[0], duplicate_ids={1: ("a", "unknown")})
+    reply = await leader.exchange_messages(
+        leader.urls[0], merges={"job-1": MergeRequest(1, set("bcd"), {"a", "unknown"})}
+    )
     assert reply.status.incarnation != status.incarnation and reply.status.storage_problem is None
     with pytest.raises(UnavailableError, match="another aggregator holds"):
         await leader.send_upload("a", 1, payload, method="GET")
@@ -134,7 +137,10 @@ async def test_full_spool_is_reported_until_the_leader_has_a_duplicate_dropped(l
 async def merge_updates(leader, payloads, duplicate_ids=()):
     for client_id, payload in payloads.items():
         await send_until_received(leader, client_id, 1, payload)
-    await leader.exchange_messages(leader.urls[0], duplicate_ids={1: duplicate_ids})
+    await leader.exchange_messages(
+        leader.urls[0],
+        merges={"job-1": MergeRequest(1, set("abcdefgh").difference(duplicate_ids), duplicate_ids)},
+    )
     return await wait_for_status(leader, lambda status: status.spool_bytes == 0)
 
 
@@ -142,7 +148,7 @@ async def test_merged_updates_free_their_files_and_count_exactly_once(leader, tm
     payloads = {name: leader.create_payload(1, seed) for seed, name in enumerate("abcdefgh")}
     first_status = await merge_updates(leader, {name: payloads[name] for name in "ab"})
     status = await merge_updates(leader, {name: payloads[name] for name in "abc"}, ("a",))
-    assert (status.incarnation, status.rounds[0].merged_count) == (first_status.incarnation, 3)
+    assert (status.incarnation, len(status.rounds[0].merged_ids)) == (first_status.incarnation, 3)
     await wait_until(lambda: not list_spool_files(tmp_path))
     for name in "defg":
         await send_until_received(leader, name, 1, payloads[name])
@@ -168,7 +174,11 @@ async def test_selection_without_a_merged_update_has_the_merged_updates_sent_aga
         await leader.reduce_mean(seal)
     status = await leader.get_status(leader.urls[0])
     assert status.incarnation != first_status.incarnation and status.disk_problem is None
-    assert (status.rounds[0].new_client_ids, status.rounds[0].merged_count, status.spool_bytes) == ((), 0, 0)
+    assert (status.rounds[0].new_client_ids, len(status.rounds[0].merged_ids), status.spool_bytes) == (
+        (),
+        0,
+        0,
+    )
     for name in "bc":
         await send_until_received(leader, name, 1, payloads[name])
     _, mean = await leader.seal_round(1)

@@ -17,7 +17,7 @@ from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.server import run_aggregator
 from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol import seal_messages as seals
-from fedlap.protocol.announcements import AnnouncedRound, Announcement
+from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import (
     BLOB_PATH,
     CHECK_IN_PATH,
@@ -42,17 +42,22 @@ _NUMBERS = itertools.count(1)
 
 async def exchange_reports(leader, epoch=1, invited_ids=(), **announced):
     """Send an announcement if `announced` has any of its fields."""
-    fields = {"job_id": "job-1", "job_state": "running", "rounds": (AnnouncedRound(1, ("member",), 60.0),)}
+    fields = {"job_id": "job-1", "state": "running", "rounds": (AnnouncedRound(1, ("member",), 60.0),)}
+    job_id = (fields := fields | announced).pop("job_id")
     announcement = Announcement(
-        position=RecordPosition(epoch, 1), number=next(_NUMBERS), **fields | announced
+        position=RecordPosition(epoch, 1), number=next(_NUMBERS), jobs={job_id: AnnouncedJob(**fields)}
     )
     return await leader.exchange_messages(
         leader.urls[0],
         epoch=epoch,
         announcement=announcement if announced else None,
         is_takeover=not announced,
-        invited_ids=invited_ids,
+        invited_ids={job_id: invited_ids},
     )
+
+
+def list_reports(reply):
+    return [*reply.first_contacts, *itertools.chain(*reply.job_reports.values())]
 
 
 async def send_check_in(leader, client_id, **fields):
@@ -64,7 +69,7 @@ async def send_check_in(leader, client_id, **fields):
 
 async def wait_for_reports(leader):
     async def get_reports():
-        return (await exchange_reports(leader)).reports
+        return list_reports(await exchange_reports(leader))
 
     return await wait_until(get_reports)
 
@@ -80,7 +85,7 @@ async def start_poll(leader, client_id):
 @pytest.mark.parametrize("is_invited", [True, False])
 async def test_an_uninvited_client_gets_the_leaders_decision(leader, monkeypatch, is_invited):
     monkeypatch.setattr("fedlap.aggregator.check_in.service._DECISION_TIMEOUT_SECONDS", 60)
-    await exchange_reports(leader, job_state="running")
+    await exchange_reports(leader, state="running")
     check_in = asyncio.create_task(send_check_in(leader, "new", job_id="earlier", contributed_rounds=9))
     (report,) = await wait_for_reports(leader)
     assert (report.client_id, report.is_invited, report.check_in) == ("new", False, CheckIn())
@@ -92,21 +97,19 @@ async def test_an_uninvited_client_gets_the_leaders_decision(leader, monkeypatch
 async def test_a_held_poll_survives_a_change_of_leader(leader):
     await exchange_reports(leader, unassigned_ids=("standby",))
     poll = await start_poll(leader, "standby")
-    (report,) = (await exchange_reports(leader, epoch=2)).reports
+    (report,) = list_reports(await exchange_reports(leader, epoch=2))
     assert (report.client_id, report.is_inherited, poll.done()) == ("standby", True, False)
-    await exchange_reports(leader, epoch=2, invited_ids=("standby",), job_state="running")
+    await exchange_reports(leader, epoch=2, invited_ids=("standby",), state="running")
     reply = await poll
     assert (reply.is_invited, reply.position.epoch) == (True, 2)
     with pytest.raises(FencedError):
-        await exchange_reports(leader, epoch=1, job_state="idle")
+        await exchange_reports(leader, epoch=1, state="idle")
     assert (await send_check_in(leader, "member")).position.epoch == 2
 
 
-@pytest.mark.parametrize(("job_state", "is_finished"), [("ended", True), ("idle", None)])
-async def test_a_cancelled_job_is_announced_as_finished_and_a_paused_one_is_not(
-    leader, job_state, is_finished
-):
-    await exchange_reports(leader, job_state=job_state)
+@pytest.mark.parametrize(("state", "is_finished"), [("ended", True), ("idle", None)])
+async def test_a_cancelled_job_is_announced_as_finished_and_a_paused_one_is_not(leader, state, is_finished):
+    await exchange_reports(leader, state=state)
     reply = await send_check_in(leader, "member", is_invited=True, manifest_version=-1)
     assert (reply.is_invited, reply.job and reply.job.is_finished) == (False, is_finished)
     assert reply.job is None or len(reply.job.manifests) == 1
@@ -136,14 +139,14 @@ async def test_no_version_is_announced_before_the_aggregator_can_serve_it(leader
 
 
 async def test_a_delayed_request_changes_nothing(leader):
-    await exchange_reports(leader, job_state="running")
+    await exchange_reports(leader, state="running")
     with pytest.raises(FencedError):
         await leader.exchange_messages(leader.urls[0], number=1, view=ClusterView(1))
     assert (await leader.get_status(leader.urls[0])).rounds
 
 
 async def test_a_refusal_of_an_earlier_job_does_not_exclude_a_client(leader):
-    await exchange_reports(leader, job_state="running")
+    await exchange_reports(leader, state="running")
     refusal = JobRefusal("load_error", "no")
     replies = [
         await send_check_in(leader, "member", job_id=job_id, is_available=False, refusal=refusal)
@@ -153,9 +156,9 @@ async def test_a_refusal_of_an_earlier_job_does_not_exclude_a_client(leader):
 
 
 async def test_an_uninvited_client_without_examples_is_reported_to_the_leader(leader):
-    await exchange_reports(leader, job_state="running")
+    await exchange_reports(leader, state="running")
     await send_check_in(leader, "other", is_available=False, has_examples=False)
-    reports = (await exchange_reports(leader)).reports
+    reports = list_reports(await exchange_reports(leader))
     assert [(report.client_id, report.check_in.has_examples) for report in reports] == [("other", False)]
 
 
@@ -174,7 +177,7 @@ def test_clients_that_never_return_do_not_delay_the_remaining_one():
 
 @pytest.mark.parametrize("is_available", [False, True])
 async def test_one_clients_early_check_ins_do_not_delay_other_uninvited_clients(leader, is_available):
-    await exchange_reports(leader, latest_version=0, job_state="idle")
+    await exchange_reports(leader, latest_version=0, state="idle")
     await leader.exchange_messages(leader.urls[0], idle_check_ins_per_second=1.0)
     for _ in range(50):
         await send_check_in(leader, "early", is_available=is_available)
@@ -183,7 +186,7 @@ async def test_one_clients_early_check_ins_do_not_delay_other_uninvited_clients(
 
 async def test_one_clients_check_ins_take_one_entry_of_the_candidates(leader, monkeypatch):
     monkeypatch.setattr(service, "_MAX_CANDIDATE_COUNT", 3)
-    await exchange_reports(leader, latest_version=0, job_state="idle")
+    await exchange_reports(leader, latest_version=0, state="idle")
     for client_id in (*["early"] * 3, "other"):
         await send_check_in(leader, client_id)
     assert {report.client_id for report in await wait_for_reports(leader)} == {"early", "other"}

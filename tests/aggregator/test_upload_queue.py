@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 from types import SimpleNamespace
 
@@ -96,7 +97,9 @@ def test_cache_shrinks_as_the_spool_grows_and_both_fit_the_disk():
 
 async def test_small_disk_refuses_a_new_upload_and_keeps_one_between_its_parts(tmp_path, monkeypatch):
     usage = shutil.disk_usage(tmp_path)._replace(free=5_000_000)
-    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    file_sizes = []
+    monkeypatch.setattr(os, "posix_fallocate", lambda descriptor, offset, size: file_sizes.append(size))
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage._replace(free=usage.free - sum(file_sizes)))
 
     async def has_disk_limit():
         return (await leader.get_status(leader.urls[0])).spool_limit_bytes < usage.free

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.client.state import operations as ops
-from fedlap.protocol.announcements import Announcement
+from fedlap.protocol.announcements import AnnouncedJob, Announcement
 from fedlap.protocol.device_messages import RecordPosition
 from fedlap.protocol.encoding import compute_digest
 from tests.client.machine import Driver, create_chain
@@ -16,9 +16,7 @@ def create_replies(chain, job_state: str = "running") -> ReplyBuilder:
     announcement = Announcement(
         position=RecordPosition(10**6, 0),
         number=1,
-        job_id=chain.descriptor.job_id,
-        job_state=job_state,
-        latest_version=chain.latest_version,
+        jobs={chain.descriptor.job_id: AnnouncedJob(state=job_state, latest_version=chain.latest_version)},
     )
     return ReplyBuilder(announcement, chain, 0.0)
 
@@ -74,7 +72,7 @@ def test_spent_budget_is_no_refusal_until_the_last_paid_round_is_committed() -> 
     driver.history, request = [], get_request(driver.start())
     replies = create_replies(driver.chain)
     for version, is_available in ((last_round, False), (last_round - 1, True)):
-        replies.announcement = replace(replies.announcement, latest_version=version)
+        replies.job = replace(replies.job, latest_version=version)
         check_in = replies.normalise_check_in(request)
         assert (check_in.is_available, check_in.refusal is None) == (is_available, is_available)
     driver.machine.job.is_announced = True

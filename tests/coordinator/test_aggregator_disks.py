@@ -18,10 +18,11 @@ from fedlap.coordinator.diagnosis import diagnose_cluster
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.node_messages import AggregatorStatus, RoundProgress
+from fedlap.protocol.node_messages import AggregatorStatus, JobProgress, MergeRequest, RoundProgress
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
 from tests.coordinator.test_budget_planning import load_descriptor
 from tests.support.disk_faults import flip_bit
+from tests.support.masking import MaskedJob
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 SPEC = JobSpec(rounds=1, clients_per_round=3, min_updates=3, local_steps=4)
@@ -118,37 +119,67 @@ async def test_plain_job_finishes_although_each_spool_holds_one_update(tmp_path)
     assert [item.counted_count for item in status.history] == [4, 4]
 
 
+def create_pool():
+    store = SimpleNamespace(state=SimpleNamespace(draining_node_ids=()))
+    return AggregatorPool(AggregatorRegistry(lambda identity: False), store)
+
+
+def record_status(pool, node_id, client_ids, problem="full", merged_ids="", can_merge=False, **fields):
+    progress = RoundProgress(1, tuple(client_ids), 0, merged_ids=frozenset(merged_ids))
+    status = AggregatorStatus("1", {"job": JobProgress((progress,), problem, can_merge)}, **fields)
+    pool.record_status(AggregatorAddress(node_id, "", "1"), status)
+
+
+def create_merges(client_ids, duplicate_ids=""):
+    return {"job": MergeRequest(1, frozenset(client_ids), frozenset(duplicate_ids))}
+
+
 def test_merged_copy_of_a_duplicate_is_kept():
-    pool = AggregatorPool(
-        AggregatorRegistry(lambda identity: False),
-        SimpleNamespace(state=SimpleNamespace(draining_node_ids=())),
-    )
+    pool = create_pool()
     pool.incomplete_round = ("job", 1)
-    for node_id, merged_count in (("first", 0), ("second", 1)):
-        progress = RoundProgress(1, ("a", "b"), 0, merged_count=merged_count)
-        status = AggregatorStatus("1", (progress,), storage_problem="full", can_merge_updates=True)
-        pool.record_status(AggregatorAddress(node_id, "", "1"), "job", status)
-    assert pool.list_duplicate_ids("first") == {1: ("a",)}
+    for node_id, merged_ids in (("first", ""), ("second", "a")):
+        record_status(pool, node_id, "ab", merged_ids=merged_ids, can_merge=True)
+    assert pool.assign_merges("first") == create_merges("b", "a")
     assert pool.find_storage_outage() is None
 
 
-def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_that_needs_it():
-    pool = AggregatorPool(
-        AggregatorRegistry(lambda identity: False),
-        SimpleNamespace(state=SimpleNamespace(draining_node_ids=())),
-    )
+def test_no_update_is_merged_at_two_aggregators():
+    pool = create_pool()
+    pool.incomplete_round = ("job", 1)
+    record_status(pool, "first", "a")
+    record_status(pool, "second", "b")
+    assert pool.assign_merges("second") == create_merges("b")
+    record_status(pool, "first", "b")  # The reply of "second" has not arrived.
+    assert pool.assign_merges("first") == create_merges("a", "b")
+    pool.drop_aggregator("second", "it has a new incarnation")
+    assert pool.assign_merges("first") == {}
+    record_status(pool, "second", "b", merged_ids="b")
+    assert pool.assign_merges("first") == create_merges("a", "b")
 
-    def record_status(node_id, client_ids, problem):
-        status = AggregatorStatus("1", (RoundProgress(1, client_ids, 0),), storage_problem=problem)
-        pool.record_status(AggregatorAddress(node_id, "", "1"), "job", status)
+
+def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_that_needs_it():
+    pool = create_pool()
 
     def get_decisions():
-        return pool.find_storage_outage() is not None, *map(pool.list_duplicate_ids, ("first", "second"))
+        return pool.find_storage_outage() is not None, *map(pool.assign_merges, ("first", "second"))
 
-    record_status("first", ("a", "b"), "full")
-    record_status("second", ("b", "c"), "full")
+    record_status(pool, "first", "ab")
+    record_status(pool, "second", "bc")
     assert get_decisions() == (False, {}, {})
     pool.incomplete_round = ("job", 1)
-    assert get_decisions() == (True, {1: ()}, {1: ("b",)})
-    record_status("first", (), None)
+    assert get_decisions() == (True, create_merges("ab"), create_merges("c", "b"))
+    record_status(pool, "first", "", None)
     assert get_decisions() == (False, {}, {})
+
+
+@pytest.mark.parametrize("cause", ["draining", "evicted"])
+def test_stripes_stay_limited_while_no_aggregator_accepts_uploads(cause):
+    job, pool = MaskedJob(2**20), create_pool()
+    size_bytes = job.scheme.compute_update_size(2**20, job.scheme.widths[3])
+    record_status(pool, "first", "", spool_limit_bytes=size_bytes, is_stopping=cause == "draining")
+    if cause == "evicted":
+        pool.evict_aggregator(pool.connected["first"].address, "it is slow")
+    if cause == "lost":
+        pool.drop_aggregator("first", "it does not answer")
+    expected_count = job.scheme.widths[-1 if cause == "lost" else 3]
+    assert count_storable_stripes(job.descriptor, 1, 1, pool.list_spool_limits()) == expected_count

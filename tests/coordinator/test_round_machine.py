@@ -50,11 +50,13 @@ def test_an_extended_round_seals_when_it_reaches_min_updates():
     assert machine.decide_action(10.6) == "seal"
 
 
-@pytest.mark.parametrize(("lost_count", "expected"), [(0, "wait"), (1, "seal")])
-def test_an_extension_waits_for_slow_uploads_but_not_for_the_last_ones_after_a_loss(lost_count, expected):
+@pytest.mark.parametrize(
+    ("lost_count", "loss_time", "expected"), [(0, 1.0, "wait"), (1, 1.0, "seal"), (1, 10.0, "wait")]
+)
+def test_an_extension_waits_for_slow_uploads_but_not_long_after_a_loss(lost_count, loss_time, expected):
     machine = create_machine(130, 100)
     report_progress(machine, 40 + lost_count)
-    report_progress(machine, 40, 60)
+    report_progress(machine, 40, 60, now=loss_time)
     assert machine.decide_action(10.01) == "announce"
     report_progress(machine, 98, 30, now=10.1)
     assert machine.decide_action(11.0) == expected
@@ -88,6 +90,28 @@ def test_updates_that_are_lost_after_the_deadline_may_be_sent_again(active_uploa
     report_progress(machine, 10)
     report_progress(machine, 7, active_upload_count, now=12.0)
     assert machine.decide_action(now) == expected
+
+
+@pytest.mark.parametrize(
+    ("loss_count", "present_count", "now", "expected"),
+    [(1, 13, 12.0, "wait"), (0, 13, 12.0, "seal"), (1, 10, 12.0, "seal"), (1, 13, 15.0, "seal")],
+)
+def test_uploads_that_a_lost_aggregator_interrupted_are_awaited_beyond_clients_per_round(
+    loss_count, present_count, now, expected
+):
+    machine = create_machine(13)
+    report_progress(machine, 10, 3)
+    machine.handle_event(events.ProgressReported(set(machine.client_ids[:10]), 3, 0, loss_count), 9.5)
+    machine.handle_event(events.ClientsClassified(set(machine.client_ids[:present_count])), 9.5)
+    assert machine.decide_action(now) == expected
+
+
+def test_repeated_losses_do_not_keep_a_round_open():
+    machine, actions = create_machine(13), []
+    for second in range(9, 20):
+        machine.handle_event(events.ProgressReported(set(machine.client_ids[:10]), 3, 0, second), second)
+        actions.append(machine.decide_action(second))
+    assert actions.index("seal") > 5
 
 
 def test_a_complete_cohort_below_min_updates_never_seals():

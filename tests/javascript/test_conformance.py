@@ -60,10 +60,14 @@ async def test_documents_and_errors_of_real_servers_conform(tmp_path):
             return r.status, body
 
         async def send_check_in(fields, **options):
-            return await send_request("POST", aggregator_url, "/v1/check-in", json=fields, **options)
+            return await send_request(
+                "POST", aggregator_url, "/v1/check-in", json={"format_version": 5} | fields, **options
+            )
 
         async def get_redirect():
-            status, body = await send_request("POST", profile.coordinator_urls[0], "/v1/check-in", json={})
+            status, body = await send_request(
+                "POST", profile.coordinator_urls[0], "/v1/check-in", json={"format_version": 5}
+            )
             return status == 503 and json.loads(body).get("leader_url")
 
         aggregator_url = await wait_until(get_redirect)

@@ -29,7 +29,7 @@ from fedlap.coordinator.key_registration import register_job
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol import seal_messages as seals
-from fedlap.protocol.announcements import AnnouncedRound, Announcement
+from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import (
     TICKET_HEADER,
     UPLOAD_LENGTH_HEADER,
@@ -170,9 +170,9 @@ class ScriptedLeader:
         previous_ids = [job_id for job_id in self.ended_job_ids if job_id != job.job_id]
         view = messages.ClusterView(
             self.epoch,
-            job,
+            {job.job_id: job},
             ended_job_ids=LogReference(tail=self.ended_job_ids),
-            previous_job=self.job_views.get(previous_ids[-1]) if previous_ids else None,
+            previous_jobs={key: item for key, item in self.job_views.items() if key in previous_ids[-1:]},
         )
         await asyncio.gather(*(self.exchange_messages(url, view=view) for url in urls or self.urls))
         self._views |= dict.fromkeys(urls or self.urls, view)
@@ -234,7 +234,9 @@ class ScriptedLeader:
 
     async def reduce_mean(self, seal: Seal, range_size: int = 2**20) -> np.ndarray:
         sums = await self.reduce_sums(seal, range_size)
-        return self.scheme.finalise_mean(sums, sum(item.weight for item in seal.contributions))
+        return self.scheme.finalise_mean(
+            sums[: len(self.blocks[0])], sum(item.weight for item in seal.contributions)
+        )
 
     async def commit_version(self, seal: Seal, mean: np.ndarray, urls: Sequence[str] | None = None) -> None:
         block = self.job.get_block(seal.label.round)
@@ -308,14 +310,16 @@ class ScriptedLeader:
         self.cohort_ids += [client_id for client_id in client_ids if client_id not in self.cohort_ids]
         view, cohort_ids = self._views[url], tuple(self.cohort_ids)
         if self._announced.get(url) != (view, cohort_ids):
-            announcement = Announcement(
-                position=RecordPosition(view.epoch, next(self._counter)),
-                number=next(self._counter),
-                job_id=view.job.job_id,
-                job_state="running",
-                latest_version=len(view.job.manifest_digests.tail) - 1,
-                rounds=tuple(AnnouncedRound(number, cohort_ids) for number in view.job.open_rounds),
-            )
+            jobs = {
+                job_id: AnnouncedJob(
+                    state="running",
+                    latest_version=len(job.manifest_digests.tail) - 1,
+                    rounds=tuple(AnnouncedRound(number, cohort_ids) for number in job.open_rounds),
+                )
+                for job_id, job in view.jobs.items()
+            }
+            position = RecordPosition(view.epoch, next(self._counter))
+            announcement = Announcement(position=position, number=next(self._counter), jobs=jobs)
             await self.exchange_messages(url, epoch=max(view.epoch, self.epoch), announcement=announcement)
             self._announced[url] = (view, cohort_ids)
 

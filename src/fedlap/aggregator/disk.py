@@ -27,14 +27,18 @@ class DiskLimits(NamedTuple):
     cache_bytes: int
 
 
-def compute_disk_limits(layout: ModelLayout, available_bytes: int, spool_peak_bytes: int) -> DiskLimits:
+def compute_disk_limits(
+    layout: ModelLayout | None, available_bytes: int, spool_peak_bytes: int
+) -> DiskLimits:
     """The cache shrinks as the spool grows, because a cached file can be built again."""
-    block_sizes = [block.size_bytes for block in layout.blocks]
-    model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.assets)
     usable_bytes, max_cache_bytes = (
         int(_USABLE_SHARE * available_bytes),
         int(_CACHE_DISK_SHARE * available_bytes),
     )
+    if layout is None:
+        return DiskLimits(usable_bytes - max_cache_bytes, max_cache_bytes)
+    block_sizes = [block.size_bytes for block in layout.blocks]
+    model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.assets)
     min_cache_bytes = min(_CACHE_MIN_BLOCK_COUNT * max(block_sizes), max_cache_bytes)
     cache_bytes = min(_CACHE_MODEL_COUNT * model_bytes, max_cache_bytes, usable_bytes - spool_peak_bytes)
     return DiskLimits(usable_bytes - min_cache_bytes, max(cache_bytes, min_cache_bytes))
@@ -49,13 +53,13 @@ async def limit_disk_continuously(
         return shutil.disk_usage(directory).free + state.spool.allocated_bytes + cache.size_bytes
 
     while True:
-        if (catalog := state.catalog) is not None:
-            # Writes to a disk that cannot be measured fail too, and that is reported.
-            with contextlib.suppress(OSError):
-                available_bytes = await asyncio.to_thread(measure_available_bytes)
-                limits = compute_disk_limits(catalog.job.layout, available_bytes, state.spool.peak_bytes)
-                state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
-                cache.set_limit(limits.cache_bytes)
+        layout = catalog.job.layout if (catalog := state.catalog) else None
+        # Writes to a disk that cannot be measured fail too, and that is reported.
+        with contextlib.suppress(OSError):
+            available_bytes = await asyncio.to_thread(measure_available_bytes)
+            limits = compute_disk_limits(layout, available_bytes, state.spool.peak_bytes)
+            state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
+            cache.set_limit(limits.cache_bytes)
         state.storage_problem = _find_storage_problem(state, cache, max_spool_bytes)
         state.can_merge_updates = bool(_list_update_sizes(state))
         if state.catalog is catalog:

@@ -73,14 +73,14 @@ class ExchangeService:
                 self._coordinators.prefer_coordinator(get_identity(request).subject)
                 self._coordinators.offer_blobs(message.blobs)
                 await self._state.apply_view(message.view)
-            for number, client_ids in message.duplicate_ids.items():
-                if (open_round := self._state.rounds.get(number)) is not None:
-                    open_round.drop_duplicates(client_ids)
-                    open_round.request_merge()
+            for job_id, merge in message.merges.items():
+                if (open_round := self._state.get_round(job_id, merge.round)) is not None:
+                    open_round.drop_duplicates(merge.duplicate_ids)
+                    open_round.request_merge(merge.client_ids)
             revocations = self._state.revocations
             if self._state.view is not None:
                 revocations.renew_lease(message.lease)
-            reports, idle_count = self._check_ins.exchange_reports(message, received_at)
+            job_reports, first_contacts, idle_count = self._check_ins.exchange_reports(message, received_at)
             status = replace(
                 self._state.get_status(message.cursors),
                 disk_problem=self._disk.problem or self._state.spool.find_damage_problem(),
@@ -92,7 +92,8 @@ class ExchangeService:
             return create_response(
                 ExchangeReply(
                     status,
-                    reports,
+                    job_reports,
+                    first_contacts,
                     idle_count,
                     time.monotonic(),
                     revocations.report_lost_lists(has_view=message.view is not None),

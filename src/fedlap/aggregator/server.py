@@ -18,6 +18,7 @@ from fedlap.aggregator.exchange import ExchangeService
 from fedlap.aggregator.key_holder_probe import KeyHolderProbe
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.seal.service import SealService
+from fedlap.aggregator.shutdown import drain_on_request
 from fedlap.aggregator.state import AggregatorState
 from fedlap.aggregator.upload.contributors import ContributorCache
 from fedlap.aggregator.upload.service import UploadService
@@ -35,15 +36,18 @@ _MAX_FOLD_THREADS = 4
 _YOUNG_OBJECT_THRESHOLD = 10_000
 
 
-async def run_aggregator(directory: Path) -> None:
-    """Run the aggregator whose configuration is in `directory` until the task is cancelled."""
+async def run_aggregator(directory: Path, stop_requested: asyncio.Event | None = None) -> None:
+    """Run the aggregator in `directory` until it is cancelled, or has drained after `stop_requested`."""
+    stop_requested = stop_requested or asyncio.Event()
     while True:
-        await _follow_lineage(directory)
+        await _follow_lineage(directory, stop_requested)
+        if stop_requested.is_set():
+            return
         logger.warning("the coordinators continue another history, so this aggregator starts afresh")
 
 
-async def _follow_lineage(directory: Path) -> None:
-    """Serve as one incarnation, until a leader of another lineage calls."""
+async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> None:
+    """Serve as one incarnation, until it has drained or a leader of another lineage calls."""
     async with open_node(directory) as node, contextlib.AsyncExitStack() as stack:
         executor = ThreadPoolExecutor(min(node.config.thread_count, _MAX_FOLD_THREADS), "fold")
         stack.callback(executor.shutdown, wait=False, cancel_futures=True)
@@ -78,6 +82,7 @@ async def _follow_lineage(directory: Path) -> None:
         async with serve_routes(node, routes, lambda: state.view is not None):
             await run_until_first_exit(
                 exchanges.wait_for_other_lineage(),
+                drain_on_request(stop_requested, state, check_ins, coordinators),
                 coordinators.register_continuously(address),
                 state.watch_round_tasks(),
                 disk_probe.run(),

@@ -8,7 +8,7 @@ import time
 from collections.abc import Mapping
 from concurrent.futures import Executor
 
-from fedlap.aggregator.catalog import JobCatalog
+from fedlap.aggregator.catalog import JobCatalog, get_only_job
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.ended_jobs import EndedJobCache
 from fedlap.aggregator.load import LoadMeter
@@ -20,7 +20,7 @@ from fedlap.aggregator.upload.range_checks import check_continuously
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import Spool
 from fedlap.protocol.log import Log, LogLoader, LogSet
-from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobView
+from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobProgress, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
@@ -43,6 +43,8 @@ def _log_load_failure(task: asyncio.Task[None]) -> None:
 class AggregatorState:
     def __init__(self, node: NodeContext, coordinators: CoordinatorClient, executor: Executor) -> None:
         self.incarnation = secrets.token_hex(8)
+        self.is_stopping = False
+        """The process exits once it holds no upload."""
         self.lineage_id: str | None = None
         """That of the first leader to make contact. All other state belongs to it."""
         self.view: ClusterView | None = None
@@ -84,7 +86,7 @@ class AggregatorState:
             time.monotonic() < self._job_changed_at + _ENDED_JOB_SECONDS,
         )
         # The view omits a job that has expired.
-        job = self.view.previous_job if self.view else None
+        job = get_only_job(self.view.previous_jobs) if self.view else None
         if catalog is None or job is None or job.descriptor_digest != catalog.chain.descriptor_digest:
             return None
         return catalog if catalog.is_complete and is_recent else None
@@ -92,20 +94,29 @@ class AggregatorState:
     def has_job_ended(self, job_id: str) -> bool:
         return job_id in self._ended_job_ids
 
-    def get_status(self, cursors: Mapping[int, int]) -> AggregatorStatus:
-        rounds = tuple(
-            open_round.get_progress(cursors.get(number, 0), self.upload_queue.count_waiting(number))
-            for number, open_round in sorted(self.rounds.items())
-        )
+    def find_last_held_round(self) -> int:
+        """Return the latest open round with a complete or incomplete upload, or 0."""
+        return max((number for number, open_round in self.rounds.items() if open_round.uploads), default=0)
+
+    def get_status(self, cursors: Mapping[str, Mapping[int, int]]) -> AggregatorStatus:
+        jobs = {}
+        if self.catalog is not None and self.rounds:
+            job_id = self.catalog.job.job_id
+            rounds = tuple(
+                item.get_progress(
+                    cursors.get(job_id, {}).get(number, 0), self.upload_queue.count_waiting(number)
+                )
+                for number, item in sorted(self.rounds.items())
+            )
+            jobs[job_id] = JobProgress(rounds, self.storage_problem, self.can_merge_updates)
         return AggregatorStatus(
             self.incarnation,
-            rounds,
+            jobs,
             self.spool.reserved_bytes,
             self.load.measure_busy_share(),
             self.load.received_bytes + FileTransmission.total_sent_bytes,
             self.spool.limit_bytes,
-            self.storage_problem,
-            self.can_merge_updates,
+            self.is_stopping,
         )
 
     async def apply_view(self, view: ClusterView) -> None:
@@ -129,18 +140,19 @@ class AggregatorState:
             await self._logs.load_log(view.revocations, str), view.revocations_signature
         )
         ended_job_ids = await self._logs.load_log(view.ended_job_ids, str)
-        catalog = None if view.job is None else await self._load_catalog(view.job)
+        job, previous_job = get_only_job(view.jobs), get_only_job(view.previous_jobs)
+        catalog = None if job is None else await self._load_catalog(job)
         # No await separates the catalog's newest manifests from the following changes.
-        self._update_rounds(catalog, view.job.open_rounds if view.job else ())
+        self._update_rounds(catalog, job.open_rounds if job else ())
         self._ended_job_ids.follow_log(ended_job_ids)
         if catalog is not None:
             catalog.is_complete = self.has_job_ended(catalog.job.job_id)
         if catalog is not self.catalog:
             self.previous_catalog, self.catalog = self.catalog or self.previous_catalog, catalog
             self._job_changed_at = time.monotonic()
-        self.previous_job_loader.follow_view(view.previous_job, self.previous_catalog)
+        self.previous_job_loader.follow_view(previous_job, self.previous_catalog)
         self.view = view
-        self.fence.observe_view(view.epoch, view.job.job_id if view.job else None, self.rounds)
+        self.fence.observe_view(view.epoch, job.job_id if job else None, self.rounds)
         self.changed.notify()
 
     def _adopt_previous_catalog(self, catalog: JobCatalog) -> None:

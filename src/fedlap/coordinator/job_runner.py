@@ -25,7 +25,7 @@ from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state import service_state as transitions
 from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
-from fedlap.protocol.announcements import AnnouncedRound, Announcement, ClientReport, JobState
+from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, ClientReport, JobState
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.runtime.tasks import run_until_first_exit
@@ -144,13 +144,10 @@ class JobRunner:
             self._announce_change()
         return invited_ids
 
-    def create_announcement(self) -> Announcement:
+    def create_announcement(self) -> AnnouncedJob:
         invitations, now = self.scheduler.invitations, get_time()
-        return Announcement(
-            position=self._position,
-            number=0,
-            job_id=self.job_id,
-            job_state=self._job_state,
+        return AnnouncedJob(
+            state=self._job_state,
             latest_version=self.chain.latest_version,
             rounds=tuple(
                 AnnouncedRound(
@@ -164,6 +161,7 @@ class JobRunner:
                 if self._job_state != "ended"
             ),
             unassigned_ids=invitations.list_unassigned_ids(),
+            aggregator_weights=dict(self.weights),
             fleet_rates=self.scheduler.plan.rates if self.scheduler.plan else None,
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
@@ -191,7 +189,7 @@ class JobRunner:
 
     def _announce_record(self) -> None:
         """Announce the committed record, which the chain and the scheduler must have reached."""
-        job, self._position = self.job, self._store.position
+        job, self.position = self.job, self._store.position
         self._job_state: JobState = (
             "ended" if job.has_ended else "running" if job.phase == "running" else "idle"
         )
@@ -203,10 +201,14 @@ class JobRunner:
 
     async def _track_progress(self) -> None:
         """Keep deliveries, deadlines and timeouts current, also during a commit."""
+        announced_limits: dict[int, int | None] = {}
         while True:
             self._report_progress()
             self._pool.sample_load(self.job_id, self._load, get_time())
-            if self.scheduler.refresh_plans(get_time()):
+            has_new_deadline = self.scheduler.refresh_plans(get_time())
+            limits = {item.number: self._limit_stripes(item) for item in self.scheduler.open_rounds}
+            if has_new_deadline or any(announced_limits.get(key) != limit for key, limit in limits.items()):
+                announced_limits = limits
                 self._announce_change()
             self._update_timeouts()
             await asyncio.sleep(self.poll_seconds)

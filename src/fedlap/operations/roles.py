@@ -1,5 +1,7 @@
 """The entry point of a server process."""
 
+import asyncio
+import signal
 from pathlib import Path
 
 from fedlap.runtime.config import load_node_config
@@ -18,6 +20,13 @@ def run_node(directory: Path) -> None:
 
         run_until_signalled(run_key_holder(directory))
     else:
-        from fedlap.aggregator.server import run_aggregator
+        run_until_signalled(_run_aggregator(directory))
 
-        run_until_signalled(run_aggregator(directory))
+
+async def _run_aggregator(directory: Path) -> None:
+    """SIGTERM drains the aggregator first. The other signals stop it at once."""
+    from fedlap.aggregator.server import run_aggregator
+
+    stop_requested = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_requested.set)
+    await run_aggregator(directory, stop_requested)

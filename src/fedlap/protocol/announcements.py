@@ -8,7 +8,7 @@ from fedlap.protocol.device_messages import AggregatorAddress, CheckIn, LinkRate
 from fedlap.protocol.encoding import Message
 
 JobState = Literal["idle", "running", "ended"]
-"""Clients are invited only while the job is running. With no job, or a paused one, it is idle."""
+"""Clients are invited only while the job is running. A paused job is idle."""
 
 
 class AnnouncedRound(Message, frozen=True):
@@ -21,29 +21,35 @@ class AnnouncedRound(Message, frozen=True):
     max_stripes: int | None = None
 
 
-class Announcement(Message, frozen=True, kw_only=True):
-    """All that is needed to answer any invited client. Each of an epoch has its own `number`."""
-
-    position: RecordPosition
-    number: int
-    job_id: str | None = None
-    job_state: JobState = "idle"
+class AnnouncedJob(Message, frozen=True, kw_only=True):
+    state: JobState = "idle"
     latest_version: int = 0
     rounds: tuple[AnnouncedRound, ...] = ()
     unassigned_ids: tuple[str, ...] = ()
     """The invited clients that are in none of `rounds`."""
-    aggregators: tuple[AggregatorAddress, ...] = ()
-    download_urls: tuple[str, ...] = ()
+    aggregator_weights: dict[str, float] = msgspec.field(default_factory=dict)
+    """AggregatorAddress.weight for this job's clients, by node id. The default is 1."""
     fleet_rates: LinkRates | None = None
     stall_timeout_seconds: float = 10.0
     report_interval_seconds: float = 10.0
     """Longest hold of a check-in. The next one tells the leader that the client is still present."""
 
 
+class Announcement(Message, frozen=True, kw_only=True):
+    """All that is needed to answer any invited client. Each of an epoch has its own `number`."""
+
+    position: RecordPosition
+    number: int
+    jobs: dict[str, AnnouncedJob] = msgspec.field(default_factory=dict)
+    """By job id. A client is invited to at most one."""
+    aggregators: tuple[AggregatorAddress, ...] = ()
+    download_urls: tuple[str, ...] = ()
+
+
 class ClientReport(msgspec.Struct, frozen=True, array_like=True):
     client_id: str
     check_in: CheckIn
-    """Describes the announced job. One about another job is replaced by a first contact."""
+    """Describes an announced job. One about another job is replaced by a first contact."""
     is_invited: bool = False
     """False: the client awaits the leader's decision."""
     age_seconds: float = 0.0

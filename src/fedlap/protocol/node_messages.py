@@ -1,4 +1,7 @@
-"""Messages between coordinators and aggregators, except those of a seal."""
+"""Messages between coordinators and aggregators, except those of a seal.
+
+Whatever concerns a job is keyed by its id.
+"""
 
 import msgspec
 
@@ -34,15 +37,15 @@ class ClusterView(Message, frozen=True):
     """Committed state."""
 
     epoch: int
-    job: JobView | None = None
-    """The running job, or the last one that ran."""
+    jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
+    """The jobs that are running or paused, or else the last one that ran."""
     revocations: LogReference[str] = msgspec.field(default_factory=LogReference)
     """Revoked token ids and subjects, as TokenVerifier.set_revocations takes them."""
     ended_job_ids: LogReference[Identifier] = msgspec.field(default_factory=LogReference)
     """Finished and cancelled jobs. Their rounds never open again."""
     revocations_signature: str | None = None
-    previous_job: JobView | None = None
-    """The job that ran before `job`, unless it has expired. Its clients may lack its final version."""
+    previous_jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
+    """The unexpired jobs that `jobs` have replaced. Their clients may lack the final version."""
 
 
 class SignedRevocations(Message, frozen=True):
@@ -71,23 +74,30 @@ class RoundProgress(Message, frozen=True):
     """Updates in the latest selection of any leader, or 0 before the first."""
     check_delay_seconds: float = 0.0
     """How long the oldest complete upload has awaited its range check."""
-    merged_count: int = 0
-    """This many updates, the first in arrival order, are only in the sums and take no spool space."""
+    merged_ids: frozenset[str] = frozenset()
+    """The clients whose update is only in the sums and takes no spool space, or is about to be."""
+
+
+class JobProgress(Message, frozen=True):
+    rounds: tuple[RoundProgress, ...]
+    """The open rounds, in order."""
+    storage_problem: str | None = None
+    """Why this aggregator's disk can take no further update of the oldest round."""
+    can_merge_updates: bool = False
+    """A merge would free spool space. It is measured together with `storage_problem`."""
 
 
 class AggregatorStatus(Message, frozen=True):
     incarnation: str
-    rounds: tuple[RoundProgress, ...] = ()
+    jobs: dict[str, JobProgress] = msgspec.field(default_factory=dict)
     spool_bytes: int = 0
     busy_share: float = 0.0
     """Busy share of the host's CPUs or of the event loop since the previous status, whichever is higher."""
     transferred_bytes: int = 0
     """Uploads and downloads since the start of this incarnation."""
-    spool_limit_bytes: int | None = None
-    storage_problem: str | None = None
-    """Why this aggregator's disk can take no further update of the oldest round."""
-    can_merge_updates: bool = False
-    """A merge would free spool space. It is measured together with `storage_problem`."""
+    spool_limit_bytes: int = 0
+    is_stopping: bool = False
+    """It exits once the rounds of its updates are committed, and counts as draining until then."""
     disk_problem: str | None = None
     """The failure of a probe of its disk."""
     coordinator_problem: str | None = None
@@ -98,6 +108,26 @@ class AggregatorStatus(Message, frozen=True):
     """Why no key holder answers it."""
     unix_seconds: float | None = None
     """The aggregator's clock."""
+
+    @property
+    def rounds(self) -> list[RoundProgress]:
+        """Those of all jobs."""
+        return [progress for job in self.jobs.values() for progress in job.rounds]
+
+    @property
+    def storage_problem(self) -> str | None:
+        """That of any job."""
+        return next((job.storage_problem for job in self.jobs.values() if job.storage_problem), None)
+
+
+class MergeRequest(Message, frozen=True):
+    """Frees spool space. A merged update cannot be subtracted, so only one aggregator may merge it."""
+
+    round: int
+    client_ids: frozenset[str]
+    """The updates to merge."""
+    duplicate_ids: frozenset[str] = frozenset()
+    """The updates to drop, because another aggregator holds them too."""
 
 
 class AddressNotice(Message, frozen=True):
@@ -121,19 +151,21 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     lease: Lease | None = None
     is_takeover: bool = False
     """Report the clients that a former leader invited."""
-    invited_ids: tuple[str, ...] = ()
+    invited_ids: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
     """The clients of the previous reply that are invited, of those that awaited a decision."""
     idle_check_ins_per_second: float = 100.0
     """The rate at which each class of uninvited clients is to return to this aggregator."""
-    cursors: dict[int, int] = msgspec.field(default_factory=dict)
-    """Per round, how many entries of the arrival order the leader already has."""
-    duplicate_ids: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
-    """Per round that lacks space, the updates that another aggregator holds too. The others are merged."""
+    cursors: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
+    """Per job and round, how many entries of the arrival order the leader already has."""
+    merges: dict[str, MergeRequest] = msgspec.field(default_factory=dict)
 
 
 class ExchangeReply(Message, frozen=True):
     status: AggregatorStatus
-    reports: tuple[ClientReport, ...] = ()
+    job_reports: dict[str, list[ClientReport]] = msgspec.field(default_factory=dict)
+    """Of the clients that are invited to a job, or whose check-in describes it."""
+    first_contacts: tuple[ClientReport, ...] = ()
+    """Of the other clients, which any job may invite."""
     idle_count: int = 0
     """Uninvited clients that are due to return to this aggregator."""
     local_time: float = 0.0

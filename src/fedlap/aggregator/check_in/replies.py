@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from fedlap.protocol.announcements import Announcement
+from fedlap.aggregator.catalog import get_only_job
+from fedlap.protocol.announcements import AnnouncedJob, Announcement
 from fedlap.protocol.device_messages import (
     MAX_MANIFESTS_PER_REPLY,
     Assignment,
@@ -18,25 +19,39 @@ class ReplyBuilder:
     def __init__(self, announcement: Announcement, chain: ManifestChain | None, received_at: float) -> None:
         """`chain` is that of the announced job, and holds at least the announced version."""
         self.announcement = announcement
+        self.job_id, self.job = (
+            next(iter(announcement.jobs), None),
+            get_only_job(announcement.jobs) or AnnouncedJob(),
+        )
+        self._aggregators = tuple(
+            replace(item, weight=self.job.aggregator_weights.get(item.node_id, 1.0))
+            for item in announcement.aggregators
+        )
         self.announcement_id = (announcement.position.epoch, announcement.number)
         self.state_tag = f"{announcement.position.epoch}.{announcement.number}"
         self._chain = chain
         self._received_at = received_at
         self._cohort_indices = {
             item.round: {client_id: index for index, client_id in enumerate(item.client_ids)}
-            for item in announcement.rounds
+            for item in self.job.rounds
         }
 
     def list_invited_ids(self) -> set[str]:
-        if self.announcement.job_state != "running":
+        if self.job.state != "running":
             return set()
-        return set(self.announcement.unassigned_ids).union(*self._cohort_indices.values())
+        return set(self.job.unassigned_ids).union(*self._cohort_indices.values())
+
+    def get_last_deadline(self) -> float:
+        """Return the monotonic time by which the uploads of all announced rounds are due."""
+        return self._received_at + max(
+            (item.deadline_seconds or 0.0 for item in self.job.rounds), default=0.0
+        )
 
     def normalise_check_in(self, check_in: CheckIn) -> CheckIn:
         """Return a first contact in place of a check-in about another job, whose obstacles are that job's."""
         if self.has_open_paid_round(check_in):
             return replace(check_in, refusal=None, is_available=check_in.has_examples)
-        if check_in.job_id == self.announcement.job_id:
+        if check_in.job_id == self.job_id:
             return check_in
         has_obstacle = check_in.refusal is not None or not check_in.has_examples
         return CheckIn(is_available=check_in.is_available or has_obstacle)
@@ -46,18 +61,18 @@ class ReplyBuilder:
 
         An uninvited client does not learn which rounds are committed, so it cannot decide this itself.
         """
-        announcement, budget, refusal = self.announcement, check_in.budget, check_in.refusal
+        budget, refusal = check_in.budget, check_in.refusal
         return (
-            check_in.job_id == announcement.job_id
-            and announcement.job_state != "ended"
+            check_in.job_id == self.job_id
+            and self.job.state != "ended"
             and refusal is not None
             and refusal.reason == "policy"
             and budget is not None
-            and any(last > announcement.latest_version for _, last in budget.charged_rounds)
+            and any(last > self.job.latest_version for _, last in budget.charged_rounds)
         )
 
     def has_round(self, job_id: str, round_number: int) -> bool:
-        return job_id == self.announcement.job_id and round_number in self._cohort_indices
+        return job_id == self.job_id and round_number in self._cohort_indices
 
     def find_ticket(self, client_id: str, round_number: int) -> Ticket | None:
         """Return the terms of the client's assignment to an announced round, if it has one."""
@@ -83,7 +98,7 @@ class ReplyBuilder:
                 transfer_seconds=item.transfer_seconds,
                 max_stripes=item.max_stripes,
             )
-            for item in announcement.rounds
+            for item in self.job.rounds
             if (ticket := self.find_ticket(client_id, item.round))
         )
         return CheckInReply(
@@ -92,11 +107,11 @@ class ReplyBuilder:
             state_tag=self.state_tag,
             job=self._describe_job(chain, check_in),
             assignments=assignments,
-            aggregators=announcement.aggregators,
+            aggregators=self._aggregators,
             download_urls=announcement.download_urls,
-            fleet_rates=announcement.fleet_rates,
-            next_announcement_seconds=announcement.report_interval_seconds,
-            stall_timeout_seconds=announcement.stall_timeout_seconds,
+            fleet_rates=self.job.fleet_rates,
+            next_announcement_seconds=self.job.report_interval_seconds,
+            stall_timeout_seconds=self.job.stall_timeout_seconds,
         )
 
     def create_uninvited_reply(
@@ -106,7 +121,7 @@ class ReplyBuilder:
         announcement, job, refused_digest = self.announcement, None, None
         if previous_chain is not None:
             job = self._describe_job(previous_chain, check_in)
-        elif self._chain is not None and announcement.job_state != "ended":
+        elif self._chain is not None and self.job.state != "ended":
             refused_digest = self._chain.descriptor_digest if check_in.refusal else None
         elif self._chain is not None and check_in.is_invited:
             job = self._describe_job(self._chain, check_in)
@@ -115,15 +130,15 @@ class ReplyBuilder:
             position=announcement.position,
             retry_after_seconds=round(retry_seconds, 3),
             job=job,
-            aggregators=announcement.aggregators,
+            aggregators=self._aggregators,
             download_urls=announcement.download_urls if job else (),
             refused_digest=refused_digest,
-            stall_timeout_seconds=announcement.stall_timeout_seconds,
+            stall_timeout_seconds=self.job.stall_timeout_seconds,
         )
 
     def _describe_job(self, chain: ManifestChain, check_in: CheckIn) -> JobAnnouncement:
         is_previous_job = chain is not self._chain
-        version = chain.latest_version if is_previous_job else self.announcement.latest_version
+        version = chain.latest_version if is_previous_job else self.job.latest_version
         first_version = check_in.manifest_version + 1
         stop_version = min(version + 1, first_version + MAX_MANIFESTS_PER_REPLY)
         return JobAnnouncement(
@@ -131,7 +146,7 @@ class ReplyBuilder:
             descriptor_digest=chain.descriptor_digest,
             latest_version=version,
             latest_digest=chain.digests[version],
-            is_finished=is_previous_job or self.announcement.job_state == "ended",
+            is_finished=is_previous_job or self.job.state == "ended",
             manifests=tuple(
                 chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
             ),

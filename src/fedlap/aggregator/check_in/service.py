@@ -7,6 +7,7 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
+from fedlap.aggregator.catalog import get_only_job
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import RequestAdmission
@@ -65,7 +66,15 @@ class CheckInService:
 
     @property
     def stall_timeout_seconds(self) -> float:
-        return self.announcement.stall_timeout_seconds
+        return self._require_replies().job.stall_timeout_seconds
+
+    @property
+    def last_deadline(self) -> float:
+        return self._require_replies().get_last_deadline()
+
+    def is_job_running(self) -> bool:
+        """Return whether a leader is in contact, and has announced a running job."""
+        return self._replies is not None and self._replies.job.state == "running" and self._has_leader()
 
     async def authorise_upload(self, ticket_text: str, client_id: str) -> Ticket:
         """Return the terms of the named round. While it is open, only its announced cohort is admitted."""
@@ -100,7 +109,7 @@ class CheckInService:
             return reply
         check_in = replies.normalise_check_in(request)
         is_invited = client_id in self._invited_ids
-        has_leader = self._has_leader(replies.announcement)
+        has_leader = self._has_leader()
         has_obstacle = check_in.refusal is not None or not check_in.has_examples
         if is_invited or has_obstacle or check_in.is_available:
             self._record_report(client_id, token_id, check_in, is_invited)
@@ -108,17 +117,16 @@ class CheckInService:
             self._invited_ids.discard(client_id)
             self._latest_reports.pop(client_id, None)
         elif is_invited:
-            announcement = replies.announcement
-            hold_seconds = min(request.wait_seconds, announcement.report_interval_seconds)
+            hold_seconds = min(request.wait_seconds, replies.job.report_interval_seconds)
             if not has_leader:
                 # Holding slows the clients' search through the servers, and a new leader ends it at once.
-                await self._hold_request(max(hold_seconds, announcement.stall_timeout_seconds / 2))
+                await self._hold_request(max(hold_seconds, replies.job.stall_timeout_seconds / 2))
             elif (
                 request.state_tag == replies.state_tag
-                and check_in.manifest_version >= announcement.latest_version
+                and check_in.manifest_version >= replies.job.latest_version
             ):
                 await self._hold_request(hold_seconds)
-        elif replies.announcement.job_state == "running" and has_leader and client_id in self._new_reports:
+        elif replies.job.state == "running" and has_leader and client_id in self._new_reports:
             # The next exchange takes the report, and the one after it brings the decision.
             batch_count = self._batch_count + 2
             await self._exchanged.wait_until(
@@ -131,23 +139,24 @@ class CheckInService:
             return reply
         check_in = replies.normalise_check_in(request)
         if client_id in self._invited_ids:
-            if not self._has_leader(replies.announcement):
+            if not self._has_leader():
                 raise UnavailableError("this aggregator has no contact with a leader", _RETRY_AFTER_SECONDS)
             return replies.create_invitation(client_id, check_in, now)
         schedule = self._schedules[check_in.contributed_rounds > 0 or check_in.refusal is not None]
         retry_seconds = schedule.assign_retry_seconds(self._idle_rate, now, client_id)
         reply = replies.create_uninvited_reply(check_in, retry_seconds)
         reply = replace(reply, is_refusal_deferred=replies.has_open_paid_round(request))
-        return replace(reply, has_leader=self._has_leader(replies.announcement))
+        return replace(reply, has_leader=self._has_leader())
 
     def exchange_reports(
         self, request: ExchangeRequest, received_at: float
-    ) -> tuple[tuple[ClientReport, ...], int]:
-        """Return the new reports, and the number of uninvited clients that are due to return."""
+    ) -> tuple[dict[str, list[ClientReport]], tuple[ClientReport, ...], int]:
+        """Return the job_reports, first_contacts and idle_count of the ExchangeReply."""
         if (announcement := request.announcement) is not None:
             self._adopt_announcement(ReplyBuilder(announcement, self._get_chain(announcement), received_at))
-        if self._replies is not None and self._replies.announcement.job_state == "running":
-            self._invited_ids.update(request.invited_ids)
+        job_id = self._replies.job_id if self._replies else None
+        if self._replies is not None and job_id is not None and self._replies.job.state == "running":
+            self._invited_ids.update(request.invited_ids.get(job_id, ()))
         reports, self._new_reports, self._candidate_count = self._new_reports, {}, 0
         if request.is_takeover and self._replies and self._replies.announcement_id[0] < request.epoch:
             inherited = self._latest_reports.items()
@@ -160,8 +169,14 @@ class CheckInService:
             self._confirmation_count += 1
         self._exchanged.notify()
         now, rate = self._exchanged_at, request.idle_check_ins_per_second
+        job_reports, first_contacts = dict[str, list[ClientReport]](), list[ClientReport]()
+        for report, reported_at in reports.values():
+            has_job = report.is_invited or report.check_in.job_id is not None
+            target = job_reports.setdefault(job_id, []) if job_id and has_job else first_contacts
+            target.append(replace(report, age_seconds=round(now - reported_at, 3)))
         return (
-            tuple(replace(report, age_seconds=round(now - time_, 3)) for report, time_ in reports.values()),
+            job_reports,
+            tuple(first_contacts),
             sum(schedule.count_waiting_clients(rate, now) for schedule in self._schedules.values()),
         )
 
@@ -192,7 +207,7 @@ class CheckInService:
         self, replies: ReplyBuilder, client_id: str, request: CheckIn
     ) -> CheckInReply | None:
         """A client that was invited to an earlier job installs its final version before it is invited."""
-        state, announcement, job_id = self._state, replies.announcement, request.job_id
+        state, job_id = self._state, request.job_id
         if not request.is_invited or job_id is None:
             return None
         if self._is_job_loading(job_id):
@@ -203,13 +218,13 @@ class CheckInService:
         if (
             catalog is None
             or job_id != catalog.job.job_id
-            or job_id == announcement.job_id
+            or job_id == replies.job_id
             or request.manifest_version > catalog.chain.latest_version
         ):
             return None
         retry_seconds = random.uniform(*_PREVIOUS_JOB_RETRY_RANGE_SECONDS)
         reply = replies.create_uninvited_reply(request, retry_seconds, catalog.chain)
-        return replace(reply, has_leader=self._has_leader(announcement))
+        return replace(reply, has_leader=self._has_leader())
 
     def _has_round_closed(self, ticket: Ticket) -> bool:
         catalog = self._state.catalog
@@ -235,21 +250,21 @@ class CheckInService:
 
     def _get_chain(self, announcement: Announcement) -> ManifestChain | None:
         """Require the view of the announced version, so that clients can download what they hear of."""
-        if announcement.job_id is None:
+        if (job := get_only_job(announcement.jobs)) is None:
             return None
         chain = self._state.catalog.chain if self._state.catalog else None
         if (
             chain is None
-            or chain.descriptor.job_id != announcement.job_id
-            or chain.latest_version < announcement.latest_version
+            or chain.descriptor.job_id not in announcement.jobs
+            or chain.latest_version < job.latest_version
         ):
-            raise UnavailableError(f"the view of version {announcement.latest_version} has not arrived")
+            raise UnavailableError(f"the view of version {job.latest_version} has not arrived")
         return chain
 
     def _adopt_announcement(self, replies: ReplyBuilder) -> None:
         if self._replies is not None and replies.announcement_id == self._replies.announcement_id:
             return
-        if self._replies is not None and self._replies.announcement.job_id != replies.announcement.job_id:
+        if self._replies is not None and self._replies.job_id != replies.job_id:
             self._new_reports, self._latest_reports = {}, {}
         self._replies, self._invited_ids = replies, replies.list_invited_ids()
         self._latest_reports = {
@@ -257,8 +272,8 @@ class CheckInService:
         }
         self._announced.notify()
 
-    def _has_leader(self, announcement: Announcement) -> bool:
-        timeout_seconds = _LEADER_TIMEOUT_STALL_TIMEOUTS * announcement.stall_timeout_seconds
+    def _has_leader(self) -> bool:
+        timeout_seconds = _LEADER_TIMEOUT_STALL_TIMEOUTS * self.stall_timeout_seconds
         return time.monotonic() < self._exchanged_at + max(timeout_seconds, _MIN_LEADER_TIMEOUT_SECONDS)
 
     def _require_replies(self) -> ReplyBuilder:

@@ -108,10 +108,10 @@ class SealService:
     async def _handle_redirect(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RedirectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
         self._state.fence.unfreeze_round(self._require_lineage(message.label))
-        self._get_round(message.label).redirect_clients(message.redirection)
+        (open_round := self._get_round(message.label)).redirect_clients(message.redirection)
         if not message.redirection.client_ids and self._state.storage_problem:
             # The other aggregators send their clients to this one.
-            self._get_round(message.label).request_merge()
+            open_round.request_merge(open_round.contributions)
         self._state.changed.notify()
         return create_response()
 

@@ -67,7 +67,7 @@ class OpenRound:
         self.contributions: dict[str, Contribution] = {}
         """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
         self.merged_ids: set[str] = set()
-        """The clients whose update only the sums hold. They are the first of `contributions`."""
+        """The clients whose update only the sums hold."""
         self.credential_tags: dict[str, str] = {}
         """By update digest."""
         self.transfers: dict[str, dict[asyncio.Transport, range]] = {}
@@ -86,7 +86,8 @@ class OpenRound:
         """The updates of all aggregators in the latest selection. It outlives the seal and its leader."""
         self.changed = ChangeSignal()
         """Notified when there may be bytes to fold, or an upload to check or to delete."""
-        self._has_unfolded_bytes = self._is_merge_requested = False
+        self._has_unfolded_bytes = False
+        self._merging_ids: set[str] = set()
         self._verdicts_recorded = ChangeSignal()
         self._spool = spool
         self._executor = executor
@@ -113,7 +114,7 @@ class OpenRound:
             refusal_counts=dict(self.refusal_counts),
             sum_size_bytes=self.sum_count * self._scheme.sum_dtype.itemsize,
             selection_size=self.selection_size,
-            merged_count=len(self.merged_ids),
+            merged_ids=frozenset(self.merged_ids | self._merging_ids),
             check_delay_seconds=0.0
             if self.is_job_refused
             else now - next(iter(self.unchecked.values()), now),
@@ -216,9 +217,7 @@ class OpenRound:
         )
         while True:
             await self.changed.wait_until(
-                lambda: (
-                    self.transfers or self._has_unfolded_bytes or self._discarded or self._is_merge_requested
-                )
+                lambda: self.transfers or self._has_unfolded_bytes or self._discarded or self._merging_ids
             )
             await asyncio.sleep(interval_seconds)
             discarded, self._has_unfolded_bytes = self._discarded.copy(), False
@@ -234,17 +233,17 @@ class OpenRound:
             # No later plan includes these.
             self._delete_uploads(discarded)
             del self._discarded[: len(discarded)]
-            if self._is_merge_requested:
-                self._is_merge_requested = False
-                await self._merge_updates(is_frozen)
+            if client_ids := self._merging_ids.copy():
+                await self._merge_updates(client_ids, is_frozen)
+                self._merging_ids -= client_ids
 
-    def request_merge(self) -> None:
-        """Have the files of `contributions` deleted once the sums hold them, to admit further updates."""
-        self._is_merge_requested = True
+    def request_merge(self, client_ids: Iterable[str]) -> None:
+        """Have the files of these updates deleted once the sums hold them, to admit further updates."""
+        self._merging_ids |= (self.contributions.keys() & client_ids) - self.merged_ids
         self.changed.notify()
 
-    async def _merge_updates(self, is_frozen: Callable[[], bool]) -> None:
-        uploads = frozenset(self.uploads[key] for key in self.contributions.keys() - self.merged_ids)
+    async def _merge_updates(self, client_ids: Iterable[str], is_frozen: Callable[[], bool]) -> None:
+        uploads = frozenset(self.uploads[client_id] for client_id in client_ids)
         for segment in self._segments:
             if not uploads or (is_frozen() and self.is_freeze_recent()):
                 return
@@ -271,6 +270,7 @@ class OpenRound:
         for upload in uploads:
             self.contributions.pop(upload.client_id, None)
             self.merged_ids.discard(upload.client_id)
+            self._merging_ids.discard(upload.client_id)
             self.unchecked.pop(upload, None)
             self._discard_upload(upload)
         if any(upload.contribution is not None for upload in uploads):

@@ -191,6 +191,8 @@ class UploadService:
     def _start_upload(
         self, open_round: OpenRound, ticket: Ticket, digest: str, size_bytes: int
     ) -> SpooledUpload:
+        if self._state.is_stopping and open_round.number > self._state.find_last_held_round():
+            raise UnavailableError("this aggregator is stopping", RETRY_AFTER_SECONDS)
         check_capacity = functools.partial(
             require_capacity, self._state, self._check_ins.announcement, open_round, size_bytes
         )

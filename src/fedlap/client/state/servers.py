@@ -38,14 +38,14 @@ class ServerDirectory:
         if reply.aggregators != self._announced:
             self._announced = reply.aggregators
             ranked = sorted(
-                reply.aggregators, key=lambda item: self._compute_rank(item.node_id) / item.weight
+                reply.aggregators,
+                key=lambda item: (item.is_draining, self._compute_rank(item.node_id) / item.weight),
             )
             self._aggregators = {aggregator.url: aggregator for aggregator in ranked}
 
     def choose_aggregator(self, now: float) -> AggregatorAddress | None:
         """Return a draining aggregator only if all others have failed recently."""
-        urls = sorted(self._aggregators, key=lambda url: self._aggregators[url].is_draining)
-        url = self._choose_url(urls, now)
+        url = self._choose_url(self.aggregator_urls, now)
         return self._aggregators[url] if url else None
 
     def choose_download_url(self, now: float) -> str | None:

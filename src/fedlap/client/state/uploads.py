@@ -26,9 +26,11 @@ _MAX_RESTART_STALL_TIMEOUTS = 8
 class Delivery:
     """Sends one update until an aggregator gives a final answer."""
 
-    def __init__(self, update: PendingUpdate, is_new: bool) -> None:
+    def __init__(self, update: PendingUpdate, is_new: bool, was_lost: bool = False) -> None:
         """Unless the update is new, the first request asks how much of it the aggregator holds."""
         self.update = update
+        self.was_lost = was_lost
+        """An aggregator has lost its bytes, so the round waits for it past the deadline."""
         self.operation: SendUpdate | Sleep | None = None
         self._ranges: tuple[tuple[int, int], ...] = ((0, update.payload.size_bytes),) if is_new else ()
         self._aggregator: AggregatorAddress | None = None
@@ -53,6 +55,7 @@ class Delivery:
 
     def advance(self, servers: ServerDirectory, now: float, usual_rate: float | None = None) -> None:
         if self._aggregator is not None and not servers.has_url(self._aggregator.url):
+            self.was_lost = True
             self._move(UnavailableError(f"{self._aggregator.node_id} left the cluster"), servers, now)
         if self.operation is None and (aggregator := self._aggregator or servers.choose_aggregator(now)):
             self._aggregator, self._started_at = aggregator, now
@@ -81,6 +84,7 @@ class Delivery:
         if isinstance(error, FedlapError):
             # A stall or a refusal is the aggregator's fault. A broken connection may be the link's.
             if not self._ranges or error.__cause__ is None:
+                self.was_lost |= not self._ranges
                 self._move(error, servers, now)
             self._ranges = ()
             return None
@@ -170,7 +174,10 @@ class Upload:
             is_held = servers.aggregator_list_version == list_version or servers.has_incarnation(incarnation)
             if is_held and now < self.query_at:
                 return
-            self.receipt, self.delivery = None, Delivery(self.delivery.update, is_new=False)
+            self.receipt, self.delivery = (
+                None,
+                Delivery(self.delivery.update, is_new=False, was_lost=not is_held),
+            )
         if may_send or self.delivery.operation is not None:
             self.delivery.advance(servers, now, usual_rate)
 
@@ -213,7 +220,7 @@ def advance_uploads(
         if upload.delivery and not (upload.receipt or upload.local_operation)
     ]
     # A first upload is never suspended: the first round may be waiting for its slow clients.
-    if usual_rate and len(deliveries) == 2:
+    if usual_rate and len(deliveries) == 2 and not deliveries[0].was_lost:
         older_seconds, newer_seconds = (
             item.estimate_remaining_seconds(now, usual_rate) for item in deliveries
         )

@@ -38,7 +38,7 @@ class _Session:
 
     view: ClusterView | None = None
     announcement_number: int = 0
-    invited_ids: tuple[str, ...] = ()
+    invited_ids: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
     has_reported: bool = False
     """The job has its reports, with a former leader's invitations, which an announcement would replace."""
     has_failed: bool = False
@@ -165,7 +165,7 @@ class AggregatorChannels:
         pool, session, runner = self._pool, self._sessions[address.node_id], self._supervisor.runner
         view, revocation_count = self._create_view(), len(self._store.state.revocations)
         grant = self._leases.issue_grant(address.node_id)
-        job_id = view.job.job_id if view.job else None
+        job_id = next(iter(view.jobs), None)
         # Between two jobs the view is ahead of the runner.
         is_idle = job_id is None or self._supervisor.has_stopped_job(job_id)
         is_current = is_idle if runner is None else session.has_reported and runner.job_id == job_id
@@ -181,8 +181,8 @@ class AggregatorChannels:
             is_takeover=not session.has_reported,
             invited_ids=session.invited_ids,
             idle_check_ins_per_second=self._compute_idle_rate(),
-            cursors=pool.get_cursors(address.node_id, job_id),
-            duplicate_ids=pool.list_duplicate_ids(address.node_id),
+            cursors=pool.get_cursors(address.node_id),
+            merges=pool.assign_merges(address.node_id),
         )
         reply = await self._node.http.request_json(
             "POST",
@@ -201,50 +201,58 @@ class AggregatorChannels:
             self._sessions[address.node_id] = _Session()
             return 0.0
         await self._leases.record_reply(address.node_id, revocation_count, grant, reply)
-        pool.record_status(address, job_id, reply.status)
-        pool.census.record_reports(reply.reports, time.monotonic())
+        pool.record_status(address, reply.status)
+        reports = list(itertools.chain(reply.first_contacts, *reply.job_reports.values()))
+        pool.census.record_reports(reports, time.monotonic())
         runner = self._supervisor.runner
         session.view, session.idle_count = view, reply.idle_count
         session.announcement_number = number or session.announcement_number
-        session.invited_ids = tuple(runner.record_reports(reply.reports)) if runner else ()
+        session.invited_ids = {}
+        if runner is not None:
+            job_reports = [*reply.job_reports.get(runner.job_id, ()), *reply.first_contacts]
+            session.invited_ids[runner.job_id] = tuple(runner.record_reports(job_reports))
         had_reported, session.has_reported = session.has_reported, runner is not None
         if had_reported != session.has_reported or 0 < number < self._update_announcement_number():
             return 0.0
         if runner is None or runner.job.phase != "running":
             return _IDLE_INTERVAL_SECONDS
-        is_awaited = any(not report.is_invited for report in reply.reports)
+        is_awaited = any(not report.is_invited for report in reports)
         return _DECISION_INTERVAL_SECONDS if is_awaited else runner.poll_seconds
 
     def _create_view(self) -> ClusterView:
-        state, job_view = self._store.state, None
+        state, jobs = self._store.state, {}
         # An aggregator adopts no view whose job it cannot load.
         if (job := state.get_current_job()) is not None and not self._supervisor.is_unreadable(job.job_id):
             open_rounds = tuple(cohort.round for cohort in job.cohorts)
-            job_view = JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, open_rounds)
+            jobs[job.job_id] = JobView(
+                job.job_id, job.descriptor_digest, job.manifest_digests.reference, open_rounds
+            )
         return ClusterView(
             self._store.epoch,
-            job_view,
+            jobs,
             state.revocations.reference,
             state.ended_job_ids.reference,
             self._leases.get_signature(),
-            previous_job=self._create_previous_job_view(),
+            previous_jobs=self._create_previous_job_views(),
         )
 
-    def _create_previous_job_view(self) -> JobView | None:
+    def _create_previous_job_views(self) -> dict[str, JobView]:
         """Describe the last retained job that ran before the current one. Jobs run in submission order."""
         state = self._store.state
         earlier_jobs = itertools.takewhile(lambda job: job.job_id != state.current_job_id, state.jobs)
         for job in reversed(list(earlier_jobs)):
             if job.has_ended and (job.started_unix_seconds or job.latest_version > 0):
-                return JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, ())
-        return None
+                return {
+                    job.job_id: JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, ())
+                }
+        return {}
 
     def _update_announcement_number(self) -> int:
         """The number increases when the job or the aggregators have changed."""
         runner = self._supervisor.runner
         announced = (
-            runner and (runner, runner.change_count),
-            self._pool.list_addresses(runner.weights if runner else {}),
+            runner and (runner, runner.change_count, dict(runner.weights)),
+            self._pool.list_addresses(),
         )
         if announced != self._announced or not self._announcement_number:
             self._announced, self._announcement_number = announced, self._announcement_number + 1
@@ -253,8 +261,9 @@ class AggregatorChannels:
 
     def _create_announcement(self) -> Announcement:
         runner, config = self._supervisor.runner, self._node.config
-        return replace(
-            runner.create_announcement() if runner else Announcement(position=self._store.position, number=0),
+        return Announcement(
+            position=runner.position if runner else self._store.position,
+            jobs={runner.job_id: runner.create_announcement()} if runner else {},
             number=self._announcement_number,
             aggregators=tuple(
                 replace(item, url=config.get_public_url(item.node_id, item.url))

@@ -17,7 +17,7 @@ from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS
 from fedlap.coordinator.scheduling.round_machine import ProgressReported, Reason
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import AggregatorAddress
-from fedlap.protocol.node_messages import AggregatorStatus, RoundProgress
+from fedlap.protocol.node_messages import AggregatorStatus, JobProgress, MergeRequest, RoundProgress
 from fedlap.protocol.operator_messages import AggregatorHealth
 from fedlap.runtime.signals import ChangeSignal
 
@@ -31,8 +31,10 @@ class LiveAggregator:
     answered_at: float
     silent_at: float
     """The end of its latest long pause between two answers."""
-    job_id: str | None = None
-    arrivals: dict[int, list[str]] = dataclasses.field(default_factory=dict)
+    arrivals: dict[tuple[str, int], list[str]] = dataclasses.field(default_factory=dict)
+    """By job id and round, in the order of status.rounds."""
+    merging_ids: set[str] = dataclasses.field(default_factory=set)
+    """The clients of the MergeRequests that `status` does not yet reflect."""
     lost: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
 
     @property
@@ -67,6 +69,9 @@ class AggregatorPool:
         self.other_history_ids: set[str] = set()
         """The aggregators that refuse this leader for a later one, although a majority confirms it."""
         self.census = ClientCensus()
+        self._loss_count = 0
+        self._loss_times: dict[str, float] = {}
+        """When each aggregator that is not connected was dropped."""
         self.latencies = ExchangeLatencies()
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""
@@ -92,7 +97,8 @@ class AggregatorPool:
 
     @property
     def draining_ids(self) -> set[str]:
-        return set(self._store.state.draining_node_ids)
+        stopping_ids = {node_id for node_id, item in self.connected.items() if item.status.is_stopping}
+        return stopping_ids.union(self._store.state.draining_node_ids)
 
     @property
     def draining_or_full_ids(self) -> set[str]:
@@ -100,13 +106,13 @@ class AggregatorPool:
         return self.draining_ids | {
             node_id
             for node_id, item in self.connected.items()
-            if item.status.storage_problem and not item.status.can_merge_updates
+            if any(job.storage_problem and not job.can_merge_updates for job in item.status.jobs.values())
         }
 
-    def list_addresses(self, weights: Mapping[str, float]) -> tuple[AggregatorAddress, ...]:
+    def list_addresses(self) -> tuple[AggregatorAddress, ...]:
         draining_ids = self.draining_ids
         return tuple(
-            replace(aggregator.address, is_draining=node_id in draining_ids, weight=weights.get(node_id, 1.0))
+            replace(aggregator.address, is_draining=node_id in draining_ids)
             for node_id, aggregator in sorted(self.live.items())
         )
 
@@ -126,51 +132,58 @@ class AggregatorPool:
         return [key for key, item in self.live.items() if item.check_delay_seconds > self.timeout_seconds]
 
     def list_spool_limits(self) -> list[int]:
-        """Return the spool capacities of the aggregators that take uploads, or none if one is unknown."""
-        limits = [item.status.spool_limit_bytes for item in self._list_accepting().values()]
-        return [] if None in limits else [limit or 0 for limit in limits]
+        """Return the spool capacities of the aggregators that take uploads, or else of all that answer."""
+        return [item.status.spool_limit_bytes for item in (self._list_accepting() or self.connected).values()]
 
     def find_storage_outage(self) -> Reason | None:
         """Return why no aggregator can store the updates that `incomplete_round` lacks, if that is so."""
         problems = self._list_storage_problems()
-        if not problems or any(self.connected[node_id].status.can_merge_updates for node_id in problems):
+        if not problems or any(job.can_merge_updates for job in problems.values()):
             return None
-        causes = "; ".join(f"{node_id}: {problem}" for node_id, problem in sorted(problems.items()))
+        causes = "; ".join(f"{node_id}: {job.storage_problem}" for node_id, job in sorted(problems.items()))
         return Reason(
             "aggregators_full",
             f"no aggregator can store another update ({causes}); "
             "free disk space, raise spool_limit_bytes or add an aggregator",
         )
 
-    def list_duplicate_ids(self, node_id: str) -> dict[int, tuple[str, ...]]:
-        """Return what `node_id` must drop from its full spool. A merged copy stays, else the first."""
+    def assign_merges(self, node_id: str) -> dict[str, MergeRequest]:
+        """Return how `node_id` frees its full spool. A merged copy stays, else the first."""
         problems = (
             self._select_problems(self.live) if self.is_round_overdue else self._list_storage_problems()
         )
-        if self.incomplete_round is None or node_id not in problems:
+        # A new incarnation keeps the merged updates, so an aggregator that was just dropped may have some.
+        is_loss_recent = any(
+            time.monotonic() < item + self.timeout_seconds for item in self._loss_times.values()
+        )
+        if self.incomplete_round is None or node_id not in problems or is_loss_recent:
             return {}
         job_id, number = self.incomplete_round
-        held_ids: set[str] = set()
+        foreign_ids: set[str] = set()
         for key, item, entry in self._list_rounds(job_id):
             if entry.round == number and key != node_id:
-                held_ids.update(item.arrivals[number][: None if key < node_id else entry.merged_count])
-        return {number: tuple(held_ids.intersection(self.connected[node_id].arrivals[number]))}
+                preferred_ids = item.arrivals[job_id, number] if key < node_id else ()
+                foreign_ids.update(entry.merged_ids, item.merging_ids, preferred_ids)
+        held_ids = frozenset(self.connected[node_id].arrivals[job_id, number])
+        self.connected[node_id].merging_ids |= held_ids - foreign_ids
+        return {job_id: MergeRequest(number, held_ids - foreign_ids, held_ids & foreign_ids)}
 
     def get_progress(self, job_id: str, round_number: int) -> ProgressReported:
         entries = [
             (item, entry) for _, item, entry in self._list_rounds(job_id) if entry.round == round_number
         ]
         return ProgressReported(
-            set().union(*(item.arrivals[round_number] for item, _ in entries)),
+            set().union(*(item.arrivals[job_id, round_number] for item, _ in entries)),
             sum(entry.active_upload_count for _, entry in entries),
             max((entry.selection_size for _, entry in entries), default=0),
+            self._loss_count,
         )
 
     def sample_load(self, job_id: str, load: AggregatorLoad, now: float) -> None:
         load.retain_aggregators(self.live.keys())
         for node_id, item, entry in self._list_rounds(job_id):
             sample = LoadSample(
-                len(item.arrivals[entry.round]), entry.active_upload_count, item.status.busy_share
+                len(item.arrivals[job_id, entry.round]), entry.active_upload_count, item.status.busy_share
             )
             load.record_sample(entry.round, node_id, sample, now)
 
@@ -178,34 +191,40 @@ class AggregatorPool:
         entries = (entry for _, _, entry in self._list_rounds(job_id) if entry.round == round_number)
         return dict(sum((Counter(entry.refusal_counts) for entry in entries), Counter[str]()))
 
-    def get_cursors(self, node_id: str, job_id: str | None) -> dict[int, int]:
-        item = self.connected.get(node_id)
-        return {key: len(ids) for key, ids in item.arrivals.items()} if item and item.job_id == job_id else {}
+    def get_cursors(self, node_id: str) -> dict[str, dict[int, int]]:
+        item, cursors = self.connected.get(node_id), dict[str, dict[int, int]]()
+        for (job_id, number), client_ids in item.arrivals.items() if item else ():
+            cursors.setdefault(job_id, {})[number] = len(client_ids)
+        return cursors
 
-    def record_status(self, address: AggregatorAddress, job_id: str | None, status: AggregatorStatus) -> None:
+    def record_status(self, address: AggregatorAddress, status: AggregatorStatus) -> None:
         """`status` answers a request with `get_cursors`, and is of the connected incarnation, if any."""
         node_id, self.answered_at = address.node_id, time.monotonic()
         if (item := self.connected.get(node_id)) is None:
             logger.info("aggregator %s answers", node_id)
+            self._loss_times.pop(node_id, None)
             address = replace(address, incarnation=status.incarnation)
             item = self.connected[node_id] = LiveAggregator(
                 address, status, self.answered_at, self.answered_at
             )
             if node_id in self.evictions and self.evictions[node_id].incarnation != status.incarnation:
                 self.readmit_aggregator(node_id)
-        arrivals = item.arrivals if item.job_id == job_id else {}
-        self.progress_count += status.rounds != item.status.rounds or not arrivals
-        item.arrivals = {entry.round: arrivals.get(entry.round, []) for entry in status.rounds}
-        for entry in status.rounds:
-            item.arrivals[entry.round] += entry.new_client_ids
+        arrivals, item.arrivals = item.arrivals, {}
+        self.progress_count += status.jobs != item.status.jobs or not arrivals
+        for job_id, job in status.jobs.items():
+            for entry in job.rounds:
+                item.arrivals[job_id, entry.round] = arrivals.get((job_id, entry.round), [])
+                item.arrivals[job_id, entry.round] += entry.new_client_ids
         if self.answered_at > item.answered_at + self.timeout_seconds / 2:
             item.silent_at = self.answered_at
-        item.status, item.job_id, item.answered_at = status, job_id, self.answered_at
+        item.status, item.merging_ids, item.answered_at = status, set(), self.answered_at
 
     def drop_aggregator(self, node_id: str, reason: object) -> None:
         """Disregard an aggregator and its updates until it answers again."""
         if aggregator := self.connected.pop(node_id, None):
             logger.warning("aggregator %s is lost: %s", node_id, reason)
+            self._loss_times[node_id] = time.monotonic()
+            self._loss_count += aggregator.status.spool_bytes > 0
             aggregator.lost.set()
             self._record_change()
 
@@ -216,6 +235,7 @@ class AggregatorPool:
         if aggregator is None or aggregator.address.incarnation == address.incarnation:
             self.evictions[address.node_id] = Eviction(address.incarnation, reason)
             if aggregator is not None:
+                self._loss_count += aggregator.status.spool_bytes > 0
                 aggregator.lost.set()
                 self.connected[address.node_id] = dataclasses.replace(aggregator, lost=asyncio.Event())
             self._record_change()
@@ -233,24 +253,24 @@ class AggregatorPool:
         draining_ids = self.draining_ids
         return {node_id: item for node_id, item in self.live.items() if node_id not in draining_ids}
 
-    def _list_storage_problems(self) -> dict[str, str]:
+    def _list_storage_problems(self) -> dict[str, JobProgress]:
         """Return the problem of each aggregator, or nothing if one of them can still store an update."""
         accepting = self._list_accepting()
         problems = self._select_problems(accepting)
         return problems if len(problems) == len(accepting) else {}
 
-    def _select_problems(self, aggregators: Mapping[str, LiveAggregator]) -> dict[str, str]:
-        """Return the problems of those `aggregators` that can store no update of `incomplete_round`."""
+    def _select_problems(self, aggregators: Mapping[str, LiveAggregator]) -> dict[str, JobProgress]:
+        """Return the progress of those `aggregators` that can store no update of `incomplete_round`."""
         return {
-            key: item.status.storage_problem
-            for key, item in aggregators.items()
-            if item.status.storage_problem
-            and (item.job_id, min(item.arrivals, default=0)) == self.incomplete_round
+            node_id: job
+            for node_id, item in aggregators.items()
+            for job_id, job in item.status.jobs.items()
+            if job.storage_problem and (job_id, job.rounds[0].round) == self.incomplete_round
         }
 
     def _list_rounds(self, job_id: str) -> Iterator[tuple[str, LiveAggregator, RoundProgress]]:
         for node_id, item in self.live.items():
-            for entry in item.status.rounds if item.job_id == job_id else ():
+            for entry in item.status.jobs[job_id].rounds if job_id in item.status.jobs else ():
                 yield node_id, item, entry
 
     def _get_health(self, node_id: str, url: str) -> AggregatorHealth:

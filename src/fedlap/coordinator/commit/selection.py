@@ -33,7 +33,17 @@ def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -
     Raises SelectionError if they do not suffice.
     """
     offered = [contribution for reply in replies for contribution in reply.contributions]
-    selection = _keep_best(offered, lambda item: item.client_id)
+    # An aggregator whose part lacks one of its merged updates loses all of them.
+    merged_ids = frozenset[str]().union(*(reply.merged_ids for reply in replies))
+    selection = _keep_best(
+        (
+            item
+            for reply in replies
+            for item in reply.contributions
+            if item.client_id in reply.merged_ids or item.client_id not in merged_ids
+        ),
+        lambda item: item.client_id,
+    )
     if job.masking is not None:
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
         selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
@@ -58,7 +68,6 @@ def assign_contributions(
     source_aggregator_ids = {
         item: node_id for node_id, reply in replies.items() for item in reply.contributions
     }
-    # An aggregator whose part lacks one of its merged updates loses all of them.
     for node_id, reply in replies.items():
         source_aggregator_ids |= {
             item: node_id for item in reply.contributions if item.client_id in reply.merged_ids

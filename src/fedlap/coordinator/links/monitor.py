@@ -317,8 +317,8 @@ def _find_lagging_rounds(aggregators: Mapping[str, LiveAggregator]) -> set[tuple
     """Return (node id, round) where most uploads are still arriving, while another node has nearly all."""
     lagging, finished_rounds = set(), set()
     for node_id, aggregator in aggregators.items():
-        for progress in aggregator.status.rounds:
-            delivered_count = len(aggregator.arrivals.get(progress.round, ()))
+        for progress, client_ids in zip(aggregator.status.rounds, aggregator.arrivals.values(), strict=True):
+            delivered_count = len(client_ids)
             if progress.active_upload_count > delivered_count:
                 lagging.add((node_id, progress.round))
             elif delivered_count > 3 * progress.active_upload_count:

@@ -22,6 +22,7 @@ from typing import Literal, NamedTuple
 
 from fedlap.coordinator.scheduling.member_timeouts import MemberTimeouts
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS, PeriodPlan, compute_stall_timeout
+from fedlap.coordinator.scheduling.resends import ResendWindow
 from fedlap.protocol.job import JobDescriptor
 
 # The grace, in periods, is this multiple of the share of clients_per_round that may still arrive.
@@ -74,6 +75,8 @@ class ProgressReported:
     active_upload_count: int = 0
     selection_size: int = 0
     """Updates in the latest selection of any leader."""
+    loss_count: int = 0
+    """How often this leader has lost an aggregator that held uploads, complete or not."""
 
 
 @dataclass(frozen=True)
@@ -140,6 +143,7 @@ class RoundMachine:
         self._clients = ClientsClassified(frozenset())
         self._uncounted_ids: Set[str] = frozenset()
         self._timeouts = MemberTimeouts()
+        self._resends = ResendWindow()
         self._extended_at: float | None = None
         """The first extension, or the end of a later outage."""
         self._oldest_since = self._viable_at = self._next_refill_at = opened_at
@@ -242,7 +246,11 @@ class RoundMachine:
                 self._next_refill_at = min(self._next_refill_at, now + plan.period_seconds)
             case PreviousRoundClosed():
                 self._oldest_since = self._viable_at = now
+                self._resends.record_previous_end(now)
             case ProgressReported(delivered_ids):
+                self._resends.record_losses(
+                    self.progress.delivered_ids - delivered_ids, event.loss_count, now
+                )
                 if not delivered_ids <= self.progress.delivered_ids:
                     self._last_delivery_at = now
                 if not self.progress.delivered_ids <= delivered_ids:
@@ -308,7 +316,7 @@ class RoundMachine:
             latest_deadline = self._min_reached_at + self._compute_extension_seconds(self.plan)
             is_shortened, self.deadline = self.deadline > latest_deadline, min(self.deadline, latest_deadline)
         due_at = self.deadline
-        # An extension for slow links lets their uploads finish. One for lost updates ends with min_updates.
+        # An extension for slow links lets their uploads finish. After a loss, _awaits_resends decides.
         if self.phase == "extended" and (not expected_count or self._last_loss_at > -math.inf):
             due_at = min(self._min_reached_at, due_at)
         if now < due_at:
@@ -316,6 +324,8 @@ class RoundMachine:
             return "announce" if is_shortened else action
         if now < self._compute_grace_end(self.plan, due_at, expected_count):
             return self._wait("uploading", f"{expected_count} more that it needs may still arrive")
+        if self._awaits_resends(self.plan, due_at, now):
+            return self._wait("uploading", "clients are sending the uploads of a lost aggregator again")
         return self._start_seal(now)
 
     def _decide_shortage(self, now: float) -> Action:
@@ -382,6 +392,17 @@ class RoundMachine:
         return min(
             start_time + _GRACE_FACTOR * expected_share * period_seconds, max(*limits, self.deadline or 0.0)
         )
+
+    def _awaits_resends(self, plan: PeriodPlan, due_at: float, now: float) -> bool:
+        """Repeated losses delay a round by at most two periods."""
+        missing_ids = (self._clients.active_ids & set(self.client_ids)) - self.progress.delivered_ids
+        seconds = plan.margin_seconds + compute_stall_timeout(plan.period_seconds)
+        if self.progress.active_upload_count:
+            seconds = max(seconds, plan.margin_seconds + (self.transfer_seconds or 0.0))
+        else:
+            missing_ids &= self._resends.lost_ids
+        latest_time = max(due_at, self._oldest_since) + 2 * plan.period_seconds
+        return bool(missing_ids) and now < min(self._resends.start_time + seconds, latest_time)
 
     @property
     def _is_period_inflated(self) -> bool:

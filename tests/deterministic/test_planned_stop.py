@@ -1,0 +1,83 @@
+"""An aggregator's planned stop, as after SIGTERM."""
+
+import asyncio
+import collections
+
+import pytest
+
+from fedlap.aggregator import server
+from fedlap.client import events
+from tests.deterministic import faults
+from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
+from tests.deterministic.hosts import get_current_host
+
+
+@pytest.fixture
+def stop_requests(monkeypatch):
+    """By host, the event that SIGTERM sets."""
+    requests, follow_lineage = {}, server._follow_lineage
+
+    async def record_event(directory, stop_requested):
+        requests[get_current_host()] = stop_requested
+        await follow_lineage(directory, stop_requested)
+
+    monkeypatch.setattr(server, "_follow_lineage", record_event)
+    return requests
+
+
+async def start_and_wait_for_update(cluster):
+    """Return the first client whose update of round 3 is received, and its aggregator."""
+    await cluster.start_servers()
+    await cluster.start_job()
+    receipts, observe_event = collections.defaultdict(list), cluster.checker.observe_client_event
+
+    def record_receipt(client_id, event):
+        observe_event(client_id, event)
+        if isinstance(event, events.UploadEnded) and event.reply and event.reply.status == "received":
+            receipts[event.update.round].append((client_id, event.aggregator_id))
+
+    cluster.checker.observe_client_event = record_receipt
+    await cluster.start_clients()
+    cluster.client_programs["client-0"].step_seconds *= 0.7
+    assert await cluster.wait_until(lambda: receipts[3], 120)
+    return [cluster.network.hosts[name] for name in receipts[3][0]]
+
+
+async def stop_aggregator(host, stop_requests):
+    """Return the seconds until it exits."""
+    start_time = asyncio.get_running_loop().time()
+    stop_requests[host].set()
+    await host.process.main_task
+    return asyncio.get_running_loop().time() - start_time
+
+
+@pytest.mark.parametrize(("is_masked", "aggregator_count"), [(True, 1), (True, 2), (False, 1)])
+def test_update_of_a_client_that_has_left_counts(stop_requests, is_masked, aggregator_count):
+    async def run_schedule(cluster):
+        client, aggregator = await start_and_wait_for_update(cluster)
+        await cluster.kill_host(client)
+        assert await stop_aggregator(aggregator, stop_requests) < 2.5 * settings.train_seconds
+        async with faults.kill(cluster, aggregator):
+            pass
+        await cluster.finish_job()
+        assert client.name in [
+            item["client_id"] for item in cluster.checker.get_contributors(3)["contributions"]
+        ]
+
+    settings = Settings(is_masked=is_masked, rounds=6, client_count=4, aggregator_count=aggregator_count)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+
+
+@pytest.mark.parametrize(("cause", "max_seconds"), [("pause", 1), ("coordinator", 3), ("client", 60)])
+def test_stop_does_not_wait_for_a_commit_that_cannot_happen(stop_requests, cause, max_seconds):
+    async def run_schedule(cluster):
+        _, aggregator = await start_and_wait_for_update(cluster)
+        for host in cluster.list_hosts(cause):
+            await cluster.kill_host(host)
+        if cause == "pause":
+            await cluster.run_as_operator(cluster.operator.control_job(JOB_ID, "pause"))
+        assert await stop_aggregator(aggregator, stop_requests) < max_seconds
+
+    cluster = run_simulation(run_schedule, settings=Settings(client_count=4, aggregator_count=1))
+    assert not cluster.checker.violations
+    assert any("stopping without a commit" in line for line in cluster.log_lines)
