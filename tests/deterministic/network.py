@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import errno
 import hashlib
 import struct
 from collections import deque
@@ -56,7 +57,7 @@ class Network:
             await asyncio.sleep(RETRANSMISSION_SECONDS)
         create_protocol, process = self.listeners.get((server, port), (None, None))
         if process is None or not process.is_alive or not get_current_process().is_alive:
-            raise aiohttp.ClientConnectionError(f"{host_name}:{port} refused the connection")
+            raise aiohttp.ClientOSError(errno.ECONNREFUSED, f"{host_name}:{port} refused the connection")
         near, far = (Endpoint(self, (client, server), each) for each in (get_current_process(), process))
         near.peer, far.peer = far, near
         near.attach_protocol(lambda: protocol)

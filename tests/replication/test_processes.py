@@ -12,6 +12,7 @@ import pytest
 from benchmarks.replication.process_cluster import run_replicas
 from benchmarks.replication.replica_process import Append
 from fedlap.replication import state_files
+from fedlap.replication.leadership import EXCLUSION_HEARTBEATS, HEARTBEAT_SECONDS
 from fedlap.storage.blobs import BlobStore
 from tests.support.cluster import reserve_base_port
 
@@ -92,6 +93,40 @@ async def test_replica_with_empty_or_old_disk_waits_for_the_only_other_holder(cl
     await cluster.wait_for_states(lambda state: state.entries == ["first", "latest"])
     assert BlobStore(data_directory / "blobs").verify_blob(latest.blobs[0])
     assert (await cluster.append_entry("next")).entries == ["first", "latest", "next"]
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_survivors_restart_beside_a_dead_replica_which_then_returns(cluster, tmp_path, disk):
+    dead_id = await cluster.find_leader_id()
+    first_id, second_id = cluster.list_other_ids(dead_id)
+    cluster.kill_node(dead_id)
+    cluster.signal_node(first_id, signal.SIGTERM)
+    assert cluster.processes.pop(first_id).wait() == 0
+    cluster.start_node(first_id)
+    await cluster.append_entry("stopped")
+
+    for entry, node_ids in [("wiped", [second_id]), ("killed", [first_id, second_id])]:
+        for node_id in node_ids:
+            cluster.kill_node(node_id)
+        if entry == "wiped":
+            shutil.rmtree(cluster.configs[second_id].data_directory)
+        for node_id in node_ids:
+            cluster.start_node(node_id)
+        await cluster.append_entry(entry)
+
+    if disk == "empty":
+        shutil.rmtree(cluster.configs[dead_id].data_directory)
+    cluster.start_node(dead_id)
+    await cluster.wait_for_states(lambda state: state.status.role == "follower", [dead_id])
+    cluster.kill_node(await cluster.find_leader_id())
+    assert (await cluster.append_entry("last")).entries == ["first", "stopped", "wiped", "killed", "last"]
+
+
+async def test_replica_whose_port_is_closed_is_excluded_long_before_a_silent_one(cluster):
+    cluster.kill_node("coordinator-3")
+    async with asyncio.timeout(EXCLUSION_HEARTBEATS * HEARTBEAT_SECONDS - 5.0):
+        states = await cluster.wait_for_states(lambda state: state.status.is_exclusion_complete)
+    assert {state.status.excluded_ids for state in states} == {("coordinator-3",)}
 
 
 async def test_corrupt_blob_record_and_promise_are_repaired(cluster):

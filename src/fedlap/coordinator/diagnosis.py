@@ -8,6 +8,7 @@ from fedlap.coordinator.problems.aggregators import explain_restore_wait, find_a
 from fedlap.coordinator.problems.job import find_job_problem, is_caused_by_nodes
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.problems.replicas import GRANT_FIX, find_clock_problems, find_replica_problems
+from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids
 from fedlap.coordinator.problems.wording import WORDINGS
 from fedlap.protocol.errors import TokenRefusedError, UnavailableError
 from fedlap.protocol.operator_messages import AggregatorHealth, CoordinatorStatus, ReplicaReport
@@ -34,6 +35,9 @@ class ClusterReport(msgspec.Struct, frozen=True):
     """The job makes no progress, but no node is at fault."""
     halted_job_id: str | None = None
     """The running job, if one of `problems` rules out its commits."""
+    excluded_ids: tuple[str, ...] = ()
+    unsafe_restart_ids: tuple[str, ...] = ()
+    """Replicas that could not recover from a crash until an absent one returns or is replaced."""
 
 
 def diagnose_cluster(
@@ -66,8 +70,12 @@ def diagnose_cluster(
         problems += find_replica_problems(key_holders, WORDINGS["key-holder"])
     # A cause that persists replaces the resignation that it led to.
     problems = list({(item.code, item.node_id): item for item in (*problems, *causes)}.values())
+    excluded_ids = list_excluded_ids(coordinators) + list_excluded_ids(key_holders)
+    unsafe_ids = list_unsafe_restart_ids(coordinators) + list_unsafe_restart_ids(key_holders)
     if leader is None:
-        return ClusterReport(None, coordinators, (), tuple(problems))
+        return ClusterReport(
+            None, coordinators, (), tuple(problems), excluded_ids=excluded_ids, unsafe_restart_ids=unsafe_ids
+        )
     notices: list[Problem] = []
     halted_job_id = None
     if (job := leader.job) is not None:
@@ -84,6 +92,8 @@ def diagnose_cluster(
         key_holders,
         tuple(notices),
         halted_job_id,
+        excluded_ids,
+        unsafe_ids,
     )
 
 
@@ -118,10 +128,16 @@ def _explain_grant_refusal(node_id: str, refusal: str) -> Problem:
 
 
 def list_node_rows(report: ClusterReport) -> list[NodeRow]:
-    return [
+    rows = [
         *map(_describe_replica, report.coordinators),
         *map(_describe_aggregator, report.aggregators),
         *map(_describe_replica, report.key_holders),
+    ]
+    return [
+        msgspec.structs.replace(row, detail=f"excluded; {row.detail}")
+        if row.node_id in report.excluded_ids
+        else row
+        for row in rows
     ]
 
 

@@ -33,7 +33,6 @@ from fedlap.replication.terms import RETRY_AFTER_SECONDS, Terms
 from fedlap.runtime.link_probe import create_probe_route
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
-from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY
 from fedlap.transport.middleware import create_error_response
@@ -99,8 +98,7 @@ class Coordinator:
         async with serve_routes(
             self._node, routes, lambda: self._replication.get_status().role != "recovering"
         ):
-            await run_until_first_exit(
-                self._replication.run(),
+            await self._replication.run(
                 self._terms.run(self._lead),
                 _compile_in_background(),
                 self._blobs.follow_records(),

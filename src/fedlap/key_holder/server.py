@@ -121,8 +121,7 @@ class KeyHolder:
         async with serve_routes(
             self._node, routes, lambda: self._replication.get_status().role != "recovering"
         ):
-            await run_until_first_exit(
-                self._replication.run(),
+            await self._replication.run(
                 self._terms.run(self._lead),
                 self._follow_records(),
                 self._replica_revocations.run(),

@@ -6,7 +6,12 @@ __all__ = ["ClusterReport", "Problem", "diagnose_cluster", "format_report", "lis
 
 
 def format_report(report: ClusterReport) -> str:
-    lines = [f"Leader: {report.leader_id or 'none'}", ""]
+    lines = [f"Leader: {report.leader_id or 'none'}"]
+    if report.unsafe_restart_ids:
+        lines.append(f"Restart: not safe for {', '.join(report.unsafe_restart_ids)}")
+    elif report.leader_id is not None:
+        lines.append("Restart: safe, one node at a time")
+    lines.append("")
     lines += [
         f"{row.node_id:<15} {row.state:<12} {row.url}  {row.detail}".rstrip()
         for row in list_node_rows(report)

@@ -4,6 +4,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Protocol
 
+from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.messages import Record, ReplicaState, Request
 from fedlap.replication.storage.blob_graph import Links
 
@@ -78,6 +79,10 @@ class Disk(Protocol):
 
     async def discard_if_corrupt(self, digest: str) -> bool:
         """Count the blob as absent unless it is readable and matches `digest`. Return whether it is."""
+
+
+class PeerStoppedError(UnavailableError):
+    """The peer's host refuses the connection, so its process does not run."""
 
 
 class Network(Protocol):

@@ -3,17 +3,21 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
 
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
+from fedlap.replication.environment import PeerStoppedError
+from fedlap.replication.exclusion import plan_next_stage
 from fedlap.replication.followers import FollowerWatch
 from fedlap.replication.lineage import append_term
 from fedlap.replication.messages import (
     Accept,
+    Exclusion,
     Heartbeat,
     Prefetch,
     Prepare,
@@ -28,7 +32,6 @@ from fedlap.replication.quorum import (
     DeferralRule,
     Replies,
     open_broadcaster,
-    try_request,
 )
 from fedlap.replication.replica import Replica
 from fedlap.runtime.signals import ChangeSignal
@@ -51,6 +54,11 @@ MAX_FAILED_PROBE_HEARTBEATS = 10
 """Intervals for which only the leader's disk may refuse writes. An idle leader writes nothing but probes."""
 MAX_SKEWED_HEARTBEATS = 15
 """Intervals for which the leader's clock may be far from a majority's. All clocks may be stepping."""
+EXCLUSION_HEARTBEATS = 150
+"""Silent intervals until a peer is excluded. It may only be cut off, and then cannot replace a member."""
+STOPPED_EXCLUSION_HEARTBEATS = 10
+"""The same for a peer that has stopped, and so needs every member for its recovery anyway."""
+_STOP_NOTICE_SECONDS = 2.0
 
 MIN_STAGGERED_BYTES = 32 * 2**20
 """Followers share the leader's link, so new blobs of this size go first to only as many as a commit needs."""
@@ -98,6 +106,13 @@ class Leadership:
         self._observe_commit = observe_commit
         self._required_peer_count = replica.membership.majority_count - 1
         self._silent_counts = dict.fromkeys(replica.membership.peer_ids, 0)
+        replica.absence_counts = self._absence_counts = {
+            peer_id: replica.absence_counts.get(peer_id, 0) for peer_id in replica.membership.peer_ids
+        }
+        self._stopped_ids: set[str] = set()
+        """Peers that refused a connection or were recovering, and have not answered as recovered since."""
+        self._record = replica.record
+        """The latest one that this leader has stored. Its exclusion decides whose replies count."""
         self._heartbeat_replies: Replies = {}
         self._committed_index = 0
         self._has_progress = False
@@ -134,8 +149,9 @@ class Leadership:
                 tuple(sorted(set(indexes))),
                 self.lineage,
                 self._terms,
+                self._record.exclusion,
             )
-            try:
+            async with self._end_epoch_on_failure(record):
                 added_bytes = await self._replica.measure_added_blobs(record)
                 await self._store_locally(record, self._replica.membership.own_id)
                 await reach_step("commit.locally_durable")
@@ -143,13 +159,6 @@ class Leadership:
                 await self._store_on_majority(record, self._create_deferral_rule(added_bytes))
                 self.replicating_since = None
                 await reach_step("commit.majority_durable")
-            except BaseException as error:
-                if isinstance(error, OSError):
-                    await self.report_disk_failure(error)
-                self._end_epoch(f"the write of record {record.position} failed: {error!r}")
-                if isinstance(error, UnavailableError | OSError):
-                    self._check_not_lost()
-                raise
             self._observe_commit(asyncio.get_running_loop().time() - start_time)
 
     async def confirm(self) -> None:
@@ -174,12 +183,14 @@ class Leadership:
 
         def is_sufficient(replies: Replies) -> bool:
             self._check_not_lost()
-            return len(replies) >= self._required_peer_count
+            return len(replies.keys() - self._record.exclusion.node_ids) >= self._required_peer_count
 
         async with open_broadcaster(self._replica.network, self._replica.membership.peer_ids) as broadcaster:
             request = Prefetch(self.epoch, tuple(blobs))
             replies = await broadcaster.collect_replies(request, is_sufficient, needs_confirmation=False)
-        self._preferred_ids = list(replies)
+        self._preferred_ids = [
+            peer_id for peer_id in replies if peer_id not in self._record.exclusion.node_ids
+        ]
 
     async def wait_until_lost(self) -> None:
         await self._lost.wait()
@@ -238,6 +249,7 @@ class Leadership:
     async def _take_over(self) -> None:
         request = Prepare(self.epoch, self.lineage.id)
         await self._replica.handle_request(request)
+        self._record = self._replica.record
         promises = await self._collect_majority(request, lambda reply: True)
         highest, holder_id = _find_highest_record(self._replica, promises)
         index = highest.index + 1
@@ -250,7 +262,47 @@ class Leadership:
         logger.info("leading epoch %d from record %s", self.epoch, highest.position)
         self.is_active = True
         self._replica.changes.notify()
-        await self.wait_until_lost()
+        while True:
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            await self._update_exclusion()
+
+    async def _update_exclusion(self) -> None:
+        async with self._write_lock:
+            while (exclusion := self._plan_exclusion()) != self._record.exclusion:
+                self._check_not_lost()
+                record = replace(self._record, index=self._record.index + 1, exclusion=exclusion)
+                node_ids = ", ".join(exclusion.node_ids or self._record.exclusion.node_ids)
+                async with self._end_epoch_on_failure(record):
+                    await self._store_locally(record, self._replica.membership.own_id)
+                    await self._store_on_majority(record)
+                logger.info("the exclusion of %s is at stage %d", node_ids, exclusion.stage)
+
+    def _plan_exclusion(self) -> Exclusion:
+        replica, factor = self._replica, self._replica.lateness.timeout_factor
+        is_urgent = asyncio.get_running_loop().time() < replica.stop_notice_time + _STOP_NOTICE_SECONDS
+        working_ids, absent_ids = [], []
+        for peer_id, silent_count in self._silent_counts.items():
+            if peer_id in self._stopped_ids:
+                if is_urgent or self._absence_counts[peer_id] > STOPPED_EXCLUSION_HEARTBEATS:
+                    absent_ids.append(peer_id)
+            elif silent_count > factor * _MAX_REPLY_HEARTBEATS:
+                if is_urgent or self._absence_counts[peer_id] > EXCLUSION_HEARTBEATS:
+                    absent_ids.append(peer_id)
+            elif (reply := self._heartbeat_replies.get(peer_id)) and not reply.has_disk_error:
+                working_ids.append(peer_id)
+        return plan_next_stage(replica.membership, self._record.exclusion, working_ids, absent_ids)
+
+    @asynccontextmanager
+    async def _end_epoch_on_failure(self, record: Record) -> AsyncIterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            if isinstance(error, OSError):
+                await self.report_disk_failure(error)
+            self._end_epoch(f"the write of record {record.position} failed: {error!r}")
+            if isinstance(error, UnavailableError | OSError):
+                self._check_not_lost()
+            raise
 
     async def _store_locally(self, record: Record, source_id: str) -> None:
         """This precedes every Accept, so that a follower which loses its disk finds the record here."""
@@ -258,6 +310,7 @@ class Leadership:
         if self._replica.record is not record:
             self._end_epoch(f"the local replica promised epoch {self._replica.promised_epoch}")
         self._check_not_lost()
+        self._record = record
 
     def _create_deferral_rule(self, added_bytes: int) -> DeferralRule | None:
         """Defer the followers beyond a majority, unless a preferred one is silent or slow."""
@@ -304,7 +357,9 @@ class Leadership:
         def select_members(replies: Replies) -> Replies:
             """A replica refuses requests of another lineage, but may change its own while it answers."""
             return {
-                peer_id: reply for peer_id, reply in replies.items() if reply.lineage_id == self.lineage.id
+                peer_id: reply
+                for peer_id, reply in replies.items()
+                if reply.lineage_id == self.lineage.id and peer_id not in self._record.exclusion.node_ids
             }
 
         def is_sufficient(all_replies: Replies) -> bool:
@@ -333,20 +388,39 @@ class Leadership:
         while True:
             sent_count, silent_count = self._confirmation_count, self._silent_counts[peer_id]
             heartbeat = Heartbeat(
-                self.epoch, self.lineage.id, self.timeout_seconds, self._committed_index, self._has_progress
+                self.epoch,
+                self.lineage.id,
+                self.timeout_seconds,
+                self._committed_index,
+                self._has_progress,
+                {key: count for key, count in self._absence_counts.items() if count > _MAX_REPLY_HEARTBEATS},
+                tuple(sorted(self._stopped_ids.union(self._record.exclusion.node_ids))),
             )
-            timeout_seconds = REQUEST_TIMEOUT_SECONDS * self._replica.lateness.timeout_factor
-            reply = await try_request(self._replica.network, peer_id, heartbeat, timeout_seconds)
-            if reply is not None and reply.is_recovered:
+            if (reply := await self._send_heartbeat(peer_id, heartbeat)) is not None:
                 if self._silent_counts[peer_id] - silent_count > _MAX_REPLY_HEARTBEATS:
                     self._replica.lateness.record_late_heartbeat()
-                self._silent_counts[peer_id] = 0
+                self._silent_counts[peer_id] = self._absence_counts[peer_id] = 0
                 self._heartbeat_replies[peer_id] = reply
                 self.followers.record_reply(peer_id, reply, (self.epoch, heartbeat.committed_index))
                 self._observe_promise(reply.promised_epoch)
                 self._confirmed_counts[peer_id] = sent_count
                 self._changes.notify()
             await self._changes.wait_until(is_confirmation_requested, HEARTBEAT_SECONDS)
+
+    async def _send_heartbeat(self, peer_id: str, heartbeat: Heartbeat) -> ReplicaState | None:
+        """Return the reply if the peer has recovered."""
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS * self._replica.lateness.timeout_factor):
+                reply = await self._replica.network.send_request(peer_id, heartbeat)
+        except PeerStoppedError:
+            reply = None
+        except (UnavailableError, TimeoutError):
+            return None
+        if reply is None or not reply.is_recovered:
+            self._stopped_ids.add(peer_id)
+            return None
+        self._stopped_ids.discard(peer_id)
+        return reply
 
     async def _watch_progress(self) -> None:
         """Resign if this node cannot commit although the followers could form a majority without it."""
@@ -399,11 +473,19 @@ class Leadership:
         return faster_count > self._required_peer_count
 
     async def _watch_majority(self) -> None:
-        while len(self._silent_counts) - len(self.list_unresponsive_peers()) >= self._required_peer_count:
+        def count_voters() -> int:
+            return len(
+                self._silent_counts.keys()
+                - self.list_unresponsive_peers()
+                - {*self._record.exclusion.node_ids}
+            )
+
+        while count_voters() >= self._required_peer_count:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             self._observe_promise(self._replica.promised_epoch)
             for peer_id in self._silent_counts:
                 self._silent_counts[peer_id] += 1
+                self._absence_counts[peer_id] += 1
         self._end_epoch(f"no majority: {', '.join(self.list_unresponsive_peers())} did not answer")
 
     def _observe_promise(self, promised_epoch: int) -> None:

@@ -2,11 +2,13 @@
 
 from typing import Literal
 
+import msgspec
+
 from fedlap.protocol.encoding import Count, Digest, Message, Seconds
 from fedlap.replication.storage.blob_graph import Links
 
-# Version 1 had no index blobs, and version 2 no lineages. A replica that ignored either would lose data.
-REPLICA_PATH = "/node/v3/replica"  # POST Envelope -> ReplicaState
+# A replica that ignored index blobs, lineages or exclusions would lose data, so each raised this version.
+REPLICA_PATH = "/node/v4/replica"  # POST Envelope -> ReplicaState
 
 
 class Fork(Message, frozen=True):
@@ -38,6 +40,14 @@ class Term(Message, frozen=True):
     """A voter had followed no leader since its start. Only such a term can continue an outdated record."""
 
 
+class Exclusion(Message, frozen=True):
+    """Replicas that count in no quorum. The others, its members, are exactly a majority."""
+
+    node_ids: tuple[str, ...] = ()
+    stage: Count = 0
+    """A replica ignores `node_ids` from stage 1. Stage 2 shows that every member does."""
+
+
 class Record(Message, frozen=True):
     """The whole service state. A record replaces every record of its lineage with a lower position."""
 
@@ -50,6 +60,7 @@ class Record(Message, frozen=True):
     lineage: Lineage = Lineage()
     terms: tuple[Term, ...] = ()
     """The latest terms that led to this record, its own last, and all earlier ones with `follows_restart`."""
+    exclusion: Exclusion = Exclusion()
 
     @property
     def links(self) -> Links:
@@ -69,6 +80,8 @@ class Query(Message, frozen=True, tag="query"):
     includes_record: bool = False
     blobs: tuple[Digest, ...] = ()
     """Asks for `has_unreferenced_blob`."""
+    is_stopping: bool = False
+    """The sender is about to stop, so a leader excludes absent replicas at once."""
 
 
 class Prepare(Message, frozen=True, tag="prepare"):
@@ -102,6 +115,10 @@ class Heartbeat(Message, frozen=True, tag="heartbeat"):
     """Index of the latest record that this leader has committed."""
     has_progress: bool = False
     """This leader has committed a version. See LatenessWatch.record_progress."""
+    absence_counts: dict[str, Count] = msgspec.field(default_factory=dict)
+    """By unresponsive replica, the heartbeat intervals since it answered any leader."""
+    nonvoter_ids: tuple[str, ...] = ()
+    """Replicas that are excluded, or that this leader has not seen recover and may still exclude."""
 
 
 class Resign(Message, frozen=True, tag="resign"):
@@ -128,6 +145,7 @@ class Envelope(Message, frozen=True):
 class ReplicaState(Message, frozen=True):
     """The reply to every request: the replica's state after the request took effect or was refused."""
 
+    node_id: str
     incarnation: str
     """Changes whenever the replica may have forgotten an acknowledgement."""
     start_id: str
@@ -160,3 +178,4 @@ class ReplicaState(Message, frozen=True):
     """The leader of `leader_epoch` has recently exceeded the replica's timeout."""
     has_damaged_state: bool = False
     """The replica has no record, and found a state file that is corrupt or unreadable."""
+    exclusion: Exclusion = Exclusion()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 from collections.abc import Iterable
 
 import aiohttp
@@ -15,6 +16,7 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
+from fedlap.replication.environment import PeerStoppedError
 from fedlap.replication.messages import REPLICA_PATH, Envelope, Query, ReplicaState, Request
 from fedlap.runtime.config import NodeConfig, PeerConfig
 from fedlap.runtime.node import NodeContext, create_node_client
@@ -72,7 +74,8 @@ class HttpNetwork:
                 "POST", url, Envelope(request), ReplicaState, timeout_seconds=_CALL_TIMEOUT_SECONDS
             )
         except FedlapError as error:
-            raise UnavailableError(f"{peer_id}: {error}") from error
+            is_refused = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
+            raise (PeerStoppedError if is_refused else UnavailableError)(f"{peer_id}: {error}") from error
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
         url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)

@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
+from fedlap.replication.exclusion import FINAL_STAGE
 from fedlap.replication.leadership import Leadership
-from fedlap.replication.messages import Query, ReplicaState, Resign
+from fedlap.replication.messages import Accept, Query, ReplicaState, Resign
 from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
-from fedlap.replication.recovery import backfill_blobs, recover_replica
+from fedlap.replication.recovery import UNUSED_PROMISE, backfill_blobs, recover_replica
 from fedlap.replication.replica import Replica
 from fedlap.runtime.tasks import run_until_first_exit
 
@@ -35,15 +36,6 @@ LINK_PROBE_SECONDS = 1.0
 """The interval of a follower's requests to the leader, and their least timeout."""
 
 logger = logging.getLogger(__name__)
-
-
-def create_fresh_epoch() -> int:
-    """Return the Unix time in milliseconds, at which the epochs of a lineage start.
-
-    Clients that ignore `lineage_id` then follow a restored cluster if the clocks are right. Nothing else
-    compares the epochs of two lineages.
-    """
-    return int(time.time() * 1000)
 
 
 class Participant:
@@ -87,9 +79,10 @@ class Participant:
         replica, leader_id = self.replica, self.get_leader_id()
         is_leader = leader_id == self._membership.own_id
         leadership = self._leadership if is_leader else None
+        exclusion = replica.record.exclusion
         return ReplicaStatus(
             node_id=self._membership.own_id,
-            role="leader" if is_leader else "follower" if replica.is_recovered else "recovering",
+            role="leader" if is_leader else "follower" if replica.is_voter else "recovering",
             promised_epoch=replica.promised_epoch,
             record_epoch=replica.record.epoch,
             record_index=replica.record.index,
@@ -106,6 +99,8 @@ class Participant:
             disk_error=replica.write_error or replica.probe_error,
             peer_lag_seconds=leadership.followers.measure_lags() if leadership else {},
             unix_seconds=time.time(),
+            excluded_ids=exclusion.node_ids,
+            is_exclusion_complete=exclusion.stage == FINAL_STAGE,
         )
 
     def _get_recent_resignation(self) -> Resignation | None:
@@ -240,6 +235,7 @@ class Participant:
         """Start an epoch if a majority has no leader. Return whether one started."""
 
         lineage, majority_count = self.replica.record.lineage, self._membership.majority_count
+        own_id = self._membership.own_id
 
         def list_voters(replies: Replies) -> list[ReplicaState]:
             return [
@@ -254,12 +250,33 @@ class Participant:
             )
             return len(self._membership.node_ids) - foreign_count < majority_count
 
+        def has_majority(replies: Replies) -> bool:
+            voter_ids = {own_id} | {
+                reply.node_id
+                for reply in list_voters(replies)
+                if reply.is_recovered and own_id not in reply.exclusion.node_ids
+            }
+            voter_ids.difference_update(self.replica.record.exclusion.node_ids)
+            return own_id in voter_ids and len(voter_ids) >= majority_count
+
+        def list_outdated_ids(replies: Replies) -> list[str]:
+            """Return the voters that the record of this replica's readmission has not reached."""
+            record = self.replica.record
+            return [
+                reply.node_id
+                for reply in list_voters(replies)
+                if reply.position < record.position
+                and reply.promised_epoch <= record.epoch
+                and reply.is_recovered
+                and own_id in set(reply.exclusion.node_ids).difference(record.exclusion.node_ids)
+            ]
+
         def is_decided(replies: Replies) -> bool:
-            vote_count = 1 + sum(reply.is_recovered for reply in list_voters(replies))
             return (
                 self.replica.leader_epoch is not None
-                or vote_count >= majority_count
+                or has_majority(replies)
                 or is_lineage_abandoned(replies)
+                or bool(list_outdated_ids(replies))
             )
 
         # This pre-vote changes no state, so a node that was cut off cannot depose a working leader.
@@ -267,12 +284,13 @@ class Participant:
         if is_lineage_abandoned(replies):
             await self.replica.restart_recovery(f"too few replicas are left in lineage {lineage.id}")
             return False
-        highest_epoch = max(
-            [self.replica.promised_epoch, *(reply.promised_epoch for reply in list_voters(replies))]
-        )
-        epoch = self._membership.choose_epoch(
-            max(highest_epoch, create_fresh_epoch()) if lineage.is_provisional else highest_epoch
-        )
+        if not has_majority(replies):
+            # This has the effect of a delayed Accept from the leader that wrote the record.
+            for peer_id in list_outdated_ids(replies):
+                await try_request(self.replica.network, peer_id, Accept(self.replica.record))
+            return False
+        promises = (reply.promised_epoch for reply in list_voters(replies))
+        epoch = self._membership.choose_epoch(max(UNUSED_PROMISE, self.replica.promised_epoch, *promises))
         if self.replica.leader_epoch is None:
             await self._wait_for_turn()
         if self.replica.leader_epoch is not None:

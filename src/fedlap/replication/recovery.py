@@ -8,6 +8,7 @@ from collections.abc import Collection
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Membership
+from fedlap.replication.exclusion import do_members_agree, is_in_every_quorum
 from fedlap.replication.lineage import (
     Choice,
     Conflict,
@@ -23,7 +24,7 @@ from fedlap.replication.replica import Replica
 
 RETRY_SECONDS = 0.5
 _FOUNDING_POLL_SECONDS = 0.1
-_UNUSED_PROMISE = 1
+UNUSED_PROMISE = 1
 """Releases before 0.4.0 promised this epoch at their first start, before any record existed."""
 
 logger = logging.getLogger(__name__)
@@ -36,23 +37,42 @@ def is_recovery_quorum(membership: Membership, replies: Replies) -> bool:
     return recovered_count >= membership.majority_count or len(replies) == len(membership.peer_ids)
 
 
+def _can_recover(replica: Replica, replies: Replies) -> bool:
+    return (
+        is_recovery_quorum(replica.membership, replies)
+        or do_members_agree(replica.membership, replica.record, replies)
+        or bool(_select_sufficient_replies(replica, replies))
+    )
+
+
+def _select_sufficient_replies(replica: Replica, replies: Replies) -> Replies:
+    """Return the replies each of which stands for a majority."""
+    return {
+        peer_id: reply
+        for peer_id, reply in replies.items()
+        if is_in_every_quorum(reply, replica.membership.own_id, replica.record)
+    }
+
+
 def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
-    membership = replica.membership
+    membership, holder_count = replica.membership, replica.membership.majority_count
+    if sufficient_replies := _select_sufficient_replies(replica, replies):
+        replies, holder_count = sufficient_replies, 1
     states: dict[str, Replica | ReplicaState] = {membership.own_id: replica, **replies}
     records = {node_id: state.record for node_id, state in states.items()}
     lost = {node_id: state for node_id, state in sorted(states.items()) if state.record == EMPTY_RECORD}
     salvaged = {node_id: state.salvaged_record for node_id, state in lost.items()}
     # Only a quorum of all replicas founds a lineage, so each of them derives the same random id.
     new_id = compute_digest(" ".join(sorted(state.start_id for state in states.values())).encode())[:16]
-    choice = choose_record(records, salvaged, membership.own_id, membership.majority_count, new_id)
+    choice = choose_record(records, salvaged, membership.own_id, holder_count, new_id)
     if isinstance(choice, Choice) and lacks_commit(choice.record, replica.protected_commit):
         is_same_lineage = choice.record.lineage.id == replica.protected_commit.lineage.id
         return Conflict((membership.own_id,), "other_branch" if is_same_lineage else "other_lineage")
-    if sum(reuses_epoch(replica.record, record) for record in records.values()) >= membership.majority_count:
+    if sum(reuses_epoch(replica.record, record) for record in records.values()) >= holder_count:
         return Conflict((membership.own_id,), "other_branch")
     is_empty_start = isinstance(choice, Choice) and not (choice.member_ids or choice.record.payload)
     # An empty cluster would delete the blobs of disks that have lost only their record.
-    used_ids = tuple(node_id for node_id, state in lost.items() if state.promised_epoch > _UNUSED_PROMISE)
+    used_ids = tuple(node_id for node_id, state in lost.items() if state.promised_epoch > UNUSED_PROMISE)
     if is_empty_start and used_ids:
         return Conflict(used_ids, "lost_record")
     # No new lineage, empty or restored, is known to include the data of a disk that cannot be read.
@@ -71,7 +91,7 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
     while not replica.is_recovered:
         replies = await broadcaster.collect_replies(
             Query(includes_record=True),
-            lambda replies: is_recovery_quorum(replica.membership, replies),
+            lambda replies: _can_recover(replica, replies),
             needs_confirmation=True,
         )
         choice = _choose_record(replica, replies)
@@ -119,14 +139,15 @@ async def backfill_blobs(replica: Replica) -> None:
         if not missing_blobs:
             await replica.changes.wait_for_change(RETRY_SECONDS)
             continue
+        lost_blobs: set[str] = set()
         try:
             lost_blobs = await replica.fetcher.fetch_blobs(missing_blobs, replica.membership.own_id)
             await replica.recheck_blobs(missing_blobs)
-            if lost_blobs and await _is_uncommitted(replica, record, lost_blobs):
-                await replica.discard_record(record, "it is not committed, and one of its blobs is lost")
         except (UnavailableError, OSError) as error:
             logger.warning("backfill of %d blobs failed and is retried: %s", len(missing_blobs), error)
         if replica.missing_blobs:
+            if await _is_uncommitted(replica, record, lost_blobs):
+                await replica.discard_record(record, "it is not committed, and one of its blobs is lost")
             await asyncio.sleep(RETRY_SECONDS)
 
 
@@ -134,14 +155,21 @@ async def _is_uncommitted(replica: Replica, record: Record, lost_blobs: Collecti
     """Return whether a majority holds older records, and can never store `record` without `lost_blobs`.
 
     A lost blob that a replica's record already references does not keep it from storing later ones.
+    An excluded replica may never confirm that a blob is lost, but then one member stands for a majority.
     """
-    query = Query(includes_record=True, blobs=tuple(lost_blobs))
+    if not (lost_blobs or record.exclusion.node_ids):
+        return False
+    query = Query(includes_record=True, blobs=tuple(lost_blobs or replica.missing_blobs))
     replies = await asyncio.gather(
         *(try_request(replica.network, peer_id, query) for peer_id in replica.membership.peer_ids)
     )
-    blocked_count = sum(
-        reply.has_unreferenced_blob and reply.position < record.position
+    blocked_replies = {
+        reply.node_id: reply
         for reply in replies
-        if reply is not None and is_member(reply.record, record.lineage)
-    )
-    return blocked_count >= replica.membership.majority_count
+        if reply is not None
+        and is_member(reply.record, record.lineage)
+        and reply.has_unreferenced_blob
+        and reply.position < record.position
+    }
+    is_majority_blocked = bool(lost_blobs) and len(blocked_replies) >= replica.membership.majority_count
+    return is_majority_blocked or bool(_select_sufficient_replies(replica, blocked_replies))

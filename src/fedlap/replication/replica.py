@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections import deque
@@ -74,6 +75,12 @@ class Replica:
         """The replica that the latest leader named when it resigned."""
         self.unreachable_epoch: int | None = None
         """The epoch whose leader did not answer this replica's latest request."""
+        self.stop_notice_time = -math.inf
+        """The loop's time at which a replica last said that it is about to stop."""
+        self.absence_counts: dict[str, int] = {}
+        """From the latest leader, so that a failover does not postpone an exclusion."""
+        self.nonvoter_epoch: int | None = None
+        """The epoch whose latest heartbeat had this replica in `nonvoter_ids`."""
         self.heartbeat_count = 0
         self.leader_timeout_seconds = 0.0
         self.has_leader_progress = False
@@ -90,6 +97,15 @@ class Replica:
     @property
     def is_loaded(self) -> bool:
         return self._incarnation is not None
+
+    @property
+    def is_voter(self) -> bool:
+        """Once this is true, another replica may stop."""
+        return (
+            self.is_recovered
+            and self.membership.own_id not in self.record.exclusion.node_ids
+            and (self.leader_epoch is None or self.leader_epoch != self.nonvoter_epoch)
+        )
 
     @property
     def known_commit(self) -> Record:
@@ -140,13 +156,18 @@ class Replica:
             match request:
                 case Query():
                     includes_record, queried_blobs = request.includes_record, request.blobs
+                    if request.is_stopping:
+                        self.stop_notice_time = asyncio.get_running_loop().time()
                 case Prepare(epoch, lineage_id):
                     self._require_lineage(lineage_id)
+                    self._require_member(epoch)
                     includes_record = True
                     self._observe_leader(epoch)
                     await self.store_promise(epoch)
+                    self._require_member(epoch)
                 case Accept(record, is_committed):
                     self._require_lineage(record.lineage.id)
+                    self._require_member(record.epoch)
                     self._require_same_term(record)
                     if record.epoch >= self.promised_epoch:
                         await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
@@ -158,10 +179,14 @@ class Replica:
                     # A recovering replica still learns which node leads, and refers callers to it.
                     if self.is_recovered:
                         self._require_lineage(lineage_id)
+                        if committed_index > 0 and epoch > self.record.epoch and self._is_excluded(epoch):
+                            await self.restart_recovery("a majority has committed without this exclusion")
+                        self._require_member(epoch)
                         self.has_followed_leader |= committed_index > 0 and epoch >= self.promised_epoch
                     self.observe_commit(lineage_id, (epoch, committed_index))
                     self._observe_leader(epoch)
-                    self.leader_timeout_seconds = timeout_seconds
+                    self.leader_timeout_seconds, self.absence_counts = timeout_seconds, request.absence_counts
+                    self.nonvoter_epoch = epoch if self.membership.own_id in request.nonvoter_ids else None
                     self.has_leader_progress = has_progress and epoch == self.leader_epoch
                 case Resign(epoch, successor_id):
                     if epoch == self.leader_epoch:
@@ -173,26 +198,35 @@ class Replica:
             raise UnavailableError(f"{self.membership.own_id} cannot write to its disk: {error}") from error
         lineage_id, committed = self.record.lineage.id, self.committed_record
         return ReplicaState(
-            self._incarnation,
-            self.start_id,
-            self.is_recovered,
-            lineage_id,
-            self.promised_epoch,
-            self.record.position,
-            self.leader_epoch,
-            self.record if includes_record else EMPTY_RECORD,
-            self.disk_stall_seconds,
-            self._is_leader_unreachable(),
-            (committed if committed.lineage.id == lineage_id else EMPTY_RECORD).position,
-            self.salvaged_record if includes_record else EMPTY_RECORD,
-            any(digest not in self.live_blobs for digest in queried_blobs),
-            int(time.time()),
-            max(self._recent_stalls),
-            self.has_followed_leader,
-            bool(self.probe_error or self.write_error),
-            self.lateness.is_leader_suspected(),
-            self.has_damaged_state,
+            node_id=self.membership.own_id,
+            incarnation=self._incarnation,
+            start_id=self.start_id,
+            is_recovered=self.is_recovered,
+            lineage_id=lineage_id,
+            promised_epoch=self.promised_epoch,
+            position=self.record.position,
+            leader_epoch=self.leader_epoch,
+            record=self.record if includes_record else EMPTY_RECORD,
+            disk_stall_seconds=self.disk_stall_seconds,
+            cannot_download=self._is_leader_unreachable(),
+            committed_position=(committed if committed.lineage.id == lineage_id else EMPTY_RECORD).position,
+            salvaged_record=self.salvaged_record if includes_record else EMPTY_RECORD,
+            has_unreferenced_blob=any(digest not in self.live_blobs for digest in queried_blobs),
+            unix_seconds=int(time.time()),
+            disk_latency_seconds=max(self._recent_stalls),
+            has_followed_leader=self.has_followed_leader,
+            has_disk_error=bool(self.probe_error or self.write_error),
+            suspects_leader=self.lateness.is_leader_suspected(),
+            has_damaged_state=self.has_damaged_state,
+            exclusion=self.record.exclusion,
         )
+
+    def _is_excluded(self, epoch: int) -> bool:
+        return self.membership.get_epoch_owner(epoch) in self.record.exclusion.node_ids
+
+    def _require_member(self, epoch: int) -> None:
+        if self._is_excluded(epoch):
+            raise UnavailableError(f"{self.membership.own_id} has excluded the owner of epoch {epoch}")
 
     def _require_lineage(self, lineage_id: str) -> None:
         if lineage_id != (own_id := self.record.lineage.id):
@@ -330,6 +364,8 @@ class Replica:
                 return
             if not is_recovery and record.epoch < self.promised_epoch:
                 return
+            if not is_recovery:
+                self._require_member(record.epoch)
             change = await self._plan_change(record)
             missing_blobs = await self._find_missing_blobs(change)
             # A blob that was stored once and is now lost on every replica must not halt the service.

@@ -2,7 +2,8 @@
 
 import asyncio
 import errno
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any
 
 from aiohttp import web
 from prometheus_client import Histogram
@@ -19,6 +20,7 @@ from fedlap.replication.metrics import PREFIX, ReplicaCollector
 from fedlap.replication.network import HttpNetwork, serve_peers
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
+from fedlap.replication.shutdown import prepare_stop
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME
 from fedlap.replication.storage.commit_file import CommitFile
 from fedlap.replication.storage.damaged_blobs import ReplicaBlobStore
@@ -26,7 +28,7 @@ from fedlap.replication.storage.disk import FileDisk
 from fedlap.replication.storage.garbage import GarbageCollector
 from fedlap.replication.storage.scrub import Scrubber
 from fedlap.runtime.node import NodeContext
-from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.runtime.tasks import run_until_first_exit, run_with_stop_hook
 from fedlap.storage.blobs import CORRUPTION_ERRNOS
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
@@ -72,11 +74,16 @@ class ReplicationService:
         self._participant = Participant(self._replica, commit_seconds.observe)
         node.metrics.register(ReplicaCollector(self._participant, disk, self._garbage))
 
-    async def run(self) -> None:
-        """Run until cancelled. A leader hands over before this returns.
+    async def run(self, *dependents: Coroutine[Any, Any, None]) -> None:
+        """Run with `dependents`, until one ends or until cancelled. A leader hands over before this returns.
 
         Raise ConflictError if other data replaces the data directory or a record in it.
         """
+        await run_with_stop_hook(
+            run_until_first_exit(self._run_replica(), *dependents), lambda: prepare_stop(self._replica)
+        )
+
+    async def _run_replica(self) -> None:
         try:
             async with serve_peers(self._node, self.routes):
                 replacement = await run_until_first_exit(

@@ -9,7 +9,7 @@ import msgspec
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.replication.lineage import create_restored_lineage
-from fedlap.replication.messages import EMPTY_RECORD, Lineage, Record, Term
+from fedlap.replication.messages import EMPTY_RECORD, Exclusion, Lineage, Record, Term
 from fedlap.storage.blobs import CORRUPTION_ERRNOS
 from fedlap.storage.durable import SECRET_FILE_MODE, write_file_durably
 
@@ -22,7 +22,7 @@ _FORMAT_1_RESTORE_POSITION = (0, 1)
 
 
 class _PromiseFile(msgspec.Struct, kw_only=True):
-    format_version: Literal[1, 2, 3] = 1
+    format_version: Literal[1, 2, 3, 4] = 1
     checksum: str = ""
     """SHA-256 of the file's JSON with this field empty."""
     epoch: int
@@ -39,6 +39,8 @@ class _RecordFile(_PromiseFile, kw_only=True):
     lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
     """From format 3, like `terms`."""
     terms: tuple[Term, ...] | msgspec.UnsetType = msgspec.UNSET
+    exclusion: Exclusion | msgspec.UnsetType = msgspec.UNSET
+    """From format 4."""
 
 
 _FileT = TypeVar("_FileT", bound=_PromiseFile)
@@ -51,7 +53,12 @@ def read_record(data_directory: Path, file_name: str = RECORD_FILE_NAME) -> Reco
         return EMPTY_RECORD
     record = Record(content.epoch, content.index, content.blobs, content.payload, content.indexes or ())
     if isinstance(content.lineage, Lineage):
-        return msgspec.structs.replace(record, lineage=content.lineage, terms=content.terms or ())
+        return msgspec.structs.replace(
+            record,
+            lineage=content.lineage,
+            terms=content.terms or (),
+            exclusion=content.exclusion or Exclusion(),
+        )
     if content.restore_epoch or record.position == _FORMAT_1_RESTORE_POSITION:
         return msgspec.structs.replace(record, lineage=create_restored_lineage(record))
     return record
@@ -63,7 +70,7 @@ def write_record(
     file_name: str = RECORD_FILE_NAME,
     before_rename: Callable[[], None] | None = None,
 ) -> None:
-    content = _RecordFile(format_version=3, **msgspec.structs.asdict(record))
+    content = _RecordFile(format_version=4, **msgspec.structs.asdict(record))
     _write_file(data_directory / file_name, content, before_rename)
 
 

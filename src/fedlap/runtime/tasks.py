@@ -5,7 +5,7 @@ cancellation, and a caller that handles the error then runs for ever.
 """
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 ResultT = TypeVar("ResultT")
@@ -37,3 +37,20 @@ async def _run_tasks(
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
     return [task for task in tasks if task in finished_tasks]
+
+
+async def run_with_stop_hook(
+    coroutine: Coroutine[Any, Any, ResultT], prepare_stop: Callable[[], Coroutine[Any, Any, Any]]
+) -> ResultT:
+    """Return the result of `coroutine`. A cancellation reaches it only after `prepare_stop` has ended."""
+    task = asyncio.create_task(coroutine)
+    try:
+        return await asyncio.shield(task)
+    finally:
+        tasks = [task] if task.done() else [task, asyncio.create_task(prepare_stop())]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for unfinished_task in tasks:
+                unfinished_task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)

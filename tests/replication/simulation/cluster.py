@@ -11,6 +11,8 @@ from fedlap.replication.environment import Membership
 from fedlap.replication.leadership import LeadershipLostError
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
+from fedlap.replication.shutdown import prepare_stop
+from fedlap.runtime.tasks import run_with_stop_hook
 from tests.replication.simulation.environment import DiskImage, SimulatedDisk, SimulatedNetwork
 from tests.replication.simulation.virtual_loop import Process
 
@@ -43,7 +45,9 @@ class Machine:
         replica = Replica(self.membership, disk, SimulatedNetwork(self, self.process, disk))
         self.participant = Participant(replica, lambda seconds: None)
         self.participant._wait_for_turn = self._wait_for_random_turn
-        self.main_task = self.start_checked_task(self.participant.run())
+        self.main_task = self.start_checked_task(
+            run_with_stop_hook(self.participant.run(), lambda: prepare_stop(replica))
+        )
         self.start_checked_task(self._write_forever(disk))
         self.start_checked_task(self._read_forever())
         self.start_checked_task(self._maintain_disk(replica))
@@ -135,6 +139,7 @@ class Cluster:
         self.known_commits = {}
         """By position: the payloads that a replica would have put into a backup."""
         self.observe_reply = lambda machine, request: None
+        self.observe_stage_change = lambda machine: None
         self.tolerated_count = replica_count // 2
         self._leaderships = {}
         node_ids = tuple(f"coordinator-{index + 1}" for index in range(replica_count))
@@ -225,7 +230,7 @@ class Cluster:
 
     def has_converged(self):
         return all(
-            machine.participant.replica.is_recovered
+            machine.participant.get_status().role != "recovering"
             and machine.image.record.position >= self.committed_position
             and machine.image.has_intact_blobs()
             for machine in self.machines.values()

@@ -10,7 +10,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from fedlap.replication.lineage import create_restored_lineage
-from fedlap.replication.messages import EMPTY_RECORD, Lineage
+from fedlap.replication.messages import EMPTY_RECORD, Exclusion, Lineage
 from tests.replication.simulation.cluster import Cluster, Conditions
 from tests.replication.simulation.environment import DiskImage
 from tests.replication.simulation.faults import FaultInjector
@@ -66,7 +66,7 @@ class DisasterCluster(Cluster):
         first_entries = self.latest_history[: len(self.latest_history) - 2]
         return all(
             machine.process.is_alive
-            and machine.participant.replica.is_recovered
+            and machine.participant.get_status().role != "recovering"
             and list_entries(machine.image.record)[: len(first_entries)] == first_entries
             for machine in self.machines.values()
         )
@@ -87,7 +87,7 @@ class DisasterCluster(Cluster):
         """Return the disk that `cluster restore` writes."""
         self.allow_branch(backup.record)
         self._backup_payloads.add(backup.record.payload)
-        record = replace(backup.record, lineage=create_restored_lineage(backup.record))
+        record = replace(backup.record, lineage=create_restored_lineage(backup.record), exclusion=Exclusion())
         return DiskImage(0, record, dict(backup.blobs))
 
     async def restart_machines(self, images):
@@ -280,7 +280,7 @@ async def upgrade_under_faults(cluster):
     await leave_minority_behind(cluster)
     history, machines = cluster.latest_history, cluster.machines.values()
     for machine in machines:
-        machine.image.record = replace(machine.image.record, lineage=Lineage())
+        machine.image.record = replace(machine.image.record, lineage=Lineage(), exclusion=Exclusion())
     await cluster.restart_machines({machine: machine.image for machine in machines})
     await FaultInjector(cluster).inject_faults(10.0)
     await cluster.require_progress(history)

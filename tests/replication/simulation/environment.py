@@ -6,6 +6,7 @@ import zlib
 from dataclasses import dataclass, field
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
+from fedlap.replication.environment import PeerStoppedError
 from fedlap.replication.leadership import MIN_STAGGERED_BYTES
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
@@ -73,8 +74,12 @@ class SimulatedDisk:
             if (committed := self._machine.participant.replica.committed_record) != EMPTY_RECORD:
                 image.committed_record = committed
 
+        is_stage_change = record.exclusion != self._machine.image.record.exclusion
         await self._write(replace_record)
         self._cluster.check_disks()
+        if is_stage_change:
+            self._cluster.event_counts[f"exclusion_stage_{record.exclusion.stage}"] += 1
+            self._cluster.observe_stage_change(self._machine)
 
     async def write_committed_record(self, record):
         await self._write(lambda image: setattr(image, "committed_record", record))
@@ -175,7 +180,7 @@ class SimulatedNetwork:
             if peer.process.is_alive:
                 peer.start_checked_task(answer_request())
             else:
-                cluster.transmit(peer, self._machine, deliver_reply, UnavailableError("connection refused"))
+                cluster.transmit(peer, self._machine, deliver_reply, PeerStoppedError("connection refused"))
 
         cluster.transmit(self._machine, peer, deliver_request)
         if isinstance(reply := await future, UnavailableError):

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextvars
+from unittest import mock
 
+from fedlap.replication import leadership
 from fedlap.replication.messages import EMPTY_RECORD, Accept, Prepare
 from tests.replication.simulation.cluster import Conditions
 from tests.replication.simulation.environment import DiskImage, list_live_blobs
@@ -23,6 +25,8 @@ FAULT_KINDS = (
 
 class FaultInjector:
     """Each seed enables its own subset of the faults, so that rare combinations are frequent in some runs."""
+
+    snapshot_count = 5
 
     def __init__(self, cluster):
         self._cluster = cluster
@@ -72,7 +76,11 @@ class FaultInjector:
                 self._restart_machine(target, seconds * self._random.random())
         elif kind == "stop":
             machine.main_task.cancel()
-            self._call_later(0.5, self._restart_machine, machine, seconds)
+            process = machine.process
+            machine.main_task.add_done_callback(
+                lambda _: process.is_alive and self._restart_machine(machine, seconds),
+                context=contextvars.Context(),
+            )
         elif kind == "pause":
             machine.process.is_paused = True
             self._call_later(2 * seconds, machine.process.resume)
@@ -97,7 +105,7 @@ class FaultInjector:
         if kind == "wipe_disk":
             machine.image = DiskImage()
         elif kind == "restore_old_disk":
-            machine.image = self._random.choice(machine.snapshots[-5:]).copy()
+            machine.image = self._random.choice(machine.snapshots[-self.snapshot_count :]).copy()
         elif kind == "corrupt_record":
             image.record = EMPTY_RECORD
         elif kind == "corrupt_promise":
@@ -113,3 +121,41 @@ class FaultInjector:
     def _call_later(self, seconds, callback, *arguments):
         """Schedule `callback` outside every simulated process."""
         asyncio.get_running_loop().call_later(seconds, callback, *arguments, context=contextvars.Context())
+
+
+class ExclusionFaultInjector(FaultInjector):
+    """Also removes as many replicas as are tolerated again and again, and aims at each change of stage."""
+
+    snapshot_count = 20
+
+    async def inject_faults(self, duration_seconds):
+        self._stage_fault_fraction = self._random.choice([0.0, 0.2, 0.5])
+        self._mean_gap_seconds *= 3
+        self._damage_fraction /= 5
+        self._cluster.observe_stage_change = self._observe_stage_change
+        with mock.patch.multiple(
+            leadership,
+            EXCLUSION_HEARTBEATS=self._random.choice([0, 10]),
+            STOPPED_EXCLUSION_HEARTBEATS=self._random.choice([0, 10]),
+        ):
+            await asyncio.gather(
+                super().inject_faults(duration_seconds), self._repeat_outages(duration_seconds)
+            )
+        self._stage_fault_fraction, self._cluster.link_delays_seconds = 0.0, {}
+
+    async def _repeat_outages(self, duration_seconds):
+        deadline = asyncio.get_running_loop().time() + duration_seconds
+        while asyncio.get_running_loop().time() < deadline and not self._cluster.violations:
+            await asyncio.sleep(self._random.uniform(0.0, 3.0))
+            seconds = self._random.uniform(0.5, 3.0)
+            for machine in self._random.sample(self._machines, self._cluster.tolerated_count):
+                kind = self._random.choice(["kill", "isolate", "isolate", "pause"])
+                self._inject_fault(kind, machine, 2 * seconds if kind == "kill" else seconds)
+            await asyncio.sleep(2 * seconds)
+
+    def _observe_stage_change(self, machine):
+        machine.snapshots.append(machine.image.copy())
+        if self._random.random() < self._stage_fault_fraction:
+            kind = self._random.choice([*self._kinds, "isolate"])
+            target = self._random.choice([machine, self._random.choice(self._machines)])
+            self._call_later(0.0, self._inject_fault, kind, target, self._random.expovariate(0.7))

@@ -5,7 +5,7 @@ import textwrap
 from contextlib import contextmanager
 from typing import NamedTuple
 
-from fedlap.replication import lineage, participant, recovery
+from fedlap.replication import exclusion, lineage, participant, recovery
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import BlobGraph
@@ -37,8 +37,8 @@ MUTATIONS = {
     "recovery_counts_own_disk": Mutation(
         recovery,
         "recover_replica",
-        "is_recovery_quorum(replica.membership, replies)",
-        "is_recovery_quorum(replica.membership, replies) or "
+        "_can_recover(replica, replies)",
+        "_can_recover(replica, replies) or "
         "replica.record.epoch > 0 and any(reply.is_recovered for reply in replies.values())",
     ),
     "recovery_counts_recovering_peers": Mutation(
@@ -70,10 +70,32 @@ MUTATIONS = {
         "pending_indexes = [*root.indexes, *self.unread_indexes]",
         "pending_indexes = []",
     ),
-    "no_discard_of_lost_record": Mutation(participant, "backfill_blobs", "if lost_blobs and", "if False and"),
-    "any_lost_blob_discards_a_record": Mutation(
-        recovery, "_is_uncommitted", "reply.has_unreferenced_blob and ", ""
+    "no_discard_of_lost_record": Mutation(
+        participant, "backfill_blobs", "if await _is_un", "if False and await _is_un"
     ),
+    "any_lost_blob_discards_a_record": Mutation(
+        recovery, "_is_uncommitted", "reply.has_unreferenced_blob", "True"
+    ),
+}
+
+_HAS_FINAL_STAGE = "reply.exclusion.stage == FINAL_STAGE"
+EXCLUSION_MUTATIONS = {
+    "any_recovered_peer_suffices": Mutation(exclusion, "is_in_every_quorum", _HAS_FINAL_STAGE, "True"),
+    "any_leader_suffices": Mutation(
+        exclusion,
+        "is_in_every_quorum",
+        _HAS_FINAL_STAGE,
+        "reply.leader_epoch == reply.promised_epoch == reply.position[0]",
+    ),
+    "first_stage_suffices": Mutation(exclusion, "is_in_every_quorum", "== FINAL_STAGE", "> 0"),
+    "recovering_member_suffices": Mutation(exclusion, "is_in_every_quorum", "reply.is_recovered", "True"),
+    "exclusion_in_one_step": Mutation(exclusion, "plan_next_stage", "stage + 1", "stage + 2"),
+    "readmission_in_one_step": Mutation(exclusion, "plan_next_stage", "stage - 1", "stage - 2"),
+    "members_answer_the_excluded": Mutation(Replica, "_is_excluded", "self.record.exclusion.node_ids", "()"),
+    "leader_counts_the_excluded": Mutation(
+        Leadership, "_collect_majority", "self._record.exclusion.node_ids", "()"
+    ),
+    "own_stage_suffices": Mutation(exclusion, "do_members_agree", "reply.exclusion == exclusion", "True"),
 }
 
 LINEAGE_MUTATIONS = {
@@ -108,7 +130,7 @@ LINEAGE_MUTATIONS = {
     ),
     "terms_are_ignored": Mutation(lineage, "lacks_commit", "bool(terms)", "False"),
     "salvaged_record_is_ignored": Mutation(lineage, "choose_record", "{**records, **salvaged}", "records"),
-    "lost_records_start_an_empty_cluster": Mutation(recovery, "_choose_record", "> _UNUSED_PROMISE", "< 0"),
+    "lost_records_start_an_empty_cluster": Mutation(recovery, "_choose_record", "> UNUSED_PROMISE", "< 0"),
 }
 
 

@@ -11,19 +11,21 @@ from contextlib import nullcontext
 from unittest import mock
 
 from tests.replication.simulation.cluster import Cluster
-from tests.replication.simulation.faults import FaultInjector
-from tests.replication.simulation.mutations import MUTATIONS, apply_mutation
+from tests.replication.simulation.faults import ExclusionFaultInjector, FaultInjector
+from tests.replication.simulation.mutations import EXCLUSION_MUTATIONS, MUTATIONS, apply_mutation
 from tests.replication.simulation.virtual_loop import VirtualLoop
 
 FAULT_SECONDS = 30.0
 HEALING_TIMEOUT_SECONDS = 90.0
 
 
-def run_seed(seed, mutation_name=None):
+def run_seed(seed, mutation_name=None, has_outages=False):
     """Return the finished Cluster. Even seeds have three replicas and odd seeds have five."""
-    replica_count = MUTATIONS[mutation_name].replica_count if mutation_name else 3 + 2 * (seed % 2)
-    with apply_mutation(MUTATIONS[mutation_name]) if mutation_name else nullcontext():
-        return run_in_virtual_time(_simulate_faults(seed, replica_count))
+    mutation = (MUTATIONS | EXCLUSION_MUTATIONS).get(mutation_name)
+    replica_count = mutation.replica_count if mutation else 3 + 2 * (seed % 2)
+    injector_type = ExclusionFaultInjector if has_outages else FaultInjector
+    with apply_mutation(mutation) if mutation else nullcontext():
+        return run_in_virtual_time(_simulate_faults(seed, replica_count, injector_type))
 
 
 def run_in_virtual_time(coroutine):
@@ -58,9 +60,9 @@ async def wait_for_healing(cluster):
     return False
 
 
-async def _simulate_faults(seed, replica_count):
+async def _simulate_faults(seed, replica_count, injector_type):
     cluster = Cluster(seed, replica_count)
-    await FaultInjector(cluster).inject_faults(FAULT_SECONDS)
+    await injector_type(cluster).inject_faults(FAULT_SECONDS)
     if not await wait_for_healing(cluster):
         cluster.violations.append(f"no progress {HEALING_TIMEOUT_SECONDS} s after the last fault")
     cluster.check_histories()
@@ -68,8 +70,8 @@ async def _simulate_faults(seed, replica_count):
     return cluster
 
 
-def _summarise_seed(seed, mutation_name):
-    cluster = run_seed(seed, mutation_name)
+def _summarise_seed(seed, **options):
+    cluster = run_seed(seed, **options)
     return seed, cluster.violations, cluster.event_counts
 
 
@@ -78,10 +80,13 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=4)
-    parser.add_argument("--mutation", choices=MUTATIONS)
+    parser.add_argument("--mutation", choices=MUTATIONS | EXCLUSION_MUTATIONS)
+    parser.add_argument("--outages", action="store_true", help="exclude and readmit replicas often")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
-    summarise_seed = functools.partial(_summarise_seed, mutation_name=options.mutation)
+    summarise_seed = functools.partial(
+        _summarise_seed, mutation_name=options.mutation, has_outages=options.outages
+    )
     event_counts, failed_seeds = Counter(), []
     with multiprocessing.Pool(options.processes) as pool:
         for seed, violations, counts in pool.imap(summarise_seed, seeds, chunksize=10):

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from fedlap.coordinator.problems.problem import Problem
+from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids, list_voters
 from fedlap.coordinator.problems.wording import Wording
 from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.operator_messages import (
@@ -40,9 +41,10 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
     replicas = [report.replica for report in reports if report.replica is not None]
     missing_ids = [report.node_id for report in reports if report.replica is None]
     untrusted_ids = [item.node_id for item in reports if _CERTIFICATE_ERROR in (item.error or "")]
+    excluded_ids = list_excluded_ids(reports)
     # A replica that refuses the caller's token may be the leader.
     if not any(item.is_token_refused for item in reports) and all(item.role != "leader" for item in replicas):
-        yield _explain_missing_leader(replicas, missing_ids, untrusted_ids, wording)
+        yield _explain_missing_leader(reports, missing_ids, untrusted_ids, wording)
     for report in reports:
         node_id, replica = report.node_id, report.replica
         if report.is_token_refused:
@@ -64,7 +66,7 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 f"{node_id} does not answer.",
                 f"Start it. If its machine or disk is lost, run `{wording.replace_command} {node_id}`. "
                 f"If it runs at a new address, {wording.address_fix}. "
-                f"Stop no other {wording.noun} until it is back.",
+                f"{_describe_restarts(reports, node_id, wording)}",
             )
             continue
         yield from _find_progress_problems(replica, replicas, wording)
@@ -72,6 +74,7 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
             continue
         if replica.role == "recovering" and replica.awaited_peer_ids:
             awaited_ids = [peer_id for peer_id in replica.awaited_peer_ids if peer_id in missing_ids]
+            awaited_ids = [peer_id for peer_id in awaited_ids if peer_id not in excluded_ids] or awaited_ids
             awaited = " and ".join(awaited_ids or replica.awaited_peer_ids)
             yield Problem(
                 "recovery_waiting",
@@ -82,6 +85,14 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 else f"If this persists, check that {node_id} can reach {awaited}. If its token is revoked, "
                 f"run `{wording.replace_command} {node_id}`.",
             )
+        elif node_id in excluded_ids and (node_id in replica.excluded_ids or replica.role != "recovering"):
+            yield Problem(
+                "replica_excluded",
+                node_id,
+                f"{node_id} runs, but was excluded during its absence, so it counts in no majority.",
+                f"It is readmitted once the leader reaches it, and all other {wording.noun}s that are not "
+                "excluded run and can write to their disks.",
+            )
         elif replica.role == "recovering" or replica.missing_blob_count:
             yield Problem(
                 "catching_up",
@@ -89,6 +100,19 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 f"{node_id} is catching up and lacks {replica.missing_blob_count} blobs.",
                 "Wait. If the count does not fall, check its log and its free disk space.",
             )
+
+
+def _describe_restarts(reports: Sequence[ReplicaReport], missing_id: str, wording: Wording) -> str:
+    if (
+        missing_id in list_excluded_ids(reports)
+        and len(list_voters(reports)) > len(reports) // 2
+        and not list_unsafe_restart_ids(reports)
+    ):
+        return (
+            f"It is excluded, so the other {wording.noun}s can restart one at a time. Commits pause while "
+            "one is down."
+        )
+    return f"Stop no other {wording.noun} until it is back, or status shows that a restart is safe."
 
 
 def _find_progress_problems(
@@ -207,12 +231,13 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
 
 
 def _explain_missing_leader(
-    replicas: Sequence[ReplicaStatus],
+    reports: Sequence[ReplicaReport],
     missing_ids: Sequence[str],
     untrusted_ids: Sequence[str],
     wording: Wording,
 ) -> Problem:
-    recovered_count = sum(replica.role != "recovering" for replica in replicas)
+    replicas = [report.replica for report in reports if report.replica is not None]
+    recovered_count, excluded_ids = len(list_voters(reports)), list_excluded_ids(reports)
     majority = (len(replicas) + len(missing_ids)) // 2 + 1
     failed_ids = [replica.node_id for replica in replicas if replica.disk_error]
     if failed_ids and len(replicas) - len(failed_ids) < majority:
@@ -233,6 +258,10 @@ def _explain_missing_leader(
     has_conflict = any(replica.restore_conflict_ids for replica in replicas)
     recovery_fix = "Resolve the conflict below." if has_conflict else "Wait for recovery to finish."
     stopped_ids = [node_id for node_id in missing_ids if node_id not in untrusted_ids]
+    stopped_ids = [node_id for node_id in stopped_ids if node_id not in excluded_ids] or stopped_ids
+    exclusion_text = (
+        f" That does not count the excluded {' and '.join(excluded_ids)}." if excluded_ids else ""
+    )
     fixes = [f"Start or replace {' and '.join(stopped_ids)}."] if stopped_ids else []
     fixes += (
         [f"Resolve the certificate error of {' and '.join(untrusted_ids)} below."] if untrusted_ids else []
@@ -241,6 +270,6 @@ def _explain_missing_leader(
         f"{wording.code_prefix}no_majority",
         None,
         f"{wording.halt_message}: a commit needs {majority} recovered {wording.noun}s, "
-        f"and {recovered_count} answered.",
+        f"and {recovered_count} answered.{exclusion_text}",
         " ".join(fixes) or recovery_fix,
     )

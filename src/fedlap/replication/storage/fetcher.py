@@ -72,7 +72,9 @@ class BlobFetcher:
         async with self._semaphores[source_id]:
             if not await self._disk.find_missing_blobs([digest]):
                 return True
-            for peer_id in sorted(self._peer_ids, key=lambda peer_id: peer_id != source_id):
+            for peer_id in sorted(
+                self._peer_ids, key=lambda item: (item != source_id, item in self.failed_peer_ids)
+            ):
                 try:
                     await self._network.download_blob(peer_id, digest)
                 except NotFoundError:
