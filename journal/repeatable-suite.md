@@ -17,6 +17,7 @@ hashes the time, hosts and bytes of every segment, and a test compares that trac
 | HPKE's ephemeral key | A fake envelope would leave the key holders' decryption untested. `pyhpke` takes the ephemeral key | `pyhpke` encrypts in the simulation, and the shipped code decrypts |
 | Order of sets of strings | Sort every set in the product: the next unsorted one breaks it again. Fix the hash seed | A fixed seed. With two different seeds, 9 of 9 traces differed within 11 simulated seconds, first in the order of client ids in a message |
 | Order of sets of tasks, directory listings, certificate dates | Not isolated as a cause, but they depend on addresses, the file system and the real clock | Numbered tasks, sorted listings, the virtual clock |
+| A process-wide count of sent bytes, which aggregators report | Found only when the new test failed in the whole suite: earlier tests had raised it, and its digits lengthen a message. That fits the padded seal, which never failed alone | The simulation resets it |
 
 The fixed hash seed is removed from the environment before the first test. Real node processes therefore still have
 different seeds, and a dependence on set order between two nodes stays visible.

@@ -86,6 +86,7 @@ def replace_environment(network, seed):
         "os.fsync": count_fsync,
         "os.fdatasync": count_fsync,
         "os.replace": replace_with_virtual_mtime,
+        "fedlap.transport.tls.transfers.FileTransmission.total_sent_bytes": 0,
         "gc.freeze": lambda: None,
         "gc.set_threshold": lambda *thresholds: None,
         "aiohttp.TCPConnector": network.create_connector,
