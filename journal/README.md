@@ -16,6 +16,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Deadlines from measured times](pacing.md) |
 |  | [Rotation by a steady stream of invitations](selection.md) |
 |  | [A job that diverges in its first round](divergence.md) |
+|  | [Paired evaluation replaces the detectors](paired-evaluation.md) |
 | Learning | [Default learning rate, update limits and weighting](learning-rate.md) |
 |  | [Few chats and a long tenure](overfitting.md) |
 |  | [Forgetting: the drift figure and the default server rate](forgetting.md) |

@@ -1,5 +1,7 @@
 # A job that diverges in its first round
 
+Superseded by [paired evaluation](paired-evaluation.md).
+
 The margins below are those of release 0.3.0. [D3](bugs/D3-self-pause-misses.md) has the current rule.
 
 **Problem.** The coordinator pauses a job when the training loss stays above 1.5 times its best level. The

@@ -1,5 +1,7 @@
 # Losses inside the masked sum
 
+Superseded by [paired evaluation](paired-evaluation.md).
+
 Release 0.4.0 replaced this half circle, whose direction is no mean, with [a histogram](bugs/D1-masked-loss-not-mean.md).
 
 **Problem.** The key holders stored each client's exact loss, and the operator's median was one client's exact value. One held-out loss identified a planted

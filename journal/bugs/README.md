@@ -62,7 +62,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ## Wrong answers
 
-- [A masked job's loss was not the mean](D1-masked-loss-not-mean.md) (partly open)
+- [A masked job's loss was not the mean](D1-masked-loss-not-mean.md) (closed by [paired evaluation](../paired-evaluation.md))
 - [A held-out loss was not that of its version](D2-held-out-loss-of-other-weights.md)
 - [The self-pause missed real divergence](D3-self-pause-misses.md)
 - [Chat text was cut or dropped on a guess](D4-dropped-chat-text.md)
@@ -245,17 +245,17 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)
 - [Clients that had withdrawn once kept budgets that the last rounds needed](new-interrupted-clients-strand-budgets.md)
 - [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md) (partly open)
-- [A pause lost the losses that showed a divergence](new-pause-loses-losses.md) (partly open)
+- [A pause lost the losses that showed a divergence](new-pause-loses-losses.md) (closed by [paired evaluation](../paired-evaluation.md))
 - [A restore rejected the revocations that a leader with a wrong clock had signed](new-revocations-signed-with-wrong-clock.md)
 - [Status gave wrong remedies during an address change, and omitted an aggregator's clock](new-status-address-and-aggregator-clock.md)
 - [A held-out chat that returned had been trained](new-returning-held-out-chat.md)
-- [The self-pause did not know whose held-out losses it compared](new-unidentified-reporters.md) (partly open)
+- [The self-pause did not know whose held-out losses it compared](new-unidentified-reporters.md) (closed by [paired evaluation](../paired-evaluation.md))
 - [The dashboard showed a change of the reporting members as a trend](new-dashboard-ignores-reporters.md)
-- [A client that returned without its directory paused a healthy job](new-wiped-client-pauses-job.md) (partly open)
+- [A client that returned without its directory paused a healthy job](new-wiped-client-pauses-job.md) (closed by [paired evaluation](../paired-evaluation.md))
 - [A change of leader during a pause lost the losses that showed a divergence](new-restart-during-pause-loses-losses.md)
 - [The dashboard showed a gradual change of the reporting members as a trend](new-dashboard-gradual-reporter-change.md)
-- [The dashboard took a real trend for a change of the reporting members](new-dashboard-subtracts-trend.md) (partly open)
-- [The self-pause misjudged which reporters had been absent](new-idle-evaluation-counts-as-absence.md) (partly open)
+- [The dashboard took a real trend for a change of the reporting members](new-dashboard-subtracts-trend.md) (closed by [paired evaluation](../paired-evaluation.md))
+- [The self-pause misjudged which reporters had been absent](new-idle-evaluation-counts-as-absence.md) (closed by [paired evaluation](../paired-evaluation.md))
 - [A resumption or a failover during a pause lost the reported costs](new-pause-loses-reported-costs.md) (partly open)
 - [A false reported cost refused jobs after its sender's revocation](new-false-cost-outlives-revocation.md)
 - [Check-ins during a pause enlarged the job's record](new-pause-accumulates-cost-quantiles.md)

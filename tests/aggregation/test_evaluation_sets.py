@@ -17,8 +17,10 @@ from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SU
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.aggregation.range_check import sample_mask
 from fedlap.key_holder.mask_sums import Mask, create_segments
+from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
+from tests.support.cluster import provision_cluster
 from tests.support.masking import IDENTITY_KEYS, MaskedJob, create_range_query
 from tests.support.statistics import create_credential
 
@@ -135,3 +137,14 @@ def test_clients_and_key_holders_refuse_the_split_of_a_small_cohort_without_nois
     job = MaskedJob(policy=policy, clients_per_round=299).descriptor
     job = replace(job, masking=replace(job.masking, evaluation_set_count=3))
     assert "3 x the minimum sum size" in find_policy_violation(job, policy, IDENTITY_KEYS)
+
+
+def test_a_renewed_credential_keeps_its_set_and_other_key_holders_give_other_sets(tmp_path):
+    def list_set_indices(name):
+        profiles = [create_access_profile(tmp_path / name, "device", f"phone-{index}") for index in range(20)]
+        return [compute_set_index(job.masking, job.digest, item.privacy.credential) for item in profiles]
+
+    job = create_job(8)
+    for name in "ab":
+        provision_cluster(tmp_path / name, 1, 1)
+    assert list_set_indices("a") == list_set_indices("a") != list_set_indices("b")

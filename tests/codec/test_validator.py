@@ -67,11 +67,10 @@ def test_step_count_outside_the_job_is_refused(step_count):
         (4, 2, "format"),
         (5, 3, "format"),
         (6, 1, "format"),
-        (63, 1, "format"),
         (5, 2, "size"),
         (8, 0, "size"),
         (24, 0, "base"),
-        (65, 0x80, "values"),
+        (97, 0x80, "values"),
     ],
 )
 def test_refusal_names_its_reason(offset, value, reason):

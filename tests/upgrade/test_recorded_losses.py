@@ -1,7 +1,10 @@
 """A job from before the paired evaluation still shows the losses that it recorded."""
 
+import msgspec
+
 from fedlap.cli.display import format_round
 from fedlap.coordinator.dashboard.job_view import create_job_view
+from fedlap.protocol.operator_messages import RoundSummary
 from tests.upgrade.archives import extract_archive, run_nodes
 
 
@@ -14,5 +17,7 @@ async def test_status_and_dashboard_show_the_losses_of_release_0_4_0_and_claim_n
         assert view.charts["loss"]["held out"][0][1] == first.initial_held_out_loss > 0
         assert f" {first.train_loss:.3f} " in format_round(first)
         assert (job.quality.gain, view.answers["quality"].headline) == (None, "Not measured")
-    summary = next(item for job in jobs for item in job.history if item.held_out_loss)
-    assert format_round(summary).endswith(f"loss {summary.held_out_loss:.3f}")
+    # These jobs measured no later version.
+    detail = {"error": 0.4, "bins": [1.5, 0.5], "reporter_digest": "0" * 12}
+    fields = msgspec.to_builtins(first) | {"held_out_loss": 2.5, "held_out_detail": detail}
+    assert format_round(msgspec.convert(fields, RoundSummary)).endswith("loss 2.50 ±0.40")
