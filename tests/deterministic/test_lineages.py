@@ -77,6 +77,9 @@ async def undo_a_restore(cluster):
     await restart_hosts(cluster, dict.fromkeys(volumes))
     await restore_backup(cluster, list(volumes))
     assert (await get_job(cluster)).phase == "cancelled"
+    for _ in range(4):  # The restored lineage gets the higher epoch.
+        assert await cluster.wait_until(cluster.find_leader, 10.0)
+        await (await cluster.replicas[cluster.find_leader()].acquire_leadership()).resign()
     await asyncio.sleep(60.0)
     await restart_hosts(cluster, volumes)
     await cluster.finish_job()
