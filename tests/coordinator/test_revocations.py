@@ -23,13 +23,15 @@ from fedlap.operations.provisioning import (
 from fedlap.protocol.device_messages import CHECK_IN_PATH
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import REGISTER_PATH
-from fedlap.protocol.operator_messages import NODE_STATUS_PATH, REVOCATIONS_PATH
+from fedlap.protocol.operator_messages import NODE_STATUS_PATH
+from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
 from fedlap.replication.state_files import read_record
 from fedlap.runtime.config import load_node_config
 from fedlap.security.certificates import create_certificate_authority, issue_certificate
 from fedlap.security.files import load_node_credentials
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import load_access_profile
+from tests.revocations.test_list import has_stored_entry
 from tests.support.aggregators import create_node_client
 from tests.support.cluster import create_http_client, run_cluster, wait_until
 from tests.support.disk_faults import make_unreadable
@@ -120,7 +122,7 @@ async def test_a_restarted_aggregator_reports_its_health_if_nothing_was_ever_rev
         await wait_for_admission(cluster)
 
         async def is_list_saved():
-            return (cluster.get_node_directory("aggregator-1") / "data/revocations.json").exists()
+            return (cluster.get_node_directory("aggregator-1") / "data/revocations").exists()
 
         await wait_until(is_list_saved)
         await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1", "aggregator-1"])
@@ -210,7 +212,8 @@ async def test_a_restore_keeps_the_revocations_that_are_newer_than_the_backup(
         if is_certificate_rotated:
             await cluster.reconnect_operator()
         entries = await cluster.operator.read_audit_log()
-        assert [entry.target for entry in entries if entry.action == "revoke"][-1:] == ["subject:user-79"]
+        targets = {entry.target for entry in entries if entry.action == "revoke"}
+        assert targets == {f"subject:user-{index}" for index in range(80)}
         assert (
             await request_status(cluster, "coordinator-1", "/operator/v1/jobs", "operator", "user-0") == 401
         )
@@ -228,9 +231,10 @@ async def test_revocations_return_once_the_aggregator_s_file_is_readable(
         directory = cluster.get_node_directory("coordinator-1")
         await asyncio.to_thread(create_backup, directory, tmp_path / "backup")
         await cluster.operator.add_revocation("subject:former")
-        list_path = cluster.get_node_directory("aggregator-1") / "data/revocations.json"
-        await wait_until(lambda: list_path.exists() and "subject:former" in list_path.read_text())
+        chunk_directory = cluster.get_node_directory("aggregator-1") / "data/revocations"
+        await wait_until(lambda: has_stored_entry(chunk_directory, "subject:former"))
         await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1", "aggregator-1"])
+        (list_path,) = chunk_directory.iterdir()
         # Reads through list_path fail with EIO until intact_path replaces target_path.
         intact_path, target_path = list_path.rename(tmp_path / "intact"), tmp_path / "target"
         target_path.touch()
@@ -245,7 +249,6 @@ async def test_revocations_return_once_the_aggregator_s_file_is_readable(
         if is_certificate_rotated:
             await cluster.reconnect_operator()
         await wait_for_admission(cluster)
-        await wait_until(lambda: not list_path.is_symlink() and list_path.exists())
         if is_aggregator_restarted:
             await asyncio.to_thread(cluster.stop_nodes, ["aggregator-1"])
         intact_path.replace(target_path)
@@ -257,8 +260,8 @@ async def test_revocations_return_once_the_aggregator_s_file_is_readable(
             return await request_status(cluster, "coordinator-1", path, "operator", "former") == 401
 
         await wait_until(is_refused, 60)
-        await wait_until(lambda: not list(list_path.parent.glob("revocations.json.unreadable-*")))
-        assert "subject:former" in list_path.read_text()
+        await wait_until(lambda: list_path.exists() != is_certificate_rotated)
+        assert has_stored_entry(chunk_directory, "subject:former")
         # The leader accepts no further list of a retired authority.
         await wait_until(
             lambda: b'"unread_list_aggregator_ids":[]' in read_record(directory / "data").payload
@@ -273,8 +276,8 @@ async def test_a_restore_keeps_later_revocations_if_no_ca_pem_has_the_cluster_s_
         directory = cluster.get_node_directory("coordinator-1")
         await asyncio.to_thread(create_backup, directory, tmp_path / "backup")
         await cluster.operator.add_revocation("subject:former")
-        list_path = cluster.get_node_directory("aggregator-1") / "data/revocations.json"
-        await wait_until(lambda: list_path.exists() and "subject:former" in list_path.read_text())
+        chunk_directory = cluster.get_node_directory("aggregator-1") / "data/revocations"
+        await wait_until(lambda: has_stored_entry(chunk_directory, "subject:former"))
         await asyncio.to_thread(cluster.stop_nodes, node_ids)
         for config in (load_node_config(cluster.get_node_directory(node_id)) for node_id in node_ids):
             config.ca_path.write_text(company.public)

@@ -131,19 +131,11 @@ def test_clients_ignore_the_job_of_a_deposed_leader_with_the_default_lease(seed)
 
 def keep_revocations_confirmed(monkeypatch):
     """A deposed leader otherwise refuses every token first, which hides the checks behind that one."""
-
-    async def confirm_leadership(revocations):
-        return True
-
-    monkeypatch.setattr(
-        "fedlap.replication.revocations.ReplicaRevocations._confirm_leadership", confirm_leadership
-    )
+    monkeypatch.setattr("fedlap.runtime.revocations.owner.MIN_LEASE_SECONDS", 3600.0)
 
 
 def test_clients_ignore_the_job_of_a_deposed_leader_and_would_follow_it_without_the_check(monkeypatch):
     """A client meets the deposed leader before it withdraws in about five of six executions."""
-    # Once its lease has ended, the deposed leader's aggregator answers no client, which would hide the check.
-    monkeypatch.setattr("fedlap.coordinator.aggregators.leases.MIN_LEASE_SECONDS", 3600.0)
     keep_revocations_confirmed(monkeypatch)
     violations = []
     for seed in range(3):

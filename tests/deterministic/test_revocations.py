@@ -88,10 +88,7 @@ def test_restored_cluster_awaits_the_only_aggregator_with_a_revocation_through_a
     assert not run_simulation(run_schedule).checker.violations
 
 
-def test_coordinator_that_the_leader_cannot_reach_refuses_the_request_after_a_revocation(monkeypatch):
-    # The announcement fails at once, as with a refused connection.
-    monkeypatch.setattr("fedlap.replication.revocations._ANNOUNCEMENT_TIMEOUT_SECONDS", 0.05)
-
+def test_coordinator_that_the_leader_cannot_reach_refuses_the_request_after_a_revocation():
     async def run_schedule(cluster):
         await cluster.start_servers()
         await asyncio.sleep(10)
@@ -100,7 +97,9 @@ def test_coordinator_that_the_leader_cannot_reach_refuses_the_request_after_a_re
         assert await cluster.run_as_operator(request_status(cluster, follower, "former")) == 200
         async with faults.cut(cluster, [leader], [follower]):
             await cluster.run_as_operator(cluster.operator.add_revocation("subject:former"))
-            assert await cluster.run_as_operator(request_status(cluster, follower, "former")) == 401
+            assert await cluster.run_as_operator(request_status(cluster, follower, "former")) == 503
+        await asyncio.sleep(15)
+        assert await cluster.run_as_operator(request_status(cluster, follower, "former")) == 401
 
     assert not run_simulation(run_schedule).checker.violations
 

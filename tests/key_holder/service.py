@@ -107,7 +107,6 @@ class KeyHolders:
         self.cache = RoundCache(self.record.read_blob, self._executor)
         policy = api.PolicyReply(self.policy, IDENTITY_KEYS)
         revocations = Revocations(self.record)
-        verifier.set_revocations(revocations.entries)
         self.leader = KeyHolderLeader(
             self.record,
             self.record,
@@ -120,6 +119,9 @@ class KeyHolders:
             time.time,
         )
         await self.leader.store.start_term()
+        self._verifier = verifier
+        self._revocation_log = await revocations.load_log(self.leader.store.state.revocation_log)
+        verifier.set_revocations(self._revocation_log)
         self.task = asyncio.create_task(self.leader.run())
 
     async def roll_back(self, snapshot):
@@ -135,6 +137,12 @@ class KeyHolders:
         subjects = {hash_client_id(f"{prefix}-{index}"): f"{prefix}-{index}" for index in range(client_count)}
         spendings = ledger.entry_set.sum_charges(await ledger.read_subjects(subjects))
         return {subjects[key]: sum_costs(spending, account) for key, spending in spendings.items()}
+
+    async def add_revocation(self, entry):
+        if entry not in self._revocation_log:
+            self._revocation_log = self._revocation_log.append(entry)
+            await self.leader.record_revocations(self._revocation_log)
+            self._verifier.set_revocations(self._revocation_log)
 
     async def start_job(self, job_id="job", parameter_count=3000, **settings):
         key = await self.leader.create_key(api.KeyRequest(job_id))

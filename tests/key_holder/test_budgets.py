@@ -10,7 +10,6 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.log import LogReference
-from fedlap.protocol.operator_messages import Revocation
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.key_holder.service import run_key_holders
 
@@ -122,7 +121,7 @@ async def test_a_continuation_after_a_restore_fits_the_ledgers_of_its_clients(is
 async def test_recorded_costs_omit_other_accounts_and_revoked_clients():
     async with run_key_holders(POLICY, **SETTINGS) as holders:
         await holders.accept_updates(3)
-        await holders.leader.add_revocation(Revocation("subject:client-0"))
+        await holders.add_revocation("subject:client-0")
         assert await holders.leader.get_costs(api.CostRequest("other")) == api.RecordedCosts()
         costs = await holders.leader.get_costs(api.CostRequest())
         assert (costs.quantiles[-1].last_rank, costs.revoked_count) == (2, 1)
@@ -137,7 +136,7 @@ async def test_record_of_0_2_0_keeps_its_revocations_and_they_add_little_to_a_ro
             await holders.restart()
             await holders.start_job()
             holders.record.written_bytes = 0
-            await holders.leader.add_revocation(Revocation("subject:last"))
+            await holders.add_revocation("subject:last")
             await holders.release_round(await holders.accept_updates(4))
             written_bytes.append(holders.record.written_bytes)
     assert written_bytes[1] < written_bytes[0] + 10_000
@@ -153,6 +152,6 @@ async def test_enrolled_count_is_the_largest_one_seen_less_the_revoked_subjects(
         for count in (7, 5):
             await holders.leader.record_enrolled_count(api.EnrolledCount(count))
         for entry in ("subject:a", "subject:a", "token:b"):
-            await holders.leader.add_revocation(Revocation(entry))
+            await holders.add_revocation(entry)
         await holders.restart()
         assert (await holders.leader.get_policy(None)).enrolled_count == 6

@@ -16,7 +16,6 @@ from fedlap.protocol.ledger_messages import (
     MergeRequest,
     compute_selection_digest,
 )
-from fedlap.protocol.operator_messages import Revocation
 from fedlap.replication.messages import Lineage, Record
 from fedlap.replication.state_files import write_record
 from fedlap.storage.blobs import BlobStore
@@ -36,8 +35,9 @@ class LeaderClient:
     async def merge_entries(self, request):
         await self._holders.leader.merge_entries(request)
 
-    async def add_revocation(self, entry):
-        await self._holders.leader.add_revocation(Revocation(entry))
+    async def send_revocations(self, entries):
+        for entry in entries:
+            await self._holders.add_revocation(entry)
 
 
 def save_history(holders, directory, lineage_id="saved"):
@@ -68,7 +68,7 @@ async def test_merge_adds_the_costs_and_revocations_of_another_history_once(
     monkeypatch.setattr(key_holder_merge, "MAX_MERGE_ENTRY_COUNT", max_entry_count)
     async with run_key_holders(POLICY, **SETTINGS) as former:
         await spend_budgets(former)
-        await former.leader.add_revocation(Revocation("subject:client-3"))
+        await former.add_revocation("subject:client-3")
         expected_costs = await former.leader.get_costs(api.CostRequest("job"))
         if is_ended:
             await former.end_job()

@@ -9,7 +9,6 @@ from fedlap.operations.key_holders import PolicyOptions, create_separate_key_hol
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.errors import ConflictError, UnauthenticatedError
-from fedlap.protocol.operator_messages import Revocation
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import load_access_profile
 from tests.key_holder.service import run_key_holders
@@ -20,7 +19,7 @@ from tests.key_holder.test_merge import save_history
 async def save_revocation(data_directory, entry):
     async with run_key_holders(POLICY, **SETTINGS) as former:
         await spend_budgets(former)
-        await former.leader.add_revocation(Revocation(entry))
+        await former.add_revocation(entry)
         save_history(former, data_directory)
     return str(data_directory)
 

@@ -10,21 +10,15 @@ from fedlap.operations.key_holder_access import KeyHolderGrant
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
 from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_authority
 from fedlap.protocol.log import LogLoader
-from fedlap.protocol.operator_messages import Revocation
 from fedlap.runtime.config import load_node_config
 from fedlap.security.files import load_node_credentials
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.toml_files import load_toml_file
+from fedlap.transport.config import load_access_profile
 from tests.key_holder.service import run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS
 from tests.key_holder.test_merge import save_history
 from tests.support.cluster import provision_cluster
-
-
-async def add_unrecorded_revocation(deployment, entry):
-    """Send `entry` as a program does, or `key-holder revoke` of release 0.3.0."""
-    async with open_operator_client(deployment.directory / "key-holders" / "operator.toml") as client:
-        await client.add_revocation(entry)
 
 
 def list_replacement_revocations(deployment):
@@ -37,25 +31,22 @@ async def test_merged_revocation_reaches_the_fleet_size_and_a_replacement(deploy
     credential = create_access_profile(deployment.directory, "device", "stolen").privacy.credential
     entry = f"token:{read_unverified_claims(credential).jti}"
     async with run_key_holders(POLICY, **SETTINGS) as former:
-        await former.leader.add_revocation(Revocation(entry))
+        await former.add_revocation(entry)
         save_history(former, tmp_path / "former")
     await deployment.run_command("merge", str(tmp_path / "former"))
     assert count_enrolments(deployment.directory / "key-holders") == 0
     assert entry in list_replacement_revocations(deployment)
 
 
-_NO_COMMAND = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="until a command runs, only the key holder's disk has the entry",
-)
-
-
-@pytest.mark.parametrize(
-    "command", ["status", "jobs", "revoke subject:other", pytest.param(None, marks=_NO_COMMAND)]
-)
+@pytest.mark.parametrize("command", ["status", "jobs", "revoke subject:other", None])
 async def test_replacement_of_a_single_key_holder_keeps_an_unrecorded_revocation(deployment, command):
-    await add_unrecorded_revocation(deployment, "subject:stolen")
+    profile_path = deployment.directory / "key-holders" / "operator.toml"
+    # Without a command, the program must know the directory.
+    client = (
+        OperatorClient(load_access_profile(profile_path)) if command else open_operator_client(profile_path)
+    )
+    async with client:
+        await client.add_revocation("subject:stolen")
     if command:
         await deployment.run_command(*command.split())
     assert "subject:stolen" in list_replacement_revocations(deployment)

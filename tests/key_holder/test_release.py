@@ -18,7 +18,6 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.key_holder_messages import CheckRequest, UploadHint
-from fedlap.protocol.operator_messages import Revocation
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.security.authority import create_authority
 from tests.key_holder.service import run_key_holders
@@ -161,7 +160,7 @@ async def test_only_credentials_of_the_key_holders_count(holders):
     own_issuer, operator_issuer = (
         item.create_token_issuer() for item in (holders.authority, create_authority())
     )
-    await holders.leader.add_revocation(Revocation("subject:stolen"))
+    await holders.add_revocation("subject:stolen")
     credentials = (
         "",
         operator_issuer.issue_token("device", "a"),

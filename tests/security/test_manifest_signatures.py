@@ -5,11 +5,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedlap.protocol.errors import IntegrityError
-from fedlap.protocol.log import Log
+from fedlap.protocol.revocation_messages import Chunk
 from fedlap.security import certificates
 from fedlap.security.authority import create_authority
 from fedlap.security.manifest_signatures import sign_manifest, verify_manifest_signature
-from fedlap.security.signed_revocations import is_signed_by_cluster, sign_revocations
+from fedlap.security.signed_revocations import sign_chunk, verify_chunk
 from fedlap.security.signing_keys import KeyPair
 
 DIGEST = "a" * 64
@@ -56,10 +56,11 @@ def test_revocation_list_is_valid_whatever_its_signer_s_clock(monkeypatch, offse
     entries, wrong_unix_seconds = ["subject:former"], time.time() + offset_days * 86_400
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: wrong_unix_seconds)
-        signature = sign_revocations(KEY, Log(entries).reference)
-    assert is_signed_by_cluster(entries, signature, AUTHORITY.ca_certificate)
-    assert not is_signed_by_cluster([*entries, "subject:other"], signature, AUTHORITY.ca_certificate)
-    assert not is_signed_by_cluster(entries, signature, create_authority().ca_certificate)
+        chunk = sign_chunk(KEY, tuple(entries))
+    assert verify_chunk(chunk.content) == chunk and chunk.is_signed_by(AUTHORITY.ca_certificate)
+    assert not chunk.is_signed_by(create_authority().ca_certificate)
+    with pytest.raises(IntegrityError):
+        verify_chunk(Chunk((*entries, "subject:other"), chunk.content.signature))
 
 
 @given(st.data())

@@ -46,6 +46,7 @@ from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import Asset, BlockLayout, ModelLayout
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.manifest import Change, ContributorList, Manifest, ManifestChain
+from fedlap.protocol.revocation_messages import LIST_PATH, Lease, ListUpdate
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
@@ -182,12 +183,14 @@ class ScriptedLeader:
 
     async def exchange_messages(self, url: str, **fields: object) -> messages.ExchangeReply:
         async with self._exchange_locks[url]:
-            # The aggregators run on this host, so they share its monotonic clock.
-            lease = messages.Lease(time.monotonic(), 86_400)
             request = messages.ExchangeRequest(
-                **{"epoch": self.epoch, "number": next(self._counter), "lease": lease} | fields
+                **{"epoch": self.epoch, "number": next(self._counter)} | fields
             )
-            return await self.post_message(url, messages.EXCHANGE_PATH, request, messages.ExchangeReply)
+            reply = await self.post_message(url, messages.EXCHANGE_PATH, request, messages.ExchangeReply)
+            if request.view is not None:
+                # The aggregators run on this host, so they share its monotonic clock.
+                await self.post_message(url, LIST_PATH, ListUpdate(lease=Lease(time.monotonic(), 86_400)))
+            return reply
 
     async def get_status(self, url: str) -> messages.AggregatorStatus:
         return (await self.exchange_messages(url)).status

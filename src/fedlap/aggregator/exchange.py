@@ -77,9 +77,6 @@ class ExchangeService:
                 if (open_round := self._state.get_round(job_id, merge.round)) is not None:
                     open_round.drop_duplicates(merge.duplicate_ids)
                     open_round.request_merge(merge.client_ids)
-            revocations = self._state.revocations
-            if self._state.view is not None:
-                revocations.renew_lease(message.lease)
             job_reports, first_contacts, idle_count = self._check_ins.exchange_reports(message, received_at)
             status = replace(
                 self._state.get_status(message.cursors),
@@ -89,14 +86,4 @@ class ExchangeService:
                 key_holder_problem=self._key_holders.problem,
                 unix_seconds=time.time(),
             )
-            return create_response(
-                ExchangeReply(
-                    status,
-                    job_reports,
-                    first_contacts,
-                    idle_count,
-                    time.monotonic(),
-                    revocations.report_lost_lists(has_view=message.view is not None),
-                    revocations.has_unread_files,
-                )
-            )
+            return create_response(ExchangeReply(status, job_reports, first_contacts, idle_count))

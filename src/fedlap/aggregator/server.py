@@ -26,6 +26,7 @@ from fedlap.codec.warm_up import compile_kernels
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.runtime.link_probe import create_probe_route, create_sample_route
 from fedlap.runtime.node import open_node
+from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
 from fedlap.runtime.tasks import run_until_first_exit
 
@@ -62,7 +63,10 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         disk_probe = DiskProbe(node.config.data_directory)
         key_holder_probe = KeyHolderProbe(node.key_holders)
         exchanges = ExchangeService(state, check_ins, coordinators, disk_probe, key_holder_probe)
+        revocations = RevocationReceiver(node, lambda: state.view is not None)
+        await revocations.store.load_files()
         routes = [
+            *revocations.routes,
             *check_ins.routes,
             *exchanges.routes,
             *UploadService(state, check_ins, ContributorCache(coordinators), metrics).routes,
@@ -87,7 +91,7 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
                 state.watch_round_tasks(),
                 disk_probe.run(),
                 key_holder_probe.run(),
-                state.revocations.save_continuously(),
+                revocations.store.save_continuously(),
                 limit_disk_continuously(
                     state, cache, node.config.data_directory, node.config.spool_limit_bytes
                 ),

@@ -13,7 +13,6 @@ from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.ended_jobs import EndedJobCache
 from fedlap.aggregator.load import LoadMeter
 from fedlap.aggregator.previous_job import PreviousJobLoader
-from fedlap.aggregator.revocations import AggregatorRevocations
 from fedlap.aggregator.seal.fence import SealFence
 from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.range_checks import check_continuously
@@ -66,7 +65,6 @@ class AggregatorState:
         self._logs = LogLoader(coordinators.read_blob)
         self._manifest_digests: Log[str] = Log()
         self._ended_job_ids = LogSet()
-        self.revocations = AggregatorRevocations(node)
         self._coordinators = coordinators
         self._executor = executor
         self._key_holders = node.key_holders
@@ -136,9 +134,6 @@ class AggregatorState:
 
     async def _load_view(self, view: ClusterView) -> None:
         """Fetch what `view` names, then adopt it in one step."""
-        self.revocations.follow_log(
-            await self._logs.load_log(view.revocations, str), view.revocations_signature
-        )
         ended_job_ids = await self._logs.load_log(view.ended_job_ids, str)
         job, previous_job = get_only_job(view.jobs), get_only_job(view.previous_jobs)
         catalog = None if job is None else await self._load_catalog(job)

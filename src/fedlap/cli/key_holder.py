@@ -15,7 +15,9 @@ from fedlap.cli.options import (
     MinNoiseOption,
     MinSerialOption,
     MinSumSizeOption,
+    RevokedDevicesOption,
     RotationStepArgument,
+    list_revocation_entries,
     report_replaced_operator,
     run_operator_call,
     send_enrolled_count,
@@ -183,23 +185,28 @@ def show_status(directory: DirectoryOption = _DEFAULT_DIRECTORY, as_json: JsonOp
 
 @app.command("revoke")
 def revoke_credential(
-    entry: Annotated[str, typer.Argument(help="subject:CLIENT_ID, or token:ID.")],
+    entry: Annotated[
+        str | None,
+        typer.Argument(help="token:ID, subject:NAME for all its tokens, or before:ID from `replace`."),
+    ] = None,
+    devices: RevokedDevicesOption = None,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Refuse a client's credential, or a token of the key holders, permanently."""
-    from fedlap.operations.enrolment_registry import is_credential_recorded, record_revocation
+    from fedlap.operations.enrolment_registry import is_credential_recorded
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
     from fedlap.security.machines import parse_machine_id, reject_ineffective_entry
 
+    entries, description = list_revocation_entries(entry, devices)
     run_operator_call(
-        directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(entry), _DIRECTORY_HINT
+        directory / OPERATOR_PROFILE_NAME, lambda client: client.add_revocation(*entries), _DIRECTORY_HINT
     )
-    record_revocation(directory, entry)
     _synchronise_registry(directory)
-    reject_ineffective_entry(entry)
-    kind, _, token_id = entry.partition(":")
+    if entry is not None:
+        reject_ineffective_entry(entry)
+    kind, _, token_id = entries[0].partition(":")
     if kind != "token" or parse_machine_id(token_id) or is_credential_recorded(directory, token_id):
-        typer.echo(f"Revoked {entry}.")
+        typer.echo(f"Revoked {description}.")
     else:
         # Credentials from before release 0.4.0, and tokens of the key holders' own users, are not recorded.
         typer.echo(

@@ -63,6 +63,9 @@ MinSerialOption = Annotated[
         min=0, max=10**30, help="Also supersede the ids up to this serial, which a wrong clock has issued."
     ),
 ]
+RevokedDevicesOption = Annotated[
+    Path | None, typer.Option("--devices", help="In place of ENTRY: a file with one client id per line.")
+]
 PromptsOption = Annotated[
     Path | None,
     typer.Option(
@@ -82,17 +85,28 @@ def run_operator_call(
     """Run `call` with a client for the cluster of `profile_path`, and return its result."""
     import asyncio
 
-    from fedlap.operations.operator_client import OperatorClient
-    from fedlap.transport.config import load_access_profile
+    from fedlap.operations.operator_client import open_operator_client
 
     if not profile_path.exists():
         raise FedlapError(f"the access profile {profile_path} does not exist: {missing_profile_hint}")
 
     async def run_call() -> ResultT:
-        async with OperatorClient(load_access_profile(profile_path)) as client:
+        async with open_operator_client(profile_path) as client:
             return await call(client)
 
     return asyncio.run(run_call())
+
+
+def list_revocation_entries(entry: str | None, devices: Path | None) -> tuple[list[str], str]:
+    """Return the entries of a `revoke` command, and their description."""
+    from fedlap.operations.client_lists import read_client_ids
+
+    if entry is not None and devices is None:
+        return [entry], entry
+    if entry is not None or devices is None:
+        raise typer.BadParameter("give either an ENTRY or --devices FILE")
+    entries = [f"subject:{client_id}" for client_id in read_client_ids(devices)]
+    return entries, f"{len(entries)} subjects" if len(entries) > 1 else entries[0]
 
 
 def resolve_dangling_link(path: Path) -> Path:

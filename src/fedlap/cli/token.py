@@ -11,6 +11,8 @@ from fedlap.cli.options import (
     REDEPLOY_INSTRUCTION,
     ClusterOption,
     ProfileOption,
+    RevokedDevicesOption,
+    list_revocation_entries,
     run_operator_call,
     send_enrolled_count,
 )
@@ -69,19 +71,20 @@ def issue_token(
 @app.command("revoke")
 def revoke_token(
     entry: Annotated[
-        str,
-        typer.Argument(
-            help="token:ID, subject:NAME for all tokens of a holder, or the before:ID of `replace`."
-        ),
-    ],
+        str | None,
+        typer.Argument(help="token:ID, subject:NAME for all its tokens, or before:ID from `replace`."),
+    ] = None,
+    devices: RevokedDevicesOption = None,
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
 ) -> None:
     """Refuse a token or a subject on all nodes, permanently."""
     from fedlap.security.machines import reject_ineffective_entry
 
-    run_operator_call(profile, lambda client: client.add_revocation(entry))
-    reject_ineffective_entry(entry)
-    typer.echo(f"Revoked {entry}.")
+    entries, description = list_revocation_entries(entry, devices)
+    run_operator_call(profile, lambda client: client.add_revocation(*entries))
+    if entry is not None:
+        reject_ineffective_entry(entry)
+    typer.echo(f"Revoked {description}.")
 
 
 @app.command("trust")

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
-from fedlap.coordinator.aggregators.leases import LeaseKeeper
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time, wait_for_clock_change
@@ -13,6 +12,7 @@ from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
 from fedlap.coordinator.links.monitor import LinkMonitor
 from fedlap.coordinator.progress import ProgressWatch
+from fedlap.coordinator.revocations import ClusterRevocations
 from fedlap.coordinator.scheduling.round_machine import Reason
 from fedlap.coordinator.scheduling.scheduler import BUDGET_REMEDY
 from fedlap.coordinator.state.local_blobs import LocalBlobs
@@ -24,6 +24,7 @@ from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
 from fedlap.protocol.wording import format_count
 from fedlap.replication.service import Leadership
 from fedlap.runtime.node import NodeContext
+from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.tasks import run_until_first_exit
 
 
@@ -35,6 +36,7 @@ class Leader:
         store: StateStore,
         blobs: LocalBlobs,
         registry: AggregatorRegistry,
+        receiver: RevocationReceiver,
     ) -> None:
         self._leadership = leadership
         self.blobs = blobs
@@ -42,8 +44,8 @@ class Leader:
         self.key_holders = node.key_holders
         self.pool = AggregatorPool(registry, store)
         self._supervisor = JobSupervisor(store, blobs, self._create_runner)
-        self.leases = LeaseKeeper(node, self.pool, store)
-        self._channels = AggregatorChannels(node, self.pool, store, self._supervisor, self.leases)
+        self.revocations = ClusterRevocations(receiver, self.pool, store)
+        self._channels = AggregatorChannels(node, self.pool, store, self._supervisor)
         self._monitor = LinkMonitor(node, leadership, self.pool)
         self._sealer = Sealer(node, store, blobs, self.pool, self._monitor)
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders)
@@ -66,7 +68,7 @@ class Leader:
             self._leadership.wait_until_lost(),
             wait_for_clock_change(),
             self._channels.run(),
-            self.leases.run(),
+            self.revocations.run(),
             self._monitor.run(),
             self._progress.run(),
             self._registrations.run(),
@@ -146,7 +148,7 @@ class Leader:
 
     async def _run_jobs(self, on_ready: Callable[["Leader"], None]) -> None:
         await upgrade_state(self.store, self.blobs)
-        await self.leases.wait_until_collected()
+        await self.revocations.collect_lost_entries()
 
         async def start_serving() -> None:
             await self._channels.start_announcements()

@@ -16,22 +16,24 @@ from fedlap.coordinator.clock import synchronise_clock
 from fedlap.coordinator.dashboard.overview import OverviewApi
 from fedlap.coordinator.dashboard.page_files import create_page_routes
 from fedlap.coordinator.key_holder_monitor import KeyHolderMonitor
+from fedlap.coordinator.key_holder_revocations import copy_key_holder_revocations
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.reserve_file import keep_reserve, release_reserve_if_needed
-from fedlap.coordinator.state.encoding import decode_awaited_aggregator_ids, decode_revocations
+from fedlap.coordinator.state.encoding import decode_awaited_aggregator_ids
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import upgrade_record
 from fedlap.coordinator.state.service_state import expire_jobs, list_expired_ids
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import CHECK_IN_PATH, AggregatorAddress
 from fedlap.protocol.errors import ConflictError, ForbiddenError, UnavailableError
+from fedlap.protocol.log import Log
 from fedlap.protocol.node_messages import ENDED_JOB_PATH, REGISTER_PATH, JobView, Registration
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
-from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.replication.service import Leadership, ReplicationService
 from fedlap.replication.terms import RETRY_AFTER_SECONDS, Terms
 from fedlap.runtime.link_probe import create_probe_route
 from fedlap.runtime.node import NodeContext, open_node
+from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY
@@ -68,17 +70,11 @@ class Coordinator:
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
         self._space = DiskSpace(node, self._blobs)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
-        self._revocations = ReplicaRevocations(
-            node,
-            self._replication,
-            self._blobs.read_blob,
-            decode_revocations,
-            ("device", "aggregator"),
-            lambda payload: decode_awaited_aggregator_ids(payload) is None,
-        )
+        self._revocations = RevocationReceiver(node)
         node.metrics.register(LeaderCollector(lambda: self._terms.leader))
 
     async def run(self) -> None:
+        await self._revocations.store.load_files()
         routes = [
             *self._replication.routes,
             *self._revocations.routes,
@@ -86,9 +82,7 @@ class Coordinator:
             create_probe_route(self._node),
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
-            *OperatorApi(
-                self._node, self._blobs, self._space, self._revocations, self._terms.require_leader
-            ).routes,
+            *OperatorApi(self._node, self._blobs, self._space, self._terms.require_leader).routes,
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
             web.get(REGISTER_PATH, self._list_registrations),
@@ -102,7 +96,8 @@ class Coordinator:
                 self._terms.run(self._lead),
                 _compile_in_background(),
                 self._blobs.follow_records(),
-                self._revocations.run(),
+                self._revocations.run_replica(lambda: self._replication.is_loaded, self._load_revocations),
+                copy_key_holder_revocations(self._node),
                 keep_reserve(self._node.config.data_directory),
                 self._key_holders.run(),
             )
@@ -114,7 +109,13 @@ class Coordinator:
         # No submission, which otherwise applies the limit, may succeed on a full disk.
         if list_expired_ids(store.state, job_count) and await self._space.is_disk_full(store.state):
             await store.update_state(lambda state: expire_jobs(state, job_count))
-        await Leader(self._node, leadership, store, self._blobs, self._registry).run(self._terms.set_leader)
+        await Leader(self._node, leadership, store, self._blobs, self._registry, self._revocations).run(
+            self._terms.set_leader
+        )
+
+    async def _load_revocations(self) -> Log[str] | None:
+        payload = self._replication.get_payload()
+        return await self._blobs.codec.decode_revocations(payload) if payload else None
 
     async def _redirect_check_in(self, request: web.Request) -> web.Response:
         """Send the client to an aggregator, in the way in which a follower names the leader."""

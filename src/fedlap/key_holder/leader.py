@@ -37,13 +37,13 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.operator_messages import Revocation
+from fedlap.protocol.log import Log
 from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
-from fedlap.security.tokens import TokenVerifier, validate_revocation
+from fedlap.security.tokens import TokenVerifier
 
 # The record lists every batch of a round, so the pause between batches grows with their number.
 _PAUSE_SECONDS_PER_BATCH = 0.001
@@ -148,7 +148,7 @@ class KeyHolderLeader:
                 pass
 
     async def get_policy(self, request: None) -> api.PolicyReply:
-        count = self._get_enrolments().count_valid_clients(time.time(), self._revocations.count_subjects())
+        count = self._get_enrolments().count_valid_clients(time.time(), self._revocations.subject_count)
         return replace(self._policy, enrolled_count=count)
 
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
@@ -238,13 +238,9 @@ class KeyHolderLeader:
         async with self._lock:
             await self.store.merge_entries(EntryBatch(request.entries, iterate_charges))
 
-    async def add_revocation(self, request: Revocation) -> None:
-        validate_revocation(request.entry)
+    async def record_revocations(self, log: Log[str]) -> None:
         async with self._lock:
-            await self.store.record_revocation(request.entry)
-
-    async def list_revocations(self, request: api.RevocationListRequest) -> api.RevokedEntries:
-        return api.RevokedEntries(self._revocations.list_entries())
+            await self.store.record_revocations(log)
 
     async def check_updates(self, request: api.CheckRequest) -> api.CheckReply:
         job = await self._get_job(request.round)

@@ -14,31 +14,32 @@ from prometheus_client import Counter, Gauge
 
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.key_holder.leader import KeyHolderLeader
-from fedlap.key_holder.revocations import Revocations
+from fedlap.key_holder.revocations import KeyHolderRevocations, Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import KeyHolderState, decode_state
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import (
     NODE_STATUS_PATH,
-    REVOCATIONS_PATH,
     CoordinatorStatus,
-    Revocation,
 )
+from fedlap.protocol.revocation_messages import RETURN_PATH, REVOCATIONS_PATH, Chunk
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
-from fedlap.replication.revocations import ReplicaRevocations
 from fedlap.replication.service import ReplicationService
 from fedlap.replication.terms import Terms
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.link_probe import create_sample_route
 from fedlap.runtime.node import NodeContext, open_node
+from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.roles import USER_ROLES, Role
+from fedlap.security.signed_revocations import verify_chunk
 from fedlap.security.signing_keys import encode_raw_public_key, load_signing_key
-from fedlap.transport.server import create_response, read_message
+from fedlap.transport.server import create_response, get_identity, read_message
 
 # More threads would delay the envelope checks, with which they share the interpreter lock.
 _MAX_SUM_THREADS = 2
@@ -62,8 +63,6 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     ledger_api.COVERAGE_PATH: (ledger_api.CoverageRequest, KeyHolderLeader.check_coverage, ["coordinator"]),
     ledger_api.CHARGES_PATH: (ledger_api.ChargeChunk, KeyHolderLeader.stage_charges, ["operator"]),
     ledger_api.MERGE_PATH: (ledger_api.MergeRequest, KeyHolderLeader.merge_entries, ["operator"]),
-    api.REVOCATION_LIST_PATH: (api.RevocationListRequest, KeyHolderLeader.list_revocations, ["operator"]),
-    REVOCATIONS_PATH: (Revocation, KeyHolderLeader.add_revocation, ["operator"]),
 }
 
 
@@ -86,12 +85,8 @@ class KeyHolder:
         self._replication = ReplicationService(node)
         self._blobs = ReplicaBlobs(self._replication)
         self._revocations = Revocations(self._blobs)
-        self._replica_revocations = ReplicaRevocations(
-            node,
-            self._replication,
-            self._blobs.read_blob,
-            lambda payload: decode_state(payload).revocation_log,
-        )
+        self._receiver = RevocationReceiver(node)
+        self._owner: KeyHolderRevocations | None = None
         self._executor = executor
         self._terms: Terms[KeyHolderLeader] = Terms(self._replication, node.config)
         self._state = KeyHolderState()
@@ -106,9 +101,12 @@ class KeyHolder:
         ).set_function(lambda: max((job.released_round for job in self._state.jobs.values()), default=0))
 
     async def run(self) -> None:
+        await self._receiver.store.load_files()
         routes = [
             *self._replication.routes,
-            *self._replica_revocations.routes,
+            *self._receiver.routes,
+            web.post(REVOCATIONS_PATH, self._add_revocation, roles=["operator"]),
+            web.post(RETURN_PATH, self._merge_revocations, roles=["coordinator"]),
             *(self._create_route(path, *endpoint) for path, endpoint in ENDPOINTS.items()),
             web.get(
                 NODE_STATUS_PATH,
@@ -124,7 +122,7 @@ class KeyHolder:
             await self._replication.run(
                 self._terms.run(self._lead),
                 self._follow_records(),
-                self._replica_revocations.run(),
+                self._receiver.run_replica(lambda: self._replication.is_loaded, self._load_revocations),
             )
 
     async def _lead(self, leadership: Leadership) -> None:
@@ -142,8 +140,30 @@ class KeyHolder:
             lambda: leadership.followers.get_confirmed_time(len(self._node.config.coordinators) // 2),
         )
         await leader.store.start_term()
+        log = await self._revocations.load_log(leader.store.state.revocation_log)
+        self._owner = KeyHolderRevocations(self._receiver, log, leadership, leader.record_revocations)
+        await self._owner.add_entries(())  # The list must apply to the first envelope.
         self._terms.set_leader(leader)
-        await run_until_first_exit(leader.run(), leadership.wait_until_lost())
+        await run_until_first_exit(leader.run(), self._owner.run(), leadership.wait_until_lost())
+
+    async def _load_revocations(self) -> Log[str] | None:
+        payload = self._replication.get_payload()
+        return await self._revocations.load_log(decode_state(payload).revocation_log) if payload else None
+
+    def _require_owner(self) -> KeyHolderRevocations:
+        self._terms.require_leader()
+        assert self._owner is not None
+        return self._owner
+
+    async def _add_revocation(self, request: web.Request) -> web.Response:
+        return await self._require_owner().handle_revocation(request)
+
+    async def _merge_revocations(self, request: web.Request) -> web.Response:
+        chunk = await asyncio.to_thread(
+            verify_chunk, await read_message(request, Chunk, _MAX_REQUEST_SIZE_BYTES)
+        )
+        await self._require_owner().merge_chunk(chunk, get_identity(request).subject)
+        return create_response()
 
     def _load_enrolments(self) -> api.EnrolledCount:
         config = load_node_config(self._node.config.directory)
@@ -170,9 +190,6 @@ class KeyHolder:
             task = asyncio.ensure_future(method(self._terms.require_leader(), message))
             task.add_done_callback(lambda _: task.cancelled() or task.exception())
             reply = await asyncio.shield(task)
-            if isinstance(message, Revocation):
-                await self._replica_revocations.announce_entry(message.entry)
-                return create_response()
             if isinstance(reply, np.ndarray):
                 return web.Response(body=reply.data.cast("B"))
             for result in reply.results if isinstance(reply, api.CheckReply) else ():

@@ -21,6 +21,7 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.ledger_messages import compute_selection_digest
+from fedlap.protocol.log import Log
 from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
@@ -64,8 +65,11 @@ class KeyHolderStore:
         """Load the ledger's entries and the revocations, and store an earlier format in the current one."""
         state = self.state
         if state.format_version == 1:
-            log = await self._revocations.write_entries((), state.revocation_log)
-            await self.write_state(replace(state, format_version=FORMAT_VERSION, revocation_log=log))
+            log = await self._revocations.load_log(state.revocation_log)
+            await self._revocations.write_log(log, state.revocation_log)
+            await self.write_state(
+                replace(state, format_version=FORMAT_VERSION, revocation_log=log.reference)
+            )
         elif state.format_version < FORMAT_VERSION:
             batch = await convert_costs(self._blobs, self._leadership.payload or b"")
             root = await self.cost_ledger.write_union(batch)
@@ -88,13 +92,10 @@ class KeyHolderStore:
         self._released_rounds = {key: item for key, item in self._released_rounds.items() if key in tag_keys}
         self.budgets.discard_closed_rounds(state)
 
-    async def record_revocation(self, entry: str) -> None:
-        state = self.state
-        if entry not in self._revocations.entries:
-            log = await self._revocations.write_entries([entry], state.revocation_log)
-            state = replace(state, revocation_log=log)
-        await self.write_state(state)
-        await self._revocations.load_log(state.revocation_log)
+    async def record_revocations(self, log: Log[str]) -> None:
+        await self._revocations.write_log(log, self.state.revocation_log)
+        await self.write_state(replace(self.state, revocation_log=log.reference))
+        await self._revocations.load_log(log.reference)
 
     async def record_descriptor(self, job: JobKeyRecord, descriptor_bytes: bytes) -> None:
         """A repetition replaces a lost copy."""

@@ -4,7 +4,7 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fedlap.operations.enrolment_registry import list_revocations, load_enrolments, record_revocation
+from fedlap.operations.enrolment_registry import list_recorded_chunk_ids, load_enrolments, record_revocation
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, open_operator_client
 from fedlap.protocol.errors import FedlapError
 
@@ -32,8 +32,10 @@ def send_enrolments(directory: Path, profile_path: Path) -> bool:
 
 
 async def record_missing_revocations(directory: Path, profile_path: Path) -> None:
-    """Record the entries that reached the key holders from a merge, a program or release 0.3.0."""
-    async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), open_operator_client(profile_path) as client:
-        entries = await client.list_key_holder_revocations()
-    if missing_entries := set(entries).difference(list_revocations(directory)):
-        record_revocation(directory, *missing_entries)
+    """Record the entries that reached the key holders without `directory`."""
+    async with open_operator_client(profile_path) as client:
+        async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS):
+            chunk_ids = set(await client.list_revocation_chunks()) - list_recorded_chunk_ids(directory)
+        entries = [entry for key in sorted(chunk_ids) for entry in await client.read_revocation_chunk(key)]
+    if entries:
+        record_revocation(directory, *entries, chunk_ids=chunk_ids)

@@ -75,8 +75,7 @@ async def merge_history(
     record, state, entries = await _read_history(data_directory)
     blobs = _StoredBlobs(data_directory)
     revocations = list(_select_valid_revocations(entries))
-    for entry in revocations:
-        await client.add_revocation(entry)
+    await client.send_revocations(revocations)
     if registry_directory is not None:
         record_revocation(registry_directory, *revocations)
     batches = await _read_entries(blobs, record.payload or b"", state)

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 from fedlap.operations.blob_upload import BlobUploader
+from fedlap.operations.enrolment_registry import record_revocation
 from fedlap.protocol import key_holder_messages as key_api
 from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol import operator_messages as api
+from fedlap.protocol import revocation_messages as revocation_api
 from fedlap.protocol.accountability import (
     AUDIT_LOG_PATH,
     SIGNATURE_PATH,
@@ -21,6 +23,7 @@ from fedlap.protocol.accountability import (
     SignatureReply,
 )
 from fedlap.protocol.errors import (
+    ConflictError,
     FencedError,
     NotFoundError,
     TokenRefusedError,
@@ -30,6 +33,7 @@ from fedlap.protocol.errors import (
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.security.machines import get_replace_command
 from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import AccessProfile, load_access_profile
@@ -42,6 +46,7 @@ ADVISORY_TIMEOUT_SECONDS = 3.0
 _CALL_TIMEOUT_SECONDS = 10.0
 # For a reply that keeps arriving. A long job's status has megabytes, and a retry would start it again.
 _REPLY_TIMEOUT_SECONDS = 600.0
+_REVOCATION_WAIT_SECONDS = 4.0
 _LEADER_POLL_SECONDS = 1.0
 # A submission returns once a majority of coordinators holds the whole model.
 _SUBMIT_TIMEOUT_SECONDS = 1800.0
@@ -50,7 +55,11 @@ _SUBMIT_TIMEOUT_SECONDS = 1800.0
 class OperatorClient:
     """Each call raises UnavailableError after `retry_seconds` of failures."""
 
-    def __init__(self, profile: AccessProfile, retry_seconds: float = 30.0) -> None:
+    def __init__(
+        self, profile: AccessProfile, retry_seconds: float = 30.0, directory: Path | None = None
+    ) -> None:
+        """If `directory` is that of the key holders, it records the revocations, for a replacement."""
+        self._directory = directory
         self.http = HttpClient(create_client_context(profile.ca_certificate), profile.token)
         self._urls = profile.coordinator_urls
         self._leader_finder = LeaderFinder(self._urls, "leader")
@@ -101,28 +110,39 @@ class OperatorClient:
         path = api.JOB_ACTION_PATH.format(job_id=quote(job_id, safe=""), action=action)
         return await self._send_command(path, None, api.JobStatus)
 
-    async def add_revocation(self, entry: str) -> None:
-        """Add token:ID or subject:NAME to the revocation list, and wait until it is in force."""
-        validate_revocation(entry)
-        long_wait_count = 0
+    async def add_revocation(self, entry: str, *entries: str) -> None:
+        """Add each token:ID, subject:NAME or before:ID to the list, and wait until it is in force."""
+        for machine_id in await self.send_revocations((entry, *entries)):
+            name, _, serial = machine_id.split(".")
+            raise ConflictError(
+                f"{machine_id} has a higher serial, and is still admitted. Unless it is the latest one, "
+                f"run `{get_replace_command(name)} --min-serial {serial}` and the steps that it prints"
+            )
 
-        async def post_entry(url: str) -> None:
-            nonlocal long_wait_count
-            start_time = time.monotonic()
+    async def send_revocations(self, entries: Sequence[str]) -> list[str]:
+        """Like add_revocation, but return the ids of the machines that are later than a before:ID."""
+        for entry in entries:
+            validate_revocation(entry)
+        end_time, later_ids = time.monotonic(), list[str]()
+        for start in range(0, len(entries), revocation_api.MAX_BATCH_LENGTH):
+            batch = tuple(entries[start : start + revocation_api.MAX_BATCH_LENGTH])
+            message = revocation_api.Revocation(None, batch, _REVOCATION_WAIT_SECONDS, time.time())
             try:
-                await self._send_request("POST", url + api.REVOCATIONS_PATH, api.Revocation(entry))
-            finally:
-                # Only a leader that awaits a lease holds a request this long, so `retry_seconds` start anew.
-                long_wait_count += time.monotonic() - start_time > 2 * _CALL_TIMEOUT_SECONDS
-
-        try:
-            await self._run_on_leader(post_entry, lambda: long_wait_count)
-        except UnauthenticatedError as error:
-            # After a failover, the entry itself can refuse the caller, even if it is uncommitted.
-            raise UnauthenticatedError(
-                f"the revocation of {entry} is not confirmed, and may be neither committed nor in force. "
-                f"Repeat it with another operator's token, because this one was refused: {error}"
-            ) from error
+                reply: revocation_api.RevocationReply = await self._call_leader(
+                    "POST", revocation_api.REVOCATIONS_PATH, message, revocation_api.RevocationReply
+                )
+            except UnauthenticatedError as error:
+                # After a failover, the entry itself can refuse the caller, even if it is uncommitted.
+                raise UnauthenticatedError(
+                    f"the revocation of {batch[0]} is not confirmed, and may be neither committed nor in "
+                    f"force. Repeat it with another operator's token, because this one was refused: {error}"
+                ) from error
+            end_time = max(end_time, time.monotonic() + reply.remaining_seconds)
+            later_ids += reply.later_machine_ids
+        if self._directory is not None:
+            await asyncio.to_thread(record_revocation, self._directory, *entries)
+        await asyncio.sleep(end_time - time.monotonic())
+        return later_ids
 
     async def get_policy(self, account: str | None = None, origin_id: str | None = None) -> PolicyReply:
         """Return the key holders' policy, the costs in `account`, and whether they cover `origin_id`."""
@@ -161,12 +181,16 @@ class OperatorClient:
         )
         return reply.keys
 
-    async def list_key_holder_revocations(self) -> tuple[str, ...]:
-        """The profile must be that of the key holders."""
-        reply: key_api.RevokedEntries = await self._call_leader(
-            "POST", key_api.REVOCATION_LIST_PATH, key_api.RevocationListRequest(), key_api.RevokedEntries
+    async def list_revocation_chunks(self) -> tuple[str, ...]:
+        status: revocation_api.ListStatus = await self._call_leader(
+            "GET", revocation_api.LIST_PATH, None, revocation_api.ListStatus
         )
-        return reply.entries
+        return status.chunk_ids
+
+    async def read_revocation_chunk(self, chunk_id: str) -> tuple[str, ...]:
+        path = revocation_api.CHUNK_PATH.format(chunk_id=chunk_id)
+        chunk: revocation_api.Chunk = await self._call_leader("GET", path, None, revocation_api.Chunk)
+        return chunk.entries
 
     async def delete_job_key(self, name: str) -> None:
         """The profile must be that of the key holders. No round of the job can be released afterwards."""
@@ -295,4 +319,4 @@ class OperatorClient:
 
 def open_operator_client(profile_path: Path | str) -> OperatorClient:
     """Return a client for the cluster of an access profile. Use it with `async with`."""
-    return OperatorClient(load_access_profile(Path(profile_path)))
+    return OperatorClient(load_access_profile(Path(profile_path)), directory=Path(profile_path).parent)

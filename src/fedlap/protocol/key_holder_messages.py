@@ -22,7 +22,7 @@ MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian
 CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
 # For whoever runs the key holders, who may also call KEY_LIST_PATH and END_PATH.
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
-REVOCATION_LIST_PATH = "/key-holder/v1/revocations/list"  # RevocationListRequest -> RevokedEntries
+
 
 MAX_QUERIES_PER_REQUEST = 1024
 MAX_MASK_SUM_COUNT = 2**23
@@ -107,14 +107,6 @@ class EnrolledCount(Message, frozen=True):
         expired_count = sum(count for expiry, count in self.summary.expiry_counts if expiry <= unix_seconds)
         revoked_count = max(subject_revocation_count - self.summary.subject_revocation_count, 0)
         return max(self.count - expired_count - revoked_count, 0)
-
-
-class RevocationListRequest(Message, frozen=True):
-    pass
-
-
-class RevokedEntries(Message, frozen=True):
-    entries: tuple[str, ...]
 
 
 class KeyRequest(Message, frozen=True):

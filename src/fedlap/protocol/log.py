@@ -43,6 +43,7 @@ class Segment(Generic[EntryT]):
         self.previous = previous
         self.entries = entries
         self.start: int = 0 if previous is None else previous.start + len(previous.entries)
+        self.is_packed: bool = previous.is_packed if previous else len(entries) > SEGMENT_LENGTH
 
 
 class Log(Sequence[EntryT]):
@@ -67,6 +68,18 @@ class Log(Sequence[EntryT]):
     def append(self, *entries: EntryT) -> Self:
         """Return a new log."""
         return type(self)((*self.tail, *entries), self.head)
+
+    def append_packed(self, entries: Iterable[EntryT], segment_length: int) -> Self:
+        """Like `append`, but join every `segment_length` entries in one segment, so a long log has few."""
+        head = self.head
+        while head is not None and len(head.entries) < segment_length:
+            head = head.previous
+        tail = (*self._list_suffix(head.start + len(head.entries) if head else 0)[1], *entries)
+        packed_count = len(tail) - len(tail) % segment_length
+        for offset in range(0, packed_count, segment_length):
+            sealed_entries = tail[offset : offset + segment_length]
+            head = Segment(compute_digest(self._encode_segment(head, sealed_entries)), head, sealed_entries)
+        return type(self)(tail[packed_count:], head)
 
     def replace_suffix(self, start: int, entries: Iterable[EntryT]) -> Self:
         """Return the log of the first `start` entries, followed by `entries`."""
@@ -118,7 +131,13 @@ class Log(Sequence[EntryT]):
         return iter(self._list_suffix(0)[1])
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Log) and len(self) == len(other) == self.count_shared_entries(other)
+        """Packing is a change too, because a record must store it."""
+        if (
+            not isinstance(other, Log)
+            or len({bool(log.head and log.head.is_packed) for log in (self, other)}) > 1
+        ):
+            return False
+        return len(self) == len(other) == self.count_shared_entries(other)
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}(length={len(self)}, tail={self.tail})"

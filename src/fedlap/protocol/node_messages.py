@@ -39,26 +39,10 @@ class ClusterView(Message, frozen=True):
     epoch: int
     jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
     """The jobs that are running or paused, or else the last one that ran."""
-    revocations: LogReference[str] = msgspec.field(default_factory=LogReference)
-    """Revoked token ids and subjects, as TokenVerifier.set_revocations takes them."""
     ended_job_ids: LogReference[Identifier] = msgspec.field(default_factory=LogReference)
     """Finished and cancelled jobs. Their rounds never open again."""
-    revocations_signature: str | None = None
     previous_jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
     """The unexpired jobs that `jobs` have replaced. Their clients may lack the final version."""
-
-
-class SignedRevocations(Message, frozen=True):
-    entries: tuple[str, ...]
-    signature: str
-
-
-class Lease(Message, frozen=True):
-    """The time for which an aggregator may admit clients under the revocations that it has."""
-
-    start_time: float
-    """The `local_time` of an earlier reply."""
-    duration_seconds: float
 
 
 class RoundProgress(Message, frozen=True):
@@ -148,7 +132,6 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     blobs: tuple[bytes, ...] = ()
     """Small blobs that `view` names, which spares the aggregator their download."""
     announcement: Announcement | None = None
-    lease: Lease | None = None
     is_takeover: bool = False
     """Report the clients that a former leader invited."""
     invited_ids: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
@@ -168,9 +151,3 @@ class ExchangeReply(Message, frozen=True):
     """Of the other clients, which any job may invite."""
     idle_count: int = 0
     """Uninvited clients that are due to return to this aggregator."""
-    local_time: float = 0.0
-    """The aggregator's monotonic clock."""
-    lost_revocations: tuple[SignedRevocations, ...] = ()
-    """In the reply to a view: earlier lists with entries that it lacks."""
-    has_unread_revocations: bool = False
-    """A stored list is unreadable, so a later reply may have further `lost_revocations`."""

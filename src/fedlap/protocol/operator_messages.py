@@ -19,7 +19,6 @@ SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
 BLOB_SEGMENT_PATH = "/operator/v1/blobs/{digest}/segments"  # PUT ?offset=N&size_bytes=TOTAL -> StagedSize
 POLICY_PATH = "/operator/v1/policy"  # GET [?account=ID] -> the key holders' PolicyReply
-REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> empty, once it is in force
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
 NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers
 COMMANDS_PATH = "/operator/v1/commands"  # GET -> CommandCount
@@ -228,11 +227,6 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 class JobList(Message, frozen=True):
     jobs: tuple[JobStatus, ...]
-
-
-class Revocation(Message, frozen=True):
-    entry: str
-    """Either token:ID or subject:NAME."""
 
 
 class DrainRequest(Message, frozen=True):

@@ -42,10 +42,6 @@ class NodeContext:
     key_holders: KeyHolderClient
     metrics: CollectorRegistry
 
-    def read_signing_authorities(self) -> str:
-        """Return the current authorities that verify a coordinator's signature, as PEM text."""
-        return self.credentials.authority_certificates
-
 
 @contextlib.asynccontextmanager
 async def open_node(directory: Path) -> AsyncIterator[NodeContext]:

@@ -36,7 +36,7 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     identity_public_keys: tuple[str, ...] = ()
     identity_private_key: str = ""
     manifest_key: KeyPair | None = None
-    """Only coordinators have it."""
+    """Signs manifests and revocations. Aggregators have none."""
     sample_key: Key | None = None
     """Only aggregators have it."""
     revocations: tuple[str, ...] = ()
@@ -129,7 +129,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             token_keys=own_token_keys + self.external_token_keys,
             identity_public_keys=tuple(key.public for key in identity.keys) if identity else (),
             identity_private_key=identity.active_key.private if identity else "",
-            manifest_key=issue_signing_certificate(issuer, node_id) if role == "coordinator" else None,
+            manifest_key=issue_signing_certificate(issuer, node_id) if role != "aggregator" else None,
             sample_key=self.sample_key if role == "aggregator" else None,
             revocations=(*self.list_replacement_entries(), *revocations),
             authority_certificates=self.ca_certificate,

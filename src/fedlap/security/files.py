@@ -10,8 +10,10 @@ from fedlap.security.authority import Authority, NodeCredentials
 from fedlap.security.certificates import load_certificates
 from fedlap.security.manifest_signatures import get_fingerprint
 from fedlap.security.roles import USER_ROLES
-from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file
+from fedlap.storage.durable import SECRET_FILE_MODE, write_output_files
+from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file, write_toml_file
 
+_REVOCATIONS_FILE_NAME = "revocations.txt"
 _EARLIER_FORMATS = (1, 2)
 # These named the tokens of replaced machines. No node accepts a node token of those formats.
 _OBSOLETE_KEYS = ("format_version", "generations", "token_id_suffix", "grant_id_suffix", "revoked_token_ids")
@@ -27,7 +29,16 @@ def load_node_credentials(path: Path) -> NodeCredentials:
             f"{path} is from an earlier release: run `fedlap upgrade` on the directory that has "
             "authority.toml, and deploy this node's directory from there"
         )
-    return load_toml_file(path, NodeCredentials)
+    credentials, list_path = load_toml_file(path, NodeCredentials), path.with_name(_REVOCATIONS_FILE_NAME)
+    entries = list_path.read_text("utf-8").splitlines() if list_path.exists() else ()
+    return replace(credentials, revocations=(*credentials.revocations, *entries))
+
+
+def write_node_credentials(path: Path, credentials: NodeCredentials) -> None:
+    """The revocations get a text file of their own, because a million take many seconds to parse as TOML."""
+    if (list_path := path.with_name(_REVOCATIONS_FILE_NAME)).exists() or credentials.revocations:
+        write_output_files({list_path: "\n".join(credentials.revocations).encode()}, SECRET_FILE_MODE)
+    write_toml_file(path, replace(credentials, revocations=()))
 
 
 def load_authority_file(path: Path) -> Authority:

@@ -10,7 +10,6 @@ import aiohttp
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.address_notices import send_address_notices
-from fedlap.coordinator.aggregators.leases import LeaseKeeper
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.links.verdict import is_aggregator_lost
@@ -52,13 +51,11 @@ class AggregatorChannels:
         pool: AggregatorPool,
         store: StateStore,
         supervisor: JobSupervisor,
-        leases: LeaseKeeper,
     ) -> None:
         self._node = node
         self._pool = pool
         self._store = store
         self._supervisor = supervisor
-        self._leases = leases
         self._sessions: dict[str, _Session] = {}
         self._request_numbers = itertools.count(1)
         self._is_announcing = False
@@ -133,7 +130,6 @@ class AggregatorChannels:
                 slow_timeout.record_duration(time.monotonic() - start_time if is_slow else 0.0)
                 if is_aggregator_lost(failure_count, is_timeout, has_other_answered):
                     pool.drop_aggregator(node_id, error)
-                    self._leases.forget_incarnation(node_id)
                     self._sessions[node_id] = _Session(has_failed=True)
                     await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             except Exception as error:
@@ -163,8 +159,7 @@ class AggregatorChannels:
     ) -> float:
         """Return the time until the next exchange is due."""
         pool, session, runner = self._pool, self._sessions[address.node_id], self._supervisor.runner
-        view, revocation_count = self._create_view(), len(self._store.state.revocations)
-        grant = self._leases.issue_grant(address.node_id)
+        view = self._create_view()
         job_id = next(iter(view.jobs), None)
         # Between two jobs the view is ahead of the runner.
         is_idle = job_id is None or self._supervisor.has_stopped_job(job_id)
@@ -177,7 +172,6 @@ class AggregatorChannels:
             view=None if view == session.view else view,
             blobs=(runner.chain.get_manifest_bytes(-1),) if runner and view != session.view else (),
             announcement=None if number in (0, session.announcement_number) else self._create_announcement(),
-            lease=grant.lease if grant else None,
             is_takeover=not session.has_reported,
             invited_ids=session.invited_ids,
             idle_check_ins_per_second=self._compute_idle_rate(),
@@ -197,10 +191,8 @@ class AggregatorChannels:
         known = pool.connected.get(address.node_id)
         if known is not None and known.address.incarnation != reply.status.incarnation:
             pool.drop_aggregator(address.node_id, "it restarted")
-            self._leases.forget_incarnation(address.node_id)
             self._sessions[address.node_id] = _Session()
             return 0.0
-        await self._leases.record_reply(address.node_id, revocation_count, grant, reply)
         pool.record_status(address, reply.status)
         reports = list(itertools.chain(reply.first_contacts, *reply.job_reports.values()))
         pool.census.record_reports(reports, time.monotonic())
@@ -230,9 +222,7 @@ class AggregatorChannels:
         return ClusterView(
             self._store.epoch,
             jobs,
-            state.revocations.reference,
             state.ended_job_ids.reference,
-            self._leases.get_signature(),
             previous_jobs=self._create_previous_job_views(),
         )
 

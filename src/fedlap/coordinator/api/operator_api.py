@@ -21,16 +21,12 @@ from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import AUDIT_LOG_PATH, SIGNATURE_PATH, Actor, AuditLogPage, SignatureReply
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
-from fedlap.protocol.log import LogSet
-from fedlap.replication.revocations import ReplicaRevocations
+from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
 from fedlap.runtime.node import NodeContext
-from fedlap.runtime.tasks import run_all
 from fedlap.security.manifest_signatures import sign_manifest
 from fedlap.security.roles import USER_ROLES
-from fedlap.security.tokens import validate_revocation
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
-from fedlap.transport.slow_response import respond_after
 from fedlap.transport.streams import read_limited
 
 _JOB_ROLES = ("submitter", "operator")
@@ -43,14 +39,11 @@ class OperatorApi:
         node: NodeContext,
         blobs: LocalBlobs,
         space: DiskSpace,
-        revocations: ReplicaRevocations,
         require_leader: Callable[[], Leader],
     ) -> None:
         self._require_leader = require_leader
         self._retained_job_count = node.config.retained_job_count
         self._manifest_key = node.credentials.manifest_key
-        self._revocations = revocations
-        self._recorded_revocations = LogSet()
         self._space = space
         self._staging = BlobStaging(blobs, self._space)
         self.routes = [
@@ -66,7 +59,7 @@ class OperatorApi:
             web.post(api.JOB_ACTION_PATH, self._control_job, roles=_JOB_ROLES),
             web.put(api.OPERATOR_BLOB_PATH, self._stage_blob, roles=_JOB_ROLES),
             web.put(api.BLOB_SEGMENT_PATH, self._stage_segment, roles=_JOB_ROLES),
-            web.post(api.REVOCATIONS_PATH, self._add_revocation, roles=["operator"]),
+            web.post(REVOCATIONS_PATH, self._add_revocation, roles=["operator"]),
             web.post(api.DRAIN_PATH, self._drain_aggregator, roles=["operator"]),
         ]
 
@@ -173,21 +166,7 @@ class OperatorApi:
         return await send_file(request, blobs.store.get_path(digest), digest)
 
     async def _add_revocation(self, request: web.Request) -> web.Response:
-        entry = (await read_message(request, api.Revocation, max_size_bytes=1024)).entry
-        validate_revocation(entry)
-        leader = await self._confirm_leader()
-
-        def add_revocation(state: ServiceState) -> ServiceState:
-            self._recorded_revocations.follow_log(state.revocations)
-            is_revoked = entry in self._recorded_revocations
-            return state if is_revoked else replace(state, revocations=state.revocations.append(entry))
-
-        await leader.store.update_state(add_revocation, _get_actor(request))
-        enforcement = run_all(
-            self._revocations.announce_entry(entry),
-            leader.leases.wait_for_acknowledgements(len(leader.store.state.revocations)),
-        )
-        return await respond_after(request, enforcement)
+        return await self._require_leader().revocations.handle_revocation(request)
 
     async def _drain_aggregator(self, request: web.Request) -> web.Response:
         drain = await read_message(request, api.DrainRequest)

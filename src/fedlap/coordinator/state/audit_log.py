@@ -8,6 +8,7 @@ from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol.accountability import Actor, AuditAction, AuditEntry
 
 SERVICE_ACTOR = Actor("service", "fedlap")
+_MAX_LISTED_REVOCATIONS = 100
 
 
 def record_changes(old: ServiceState, new: ServiceState, actor: Actor, unix_seconds: float) -> ServiceState:
@@ -29,8 +30,10 @@ def _iterate_changes(old: ServiceState, new: ServiceState) -> Iterator[tuple[Aud
     for job in old.jobs:
         if job.job_id not in new_ids:
             yield "expire", job.job_id, f"at version {job.latest_version}, because of retained_job_count"
-    for entry in new.revocations[len(old.revocations) :]:
-        yield "revoke", entry, ""
+    if len(entries := new.revocations[len(old.revocations) :]) > _MAX_LISTED_REVOCATIONS:
+        yield "revoke", f"{len(entries)} entries", f"from {entries[0]} to {entries[-1]}"
+    else:
+        yield from (("revoke", entry, "") for entry in entries)
     for node_id in sorted(set(old.draining_node_ids) ^ set(new.draining_node_ids)):
         yield "drain" if node_id in new.draining_node_ids else "undrain", node_id, ""
 

@@ -53,11 +53,6 @@ def is_format_1(payload: bytes) -> bool:
     return decode_message(payload, _Header).format_version == 1
 
 
-def decode_revocations(payload: bytes | None) -> LogReference[str]:
-    """Return the revocations of a payload of the current format, without the cost of its jobs' histories."""
-    return decode_message(payload, _RevocationPayload).state.revocations if payload else LogReference()
-
-
 def decode_awaited_aggregator_ids(payload: bytes | None) -> tuple[str, ...] | None:
     return decode_message(payload, _RevocationPayload).state.awaited_aggregator_ids if payload else None
 
@@ -111,6 +106,10 @@ class StateCodec:
         index = stored.current_job_index
         self._decoded_state = replace(stored.state, jobs=(*jobs[:index], *stored.state.jobs, *jobs[index:]))
         return self._decoded_state
+
+    async def decode_revocations(self, payload: bytes) -> Log[str]:
+        """Return those of a payload of the current format, without the cost of its jobs' histories."""
+        return await self._logs.load_log(decode_message(payload, _RevocationPayload).state.revocations, str)
 
     async def _decode_value(self, data: bytes, value_type: type[ValueT]) -> ValueT:
         unlinked_logs: list[tuple[Log[Any], str | None, Any]] = []

@@ -1,0 +1,41 @@
+"""A copy of a single key holder's revocations, which returns to its replacement."""
+
+import asyncio
+import contextlib
+
+from fedlap.protocol.errors import FedlapError, ForbiddenError
+from fedlap.protocol.revocation_messages import RETURN_PATH
+from fedlap.runtime.node import NodeContext
+from fedlap.runtime.revocations.store import CHUNK_TIMEOUT_SECONDS, RevocationStore
+from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.security.machines import MachineList
+
+DIRECTORY_NAME = "key_holder_revocations"
+_INTERVAL_SECONDS = 2.0
+_TIMEOUT_SECONDS = 10.0
+
+
+async def copy_key_holder_revocations(node: NodeContext) -> None:
+    """Run until cancelled."""
+    if len(node.key_holders.urls) != 1:
+        await asyncio.Event().wait()
+    (url,), http = node.key_holders.urls.values(), node.key_holders.get_http_client()
+    # The key holder decides which authorities it trusts.
+    store = RevocationStore(node.config.data_directory / DIRECTORY_NAME, None, MachineList())
+
+    async def exchange_chunks() -> None:
+        while True:
+            with contextlib.suppress(FedlapError):
+                listed_ids = await store.fetch_chunks(http, url, _TIMEOUT_SECONDS)
+                for chunk_id in sorted(store.chunks.keys() - listed_ids):
+                    chunk = store.chunks[chunk_id].content
+                    with contextlib.suppress(ForbiddenError):
+                        await http.request_json(
+                            "POST", url + RETURN_PATH, chunk, timeout_seconds=CHUNK_TIMEOUT_SECONDS
+                        )
+                    await store.fetch_chunks(http, url, _TIMEOUT_SECONDS)
+                    store.remove_chunks([chunk_id])
+            await asyncio.sleep(_INTERVAL_SECONDS)
+
+    await store.load_files()
+    await run_until_first_exit(store.save_continuously(), exchange_chunks())

@@ -1,0 +1,89 @@
+"""The cluster's revocation list, which the aggregators get too, and from which a restore recovers it."""
+
+import asyncio
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.scheduling.planner import compute_stall_timeout
+from fedlap.coordinator.state.audit_log import SERVICE_ACTOR
+from fedlap.coordinator.state.service_state import ServiceState
+from fedlap.coordinator.state.store import StateStore
+from fedlap.protocol.accountability import Actor
+from fedlap.protocol.log import Log
+from fedlap.protocol.revocation_messages import Lease
+from fedlap.runtime.revocations.owner import RevocationOwner, compute_lease_seconds
+from fedlap.runtime.revocations.receiver import RevocationReceiver
+from fedlap.runtime.tasks import run_all
+
+# Aggregators register every second.
+_REGISTRATION_SECONDS = 2.0
+_POLL_SECONDS = 0.5
+
+
+class ClusterRevocations(RevocationOwner):
+    def __init__(self, receiver: RevocationReceiver, pool: AggregatorPool, store: StateStore) -> None:
+        super().__init__(receiver, store.state.revocations, store.confirm_state)
+        self._pool = pool
+        self._store = store
+        self._collected_ids: set[str] = set()
+
+    async def run(self) -> None:
+        await run_all(super().run(), self._follow_registrations())
+
+    async def collect_lost_entries(self) -> None:
+        """After a restore, only the aggregators know the revocations that are newer than the backup."""
+        if (awaited_ids := self._store.state.awaited_aggregator_ids) is None:
+            return
+
+        def have_all_answered() -> bool:
+            node_ids = {*awaited_ids, *(item.node_id for item in self._pool.registry.list_addresses())}
+            return bool(self._collected_ids) and node_ids <= self._collected_ids
+
+        await asyncio.sleep(_REGISTRATION_SECONDS)
+        while not have_all_answered():
+            await asyncio.sleep(_POLL_SECONDS)
+        await self._store.update_state(lambda state: replace(state, awaited_aggregator_ids=None))
+
+    async def _follow_registrations(self) -> None:
+        while True:
+            await self._pool.registry.changed.wait_for_change()
+            self._answered.notify()
+
+    async def _commit_log(self, log: Log[str], actor: Actor | None) -> None:
+        await self._store.update_state(lambda state: replace(state, revocations=log), actor or SERVICE_ACTOR)
+
+    def _list_urls(self) -> Mapping[str, str | None]:
+        urls = {address.node_id: address.url for address in self._pool.registry.list_addresses()}
+        return {**dict.fromkeys(self._store.state.aggregator_urls), **super()._list_urls(), **urls}
+
+    def _create_lease(self, node_id: str, start_time: float) -> Lease:
+        seconds = compute_lease_seconds(0.0 if node_id in self._replica_urls else self._pool.timeout_seconds)
+        return Lease(start_time, seconds, self._store.state.awaited_aggregator_ids is None)
+
+    def _get_max_lease_seconds(self, node_id: str) -> float:
+        return compute_lease_seconds(
+            0.0 if node_id in self._replica_urls else compute_stall_timeout(float("inf"))
+        )
+
+    def _get_authorities(self, node_id: str) -> str:
+        retired = self._node.credentials.retired_certificates if self._is_collecting_from(node_id) else ""
+        return super()._get_authorities(node_id) + retired
+
+    def _is_collecting_from(self, node_id: str) -> bool:
+        state = self._store.state
+        return state.awaited_aggregator_ids is not None or node_id in state.unread_list_aggregator_ids
+
+    async def _record_collection(self, node_id: str, has_unread_files: bool) -> None:
+        """A restore does not wait for an unreadable file, but its collection stays open for that node."""
+
+        def update_ids(state: ServiceState) -> ServiceState:
+            other_ids = tuple(item for item in state.unread_list_aggregator_ids if item != node_id)
+            return replace(state, unread_list_aggregator_ids=(*other_ids, node_id) if is_open else other_ids)
+
+        if node_id not in self._replica_urls:
+            is_open = has_unread_files and self._is_collecting_from(node_id)
+            if is_open != (node_id in self._store.state.unread_list_aggregator_ids):
+                await self._store.update_state(update_ids)
+            self._collected_ids.add(node_id)

@@ -1,0 +1,150 @@
+"""Applies the revocations to a node's requests. Without the owner's lease it admits no client or user."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from aiohttp import web
+
+from fedlap.protocol import revocation_messages as api
+from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError, UnconfirmedRevocationsError
+from fedlap.runtime.node import NodeContext
+from fedlap.runtime.revocations.store import RevocationStore
+from fedlap.runtime.signals import ChangeSignal
+from fedlap.runtime.tasks import run_all
+from fedlap.security.roles import NODE_ROLES
+from fedlap.security.signed_revocations import split_entries, verify_chunk
+from fedlap.security.tokens import Identity
+from fedlap.transport.server import create_response, get_identity, read_message
+
+DIRECTORY_NAME = "revocations"
+# Holding a request slows a client's search through the servers, and a new leader ends it at once.
+_HOLD_SECONDS = {"aggregator": 2.0, "coordinator": 0.5, "key_holder": 0.5}
+_RETRY_AFTER_SECONDS = 0.25
+_START_TIMEOUT_SECONDS = 3.0
+_START_POLL_SECONDS = 0.01
+_SAVE_TIMEOUT_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class RevocationReceiver:
+    def __init__(self, node: NodeContext, is_ready: Callable[[], bool] = lambda: True) -> None:
+        """The node accepts no lease until it `is_ready`. It must load `store` before it serves."""
+        self.node = node
+        self._is_ready = is_ready
+        config, credentials = node.config, node.credentials
+        authorities = credentials.authority_certificates + credentials.retired_certificates
+        self.store = RevocationStore(
+            config.data_directory / DIRECTORY_NAME, authorities, node.verifier.machines
+        )
+        self._lease = api.Lease(time.monotonic(), -math.inf)
+        self._missing_source_count = 0 if config.role == "aggregator" else len(config.coordinators) // 2 + 1
+        """A replica with an old or empty disk must admit its peers before there is an owner."""
+        self._recorded_entries: set[str] = set()
+        """They apply until the first lease, and are not passed on: the record may be another cluster's."""
+        self._start_deadline = math.inf
+        self._changed = ChangeSignal()
+        owner_role = "key_holder" if config.role == "key_holder" else "coordinator"
+        readers = sorted({owner_role, "coordinator", "operator"})
+        self.routes = [
+            web.post(api.LIST_PATH, self._handle_update, roles=[owner_role]),
+            web.get(api.LIST_PATH, self._send_part, roles=readers, is_deferrable=False),
+            web.get(api.CHUNK_PATH, self._send_part, roles=readers, is_deferrable=False),
+        ]
+        node.verifier.set_revocations(self, self._admit_request)
+
+    def __contains__(self, entry: object) -> bool:
+        return entry in self.store or entry in self._recorded_entries
+
+    async def run_replica(
+        self,
+        is_loaded: Callable[[], bool],
+        load_recorded_entries: Callable[[], Awaitable[Sequence[str] | None]],
+    ) -> None:
+        """Start with the entries of the replica's record, or None if it is empty, and those of its peers."""
+
+        async def add_recorded_entries() -> None:
+            recorded_entries = self._recorded_entries
+            while not is_loaded():
+                await asyncio.sleep(_START_POLL_SECONDS)
+            if (entries := await load_recorded_entries()) is not None:
+                for part in await asyncio.to_thread(split_entries, entries, 0) if entries else ():
+                    recorded_entries.update(part)
+                    self.node.verifier.machines.record_entries(part)
+                    await asyncio.sleep(0)
+                self.store.record_list()
+                self._missing_source_count -= 1
+
+        async def add_peer_entries(url: str) -> None:
+            await self.store.fetch_chunks(self.node.http, url, _START_TIMEOUT_SECONDS)
+            self._missing_source_count -= 1
+
+        async def read_source(operation: Awaitable[None]) -> None:
+            with contextlib.suppress(FedlapError, OSError):
+                await operation
+            self._changed.notify()
+
+        async def read_sources() -> None:
+            peer_reads = (add_peer_entries(peer.url) for peer in self.node.config.other_coordinators)
+            await run_all(*map(read_source, (add_recorded_entries(), *peer_reads)))
+            self._missing_source_count = 0
+            self._changed.notify()
+
+        self._start_deadline = time.monotonic() + _START_TIMEOUT_SECONDS
+        await run_all(self.store.save_continuously(), read_sources())
+
+    async def apply_update(self, update: api.ListUpdate) -> api.ListStatus:
+        for chunk in update.chunks:
+            self.store.add_chunk(await asyncio.to_thread(verify_chunk, chunk))
+        if self.store.chunks.keys() >= set(update.chunk_ids):
+            self.store.record_list()
+            self.store.remove_chunks(update.obsolete_ids)
+            # A lease counts from a time that this process reported, so a delayed request extends nothing.
+            lease = update.lease
+            if lease and self._lease.start_time <= lease.start_time <= time.monotonic() and self._is_ready():
+                self._lease, self._recorded_entries = lease, set()
+                self._changed.notify()
+            if update.chunks:
+                await self.store.wait_until_saved(_SAVE_TIMEOUT_SECONDS)
+        return self._get_status()
+
+    def _get_status(self) -> api.ListStatus:
+        return api.ListStatus(time.monotonic(), tuple(self.store.chunks), bool(self.store.unread_paths))
+
+    async def _handle_update(self, request: web.Request) -> web.Response:
+        update = await read_message(request, api.ListUpdate, api.MAX_MESSAGE_SIZE_BYTES)
+        return create_response(await self.apply_update(update))
+
+    async def _send_part(self, request: web.Request) -> web.Response:
+        # Replicas that start together would otherwise wait for each other.
+        if (identity := get_identity(request)).role != self.node.config.role:
+            await self.node.verifier.confirm_identity(identity)
+        if (chunk_id := request.match_info.get("chunk_id")) is None:
+            return create_response(self._get_status())
+        if (chunk := self.store.chunks.get(chunk_id)) is None:
+            raise NotFoundError("this node has no such chunk of revocations")
+        return create_response(chunk.content)
+
+    async def _admit_request(self, identity: Identity) -> None:
+        """Return once the list suffices for the role of `identity`. Raise UnavailableError otherwise."""
+        config = self.node.config
+        if identity.role in NODE_ROLES and (identity.role, config.role) != ("aggregator", "coordinator"):
+            timeout_seconds = min(self._start_deadline - time.monotonic(), _START_TIMEOUT_SECONDS)
+            await self._changed.wait_until(lambda: self._missing_source_count <= 0, timeout_seconds)
+            return
+
+        def find_problem() -> str | None:
+            if time.monotonic() >= self._lease.start_time + self._lease.duration_seconds:
+                return "it has no contact with a leader"
+            is_sufficient = self._lease.is_complete or identity.role == "aggregator"
+            return None if is_sufficient else "the restored cluster awaits its aggregators"
+
+        if not await self._changed.wait_until(lambda: not find_problem(), _HOLD_SECONDS[config.role]):
+            raise (UnconfirmedRevocationsError if self.store.has_list else UnavailableError)(
+                f"{config.node_id} cannot know which tokens are revoked: {find_problem()}",
+                _RETRY_AFTER_SECONDS,
+            )
