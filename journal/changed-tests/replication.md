@@ -28,3 +28,12 @@ Paths are in `tests/replication/` unless stated.
 | `scrub_continues_after_an_error_of_another_file` | Fails `open` instead of `unlink`, which the scrubber no longer calls |
 | `leader_resigns_after_a_read_error_that_no_repair_removes` | Uses a real blob, because the repair is now tried first |
 | `replica_starts_with_a_damaged_inode_of_a_referenced_blob` | Stricter: the blob must be repaired, also if no rename can replace the inode |
+
+## Exclusion
+
+| Test | Change |
+|---|---|
+| The simulation's `stop` fault | The process ends when its main task has ended, instead of after 0.5 s, so that the exclusion before a stop runs |
+| `has_converged`, in both simulated clusters | Stricter: every replica must also be readmitted |
+| Four mutations of `recovery.py` | The same edits, on the renamed text |
+| `deterministic/test_lineages.py`: `undo_a_restore` | Four elections give the restored lineage the higher epoch, which the wall clock did before |
