@@ -6,7 +6,7 @@ busy ones. A readiness probe ends such a start. A container did it at every star
 | Option | Why not |
 |---|---|
 | A step in the Makefile and the Dockerfile | `pip install` runs neither. Numba's cache is also keyed by the exact processor model, so an image misses it on any other host |
-| Numba's cache files inside the wheel | They are keyed by the source's modification time, which pip changes, and by the processor model |
+| Numba's cache files inside the wheel | They too are keyed by the processor model, and are not read if `NUMBA_CACHE_DIR` is set |
 | Report readiness before the kernels are loaded | The first round would wait instead |
 | **Bundles, built by a wheel hook** | |
 

@@ -38,7 +38,7 @@ CoordinatorDirectory = Annotated[Path, typer.Argument(help="A coordinator's node
 KeyHoldersOption = Annotated[
     str | None,
     typer.Option(
-        help="1 or 3 key holders on the coordinators' hosts, or their comma-separated HOST[:PORT] addresses. "
+        help="1 or 3 key holders on the coordinators' hosts, or comma-separated [SITE=]HOST[:PORT]. "
         "Default: 3 with several coordinators, else 1. `init` creates none with 0, or off loopback."
     ),
 ]
@@ -53,6 +53,7 @@ OperatorHoldsKeysOption = Annotated[
 
 
 def print_nodes(directory: Path) -> None:
+    from fedlap.coordinator.problems.sites import find_site_notices
     from fedlap.operations.addresses import is_loopback_host
     from fedlap.operations.key_holders import describe_policy
     from fedlap.operations.provisioning import get_node_directory, is_inside_cluster, list_topologies
@@ -60,7 +61,11 @@ def print_nodes(directory: Path) -> None:
 
     for topology in list_topologies(directory):
         for peer in topology.peers:
-            typer.echo(f"{peer.node_id:<15} {peer.url}  {get_node_directory(directory, peer.node_id)}")
+            columns = (peer.site, peer.url, str(get_node_directory(directory, peer.node_id)))
+            typer.echo(f"{peer.node_id:<15} {'  '.join(filter(None, columns))}")
+        sites = [peer.site for peer in topology.coordinators]
+        for notice in find_site_notices(*(((), sites) if topology.key_holder_policy else (sites, ()))):
+            typer.echo(f"Warning: {notice.message}")
         loopback_ids = [peer.node_id for peer in topology.peers if is_loopback_host(peer.host)]
         if 0 < len(loopback_ids) < len(topology.peers):
             typer.echo(
@@ -76,12 +81,17 @@ def print_nodes(directory: Path) -> None:
 def initialise_cluster(
     coordinators: Annotated[
         str,
-        typer.Option(help="A number of nodes (1, 3 or 5), or comma-separated HOST[:PORT] addresses."),
+        typer.Option(help="A number of nodes (1, 3 or 5), or comma-separated [SITE=]HOST[:PORT] addresses."),
     ] = "3",
     aggregators: Annotated[
         str,
-        typer.Option(help="A number of nodes on the coordinators' hosts, or comma-separated HOST[:PORT]."),
+        typer.Option(
+            help="A number of nodes on the coordinators' hosts, or comma-separated [SITE=]HOST[:PORT]."
+        ),
     ] = "2",
+    sites: Annotated[
+        str, typer.Option(help="Comma-separated site names, which the nodes of each role take in turn.")
+    ] = "",
     key_holders: KeyHoldersOption = None,
     operator_holds_keys: OperatorHoldsKeysOption = False,
     min_sum_size: MinSumSizeOption = None,
@@ -100,7 +110,15 @@ def initialise_cluster(
 
     options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
     changes.create_cluster(
-        cluster, coordinators, aggregators, base_port, public_url, key_holders, options, operator_holds_keys
+        cluster,
+        coordinators,
+        aggregators,
+        base_port,
+        public_url,
+        key_holders,
+        options,
+        operator_holds_keys,
+        sites,
     )
     print_nodes(cluster)
     if len(list_topologies(cluster)) == 1:
@@ -147,7 +165,7 @@ def show_audit_log(profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonO
 @app.command("replace")
 def replace_node(
     node_id: NodeId,
-    address: Annotated[str | None, typer.Option(help="New HOST[:PORT]. Default: unchanged.")] = None,
+    address: Annotated[str | None, typer.Option(help="New [SITE=]HOST[:PORT]. Default: unchanged.")] = None,
     min_serial: MinSerialOption = 0,
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
@@ -162,14 +180,28 @@ def replace_node(
 
 @app.command("add-aggregator")
 def add_aggregator(
-    address: Annotated[str, typer.Argument(help="HOST[:PORT].")] = "127.0.0.1",
+    address: Annotated[str, typer.Argument(help="[SITE=]HOST[:PORT].")] = "127.0.0.1",
+    site: Annotated[str, typer.Option(help="Default: that of the host's other nodes.")] = "",
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Prepare the directory of a new aggregator. It joins when it starts, also during a job."""
     from fedlap.operations import changes
 
-    node_directory = changes.add_aggregator(cluster, address)
+    node_directory = changes.add_aggregator(cluster, address, site)
     typer.echo(f"Copy {node_directory} to its host and start it with `fedlap node DIRECTORY`.")
+
+
+@app.command("set-site")
+def set_site(
+    site: Annotated[str, typer.Argument(help="The name of a data centre or region.")],
+    node_ids: Annotated[list[str], typer.Argument(help="The nodes that run there.")],
+    cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Record the site of existing nodes."""
+    from fedlap.operations import changes
+
+    changes.set_site(cluster, site, node_ids)
+    typer.echo(REDEPLOY_INSTRUCTION)
 
 
 @app.command("set-public-url")

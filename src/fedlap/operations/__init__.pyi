@@ -7,6 +7,7 @@ from .changes import renew_credentials as renew_credentials
 from .changes import replace_node as replace_node
 from .changes import rotate_key as rotate_key
 from .changes import set_public_url as set_public_url
+from .changes import set_site as set_site
 from .changes import trust_issuer as trust_issuer
 from .device_profiles import write_device_profiles as write_device_profiles
 from .diagnosis import ClusterReport as ClusterReport

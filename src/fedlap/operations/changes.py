@@ -1,5 +1,6 @@
 """Changes to a cluster directory. They reach a node when its directory is copied and it restarts."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -9,9 +10,12 @@ from fedlap.operations.addresses import (
     DEFAULT_BASE_PORT,
     choose_listen_host,
     create_peer,
+    is_loopback_host,
     list_hosts,
     parse_peers,
     parse_public_url,
+    parse_site,
+    parse_sites,
 )
 from fedlap.operations.enrolment_registry import record_revocation
 from fedlap.operations.key_holders import PolicyOptions, plan_key_holders
@@ -63,17 +67,26 @@ def create_cluster(
     key_holders: str | None = None,
     policy_options: PolicyOptions | None = None,
     operator_holds_keys: bool = False,
+    sites: str = "",
 ) -> None:
     """Create a cluster. Each role is comma-separated addresses, or a number of nodes on the other's hosts.
 
     Off loopback it gets key holders only with `operator_holds_keys`.
+    The nodes of each role take the comma-separated `sites` in turn, unless their address or host has one.
     """
-    coordinator_peers = parse_peers("coordinator", coordinators, base_port, (), list_hosts(aggregators))
+    names = parse_sites(sites)
+    coordinator_peers = parse_peers(
+        "coordinator", coordinators, base_port, (), list_hosts(aggregators), names
+    )
+    aggregator_peers = parse_peers(
+        "aggregator", aggregators, base_port, coordinator_peers, list_hosts(coordinators), names
+    )
+    if not list_hosts(coordinators):
+        host_sites = {peer.host: peer.site for peer in aggregator_peers if not is_loopback_host(peer.host)}
+        coordinator_peers = [replace(x, site=host_sites.get(x.host, x.site)) for x in coordinator_peers]
     topology = Topology(
         coordinators=tuple(coordinator_peers),
-        aggregators=tuple(
-            parse_peers("aggregator", aggregators, base_port, coordinator_peers, list_hosts(coordinators))
-        ),
+        aggregators=tuple(aggregator_peers),
         public_url=public_url and parse_public_url(public_url),
         base_port=None if base_port == DEFAULT_BASE_PORT else base_port,
     )
@@ -103,11 +116,14 @@ def _list_all_peers(directory: Path) -> list[PeerConfig]:
 
 
 @serialise_changes
-def add_aggregator(directory: Path, address: str) -> Path:
+def add_aggregator(directory: Path, address: str, site: str = "") -> Path:
     """Add an aggregator and return its node directory."""
     topology = load_topology(directory)
     node_id = f"aggregator-{len(topology.aggregators) + 1}"
     peer = create_peer("aggregator", node_id, address, _list_all_peers(directory), topology.get_base_port())
+    peer = replace(peer, site=parse_site(site)) if site else peer
+    if not peer.site and (sites := sorted({other.site for other in topology.peers} - {""})):
+        raise InvalidInputError(f"the new aggregator needs a --site; the cluster has {', '.join(sites)}")
     write_cluster(
         directory, replace(topology, aggregators=(*topology.aggregators, peer)), load_authority(directory)
     )
@@ -125,7 +141,9 @@ def replace_node(
     role = topology.get_role(old_peer)
     if address is not None:
         other_peers = [peer for peer in _list_all_peers(directory) if peer != old_peer]
-        new_peer = create_peer(role, node_id, address, other_peers, topology.base_port or DEFAULT_BASE_PORT)
+        new_peer = create_peer(
+            role, node_id, address, other_peers, topology.base_port or DEFAULT_BASE_PORT, old_peer.site
+        )
         topology = topology.replace_peer(new_peer)
     validate_directory(directory, topology, authority, "" if address is None else node_id)
     authority = authority.replace_machine(node_id, min_serial)
@@ -186,6 +204,18 @@ def describe_grant_step(directory: Path) -> str:
     if is_inside_cluster(directory):
         return "give the cluster's nodes a new grant with `fedlap cluster renew`, and deploy them"
     return "give the cluster's operator a new grant from `fedlap key-holder grant`"
+
+
+@serialise_changes
+def set_site(directory: Path, site: str, node_ids: Sequence[str]) -> None:
+    """Label the nodes `node_ids`, which may include the key holders inside `directory`."""
+    site, topology = parse_site(site), load_topology(directory)
+    nested_ids = [item for item in node_ids if get_node_directory(directory, item).parents[1] != directory]
+    for node_id in set(node_ids) - set(nested_ids):
+        topology = topology.replace_peer(replace(topology.get_peer(node_id), site=site))
+    if nested_ids:
+        set_site(directory / KEY_HOLDER_DIRECTORY_NAME, site, nested_ids)
+    write_cluster(directory, topology, load_authority(directory))
 
 
 @serialise_changes

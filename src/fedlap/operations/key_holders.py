@@ -79,9 +79,17 @@ def plan_key_holders(
     other_peers = cluster.peers if cluster else ()
     if base_port is None:
         base_port = cluster.get_base_port() if cluster else DEFAULT_BASE_PORT
-    hosts = [peer.host for peer in cluster.coordinators] if cluster else []
+    coordinators = cluster.coordinators if cluster else ()
+    site_hosts = {peer.site: peer.host for peer in coordinators if peer.site}
+    # One host of each site comes first.
+    hosts, sites = [*site_hosts.values(), *(peer.host for peer in coordinators)], list(site_hosts)
     peers = parse_peers(
-        "key_holder", addresses or ("3" if len(hosts) > 1 else "1"), base_port, other_peers, hosts
+        "key_holder",
+        addresses or ("3" if len(coordinators) > 1 else "1"),
+        base_port,
+        other_peers,
+        hosts,
+        sites,
     )
     topology = Topology(coordinators=tuple(peers), aggregators=(), key_holder_policy=PrivacyPolicy())
     is_demo = topology.is_loopback and (cluster is None or cluster.is_loopback)

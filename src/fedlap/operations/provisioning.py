@@ -375,6 +375,7 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
     if (node_directory / NODE_FILE_NAME).exists():
         update_node_settings(
             node_directory,
+            site=peer.site,
             coordinators=topology.coordinators,
             public_url=topology.public_url,
             key_holder_policy=topology.key_holder_policy,
@@ -385,6 +386,7 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
         settings = NodeSettings(
             node_id=peer.node_id,
             role=topology.get_role(peer),
+            site=peer.site,
             listen_host=choose_listen_host(peer.host),
             port=peer.port,
             url=peer.url,

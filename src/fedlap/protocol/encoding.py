@@ -13,6 +13,8 @@ Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 """SHA-256 in lowercase hexadecimal."""
 Identifier = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$", max_length=64)]
 IDENTIFIER_SYNTAX = "up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit"
+SiteName = Annotated[str, msgspec.Meta(pattern=r"^([a-z0-9][a-z0-9._-]*)?(?!\n)$", max_length=64)]
+"""Empty for a node without a site."""
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
 

@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from fedlap.protocol.encoding import Count, Identifier
+from fedlap.protocol.encoding import Count, Identifier, SiteName
 from fedlap.protocol.key_holder_messages import CredentialSummary
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.runtime.cpus import count_usable_cpus
@@ -38,6 +38,7 @@ class PeerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     port: _Port
     replication_port: _Port = 0
     """A listener for the other replicas only, so that they never queue behind clients. 0: they use `port`."""
+    site: SiteName = ""
 
     @property
     def ports(self) -> list[int]:
@@ -58,6 +59,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     format_version: Literal[2] = 2
     node_id: Identifier
     role: NodeRole
+    site: SiteName = ""
+    """Nodes with the same label are near each other, and may fail together."""
     listen_host: str
     port: _Port
     url: HttpsUrl

@@ -10,7 +10,7 @@ import socket
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from fedlap.operations.addresses import create_peers
+from fedlap.operations.addresses import create_peers, parse_sites
 from fedlap.operations.provisioning import initialise_cluster
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError
@@ -89,9 +89,10 @@ def prepare_run(
             address=peer.host,
             port=peer.port,
             url=peer.url,
+            site_index=index % scenario.cluster.sites,
         )
         for role, role_peers in peers.items()
-        for peer in role_peers
+        for index, peer in enumerate(role_peers)
     )
     plan = RunPlan(
         scenario=scenario,
@@ -119,6 +120,8 @@ def _check_requirements(scenario: Scenario, hosts: Hosts | None, is_isolated: bo
         raise InvalidInputError("a run on several hosts needs a synthetic model")
     if hosts is not None and not set(hosts.list_server_addresses()).isdisjoint(hosts.fleet):
         raise InvalidInputError("a fleet host cannot also run servers or the collector")
+    if scenario.cluster.sites > 1 and not is_isolated:
+        raise InvalidInputError("cluster.sites needs a run on one host that permits Linux namespaces")
     for index, fault in enumerate(scenario.faults):
         if fault.target == "clients":
             has_router = is_isolated or (hosts is not None and scenario.fleet.transfer_ratio > 0)
@@ -162,9 +165,12 @@ def _create_peers(
     else:
         role_addresses = [itertools.repeat("127.0.0.1")] * len(counts)
     peers: dict[NodeRole, list[PeerConfig]] = {}
+    sites = parse_sites(str(scenario.cluster.sites)) if scenario.cluster.sites > 1 else []
     for (role, count), addresses in zip(counts.items(), role_addresses, strict=True):
         other_peers = list(itertools.chain(*peers.values()))
-        peers[role] = create_peers(role, list(itertools.islice(addresses, count)), other_peers=other_peers)
+        peers[role] = create_peers(
+            role, list(itertools.islice(addresses, count)), other_peers=other_peers, default_sites=sites
+        )
     if hosts is not None or is_isolated:
         return peers
     ports = iter(_find_free_ports(sum(len(peer.ports) for peer in itertools.chain(*peers.values()))))

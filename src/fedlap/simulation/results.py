@@ -47,6 +47,12 @@ class UsageSampled(TimedRecord, frozen=True):
     sent_bytes: int = 0
 
 
+class SiteTrafficSampled(TimedRecord, frozen=True):
+    """What servers have sent to other sites so far."""
+
+    size_bytes: int
+
+
 class RoundSummarised(TimedRecord, frozen=True):
     summary: RoundSummary
 
@@ -59,5 +65,12 @@ class LeaderObserved(TimedRecord, frozen=True):
 
 
 RunRecord = (
-    HostReady | HostFinished | FaultStarted | FaultObserved | UsageSampled | RoundSummarised | LeaderObserved
+    HostReady
+    | HostFinished
+    | FaultStarted
+    | FaultObserved
+    | UsageSampled
+    | RoundSummarised
+    | LeaderObserved
+    | SiteTrafficSampled
 )

@@ -16,6 +16,7 @@ _LEADER_ROLES: dict[str | None, ServerRole] = {
     "leader": "coordinator",
     "follower": "coordinator",
     "key_holder": "key_holder",
+    "site": "coordinator",
 }
 _TARGET_ROLES = {
     "leader": ("coordinator",),
@@ -26,6 +27,7 @@ _TARGET_ROLES = {
     "key_holder": ("key_holder",),
     "all_key_holders": ("key_holder",),
     "all_servers": ("coordinator", "aggregator", "key_holder"),
+    "site": ("coordinator", "aggregator", "key_holder"),
     "clients": (),
 }
 
@@ -107,7 +109,7 @@ def choose_targets(
     fault = plan.scenario.faults[fault_index]
     node_ids = _list_eligible_servers(plan, fault_index, fault.target, leader_ids)
     node_ids.sort(key=lambda node_id: (node_id in faulty_ids, node_id != reporter_id))
-    return node_ids if fault.target.startswith("all_") else node_ids[: fault.count]
+    return node_ids if _is_group(fault.target) else node_ids[: fault.count]
 
 
 def choose_peer_addresses(
@@ -115,20 +117,31 @@ def choose_peer_addresses(
 ) -> list[str]:
     """Return the addresses or networks whose traffic with the targets a partition or a slow link affects."""
     peer = plan.scenario.faults[fault_index].peer
+    if peer is None and plan.scenario.faults[fault_index].target == "site":
+        own_indices = {server.site_index for server in plan.servers if server.node_id in target_ids}
+        sites = [site for index, site in enumerate(plan.list_site_addresses()) if index not in own_indices]
+        return [address for site in sites for address in (*site.servers, site.phone_network)]
     if peer is None or peer == "clients":
         return [str(PHONE_NETWORK) if peer else _ANY_ADDRESS]
     addresses = {server.node_id: server.address for server in plan.servers}
     node_ids = _list_eligible_servers(plan, fault_index, peer, leader_ids)
     # Two targets can be each other's peers.
     other_ids = [node_id for node_id in node_ids if [node_id] != list(target_ids)]
-    return [addresses[node_id] for node_id in (other_ids if peer.startswith("all_") else other_ids[:1])]
+    return [addresses[node_id] for node_id in (other_ids if _is_group(peer) else other_ids[:1])]
+
+
+def _is_group(target: FaultTarget) -> bool:
+    return target == "site" or target.startswith("all_")
 
 
 def _list_eligible_servers(
     plan: RunPlan, fault_index: int, target: FaultTarget, leader_ids: Collection[str]
 ) -> list[str]:
     node_ids = list_candidates(plan, target)
-    if target in _LEADER_ROLES:
+    if target == "site":
+        sites = {x.site_index for x in plan.servers if x.role == "coordinator" and x.node_id in leader_ids}
+        node_ids = [server.node_id for server in plan.servers if server.site_index in sites]
+    elif target in _LEADER_ROLES:
         node_ids = [node_id for node_id in node_ids if (node_id in leader_ids) != (target == "follower")]
     create_generator(plan, fault_index).shuffle(node_ids)
     return node_ids

@@ -37,8 +37,15 @@ from fedlap.simulation.host.workers import Fleet, compute_final_timeout
 from fedlap.simulation.network import relay
 from fedlap.simulation.network.namespaces import Router
 from fedlap.simulation.network.shaping import compute_max_segment_count
+from fedlap.simulation.network.sites import connect_sites, read_cross_site_bytes
 from fedlap.simulation.progress import Progress
-from fedlap.simulation.results import HOST_FILE_PREFIX, HostFinished, HostReady, RoundSummarised
+from fedlap.simulation.results import (
+    HOST_FILE_PREFIX,
+    HostFinished,
+    HostReady,
+    RoundSummarised,
+    SiteTrafficSampled,
+)
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario.plan import ServerRole
 from fedlap.transport.config import load_access_profile
@@ -79,6 +86,10 @@ class HostRunner:
             )
             for server in plan.list_servers(options.host_index)
         }
+        if (cluster := plan.scenario.cluster).sites > 1:
+            connect_sites(
+                exit_stack, plan.list_site_addresses(), cluster.site_round_trip_ms, cluster.site_mbit_s
+            )
         self._fleet = Fleet(run, plan, options.host_index, self._router)
         self._relays: list[ChildProcess] = []
         self._samplers = [self._create_sampler(server) for server in self._servers.values()]
@@ -198,6 +209,8 @@ class HostRunner:
     def _take_samples(self, is_final: bool = False) -> None:
         for sampler in self._samplers:
             self._writer.write_record(sampler.take_sample(is_final))
+        if self._plan.scenario.cluster.sites > 1:
+            self._writer.write_record(SiteTrafficSampled(time.time(), read_cross_site_bytes()))
 
     def _create_sampler(self, server: Server) -> UsageSampler:
         def read_traffic() -> tuple[int, int]:

@@ -143,7 +143,8 @@ class Fleet:
                 compute_max_segment_count(min(phone.uplink_bytes_per_second for phone in phones)),
                 compute_max_segment_count(min(phone.downlink_bytes_per_second for phone in phones)),
             )
-            namespace = self._router.create_namespace(link_index, get_worker_network(index), segment_counts)
+            subnets = [get_worker_network(index, site) for site in range(self._plan.scenario.cluster.sites)]
+            namespace = self._router.create_namespace(link_index, subnets[0], segment_counts, subnets[1:])
             if self._plan.shaping == "tc":
                 shape_links(
                     namespace,

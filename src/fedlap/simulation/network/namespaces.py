@@ -152,8 +152,9 @@ class Router:
         link_index: int,
         subnet: ipaddress.IPv4Network | None = None,
         segment_counts: SegmentCounts = _SINGLE_SEGMENTS,
+        other_subnets: Iterable[ipaddress.IPv4Network] = (),
     ) -> Namespace:
-        """Create a namespace that owns get_link_address(link_index) and every address of `subnet`."""
+        """Create a namespace that owns get_link_address(link_index) and every address of the subnets."""
         address, device = get_link_address(link_index), f"link{link_index}"
         namespace = Namespace(device, segment_counts)
         self._exit_stack.callback(namespace.close)
@@ -180,9 +181,9 @@ class Router:
             f"link set {DEVICE} up",
             f"route add default via {_ROUTER_ADDRESS} dev {DEVICE} {_ROUTE_OPTIONS}",
         ]
-        if subnet:
-            router_commands.append(f"route add {subnet} via {address} dev {device} {_ROUTE_OPTIONS}")
-            namespace_commands.append(f"route add local {subnet} dev lo")
+        for network in (subnet, *other_subnets) if subnet else ():
+            router_commands.append(f"route add {network} via {address} dev {device} {_ROUTE_OPTIONS}")
+            namespace_commands.append(f"route add local {network} dev lo")
         self._run_batch(router_commands)
         namespace.run_batch("ip", namespace_commands)
         return namespace

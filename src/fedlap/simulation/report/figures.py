@@ -24,7 +24,14 @@ from fedlap.simulation.history import (
 from fedlap.simulation.history_files import History
 from fedlap.simulation.report.faults import FiredFault, RoundPeriod, list_fired_faults
 from fedlap.simulation.report.work import WorkFigures, compute_ratio, measure_work
-from fedlap.simulation.results import HostFinished, HostReady, LeaderObserved, RoundSummarised, UsageSampled
+from fedlap.simulation.results import (
+    HostFinished,
+    HostReady,
+    LeaderObserved,
+    RoundSummarised,
+    SiteTrafficSampled,
+    UsageSampled,
+)
 from fedlap.simulation.scenario.plan import RunPlan
 
 _SLOWEST_ROUND_COUNT = 5
@@ -69,6 +76,7 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     mean_patch_bits: float | None
     upload_bytes_per_update: float | None
     download_bytes_per_update: float | None
+    cross_site_bytes_per_round: float | None
     server_cpu_seconds_per_update: float | None
     peak_rss_bytes: dict[str, int]
     stale_refusals: int
@@ -157,6 +165,9 @@ def create_report(
         else compute_ratio(sum(patch_bits), len(patch_bits)),
         upload_bytes_per_update=compute_ratio(sent_bytes, work.counted_updates),
         download_bytes_per_update=compute_ratio(received_bytes, work.counted_updates),
+        cross_site_bytes_per_round=compute_ratio(
+            _measure_site_traffic(history, start_time, end_time), rounds_committed
+        ),
         server_cpu_seconds_per_update=compute_ratio(server_cpu_seconds, work.counted_updates),
         peak_rss_bytes={role: figures.peak_rss_bytes for role, figures in server_usage.items()},
         stale_refusals=sum(upload.status == "stale" for upload in uploads),
@@ -242,6 +253,12 @@ def _find_wall_interval(history: History, last_round: int) -> tuple[float, float
 
 def _compute_percentiles(values: Sequence[float]) -> Percentiles:
     return Percentiles(*map(float, np.percentile(values, [50, 99, 100]))) if values else Percentiles()
+
+
+def _measure_site_traffic(history: History, start_time: float, end_time: float) -> float:
+    samples = [(sample.time, sample.size_bytes) for sample in history.get_records(SiteTrafficSampled)]
+    start, end = np.interp([start_time, end_time], *np.transpose(samples)) if samples else (0, 0)
+    return float(end - start)
 
 
 def _sum_usage(samples: Sequence[UsageSampled], start_time: float, end_time: float) -> dict[str, RoleUsage]:

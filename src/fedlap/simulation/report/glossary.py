@@ -37,6 +37,7 @@ FIGURES = {
     "mean_patch_bits": "Bits per parameter of a patch.",
     "upload_bytes_per_update": "All bytes that clients sent / counted updates.",
     "download_bytes_per_update": "All bytes that clients received / counted updates.",
+    "cross_site_bytes_per_round": "Bytes that servers sent to other sites during wall_seconds / rounds.",
     "server_cpu_seconds_per_update": "CPU time of all servers / counted updates.",
     "stale_refusals": "Uploads that arrived after their round was sealed.",
     "full_resyncs": "Times that a client downloaded a whole block again.",

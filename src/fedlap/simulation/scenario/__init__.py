@@ -38,6 +38,7 @@ FaultTarget = Literal[
     "all_aggregators",
     "all_key_holders",
     "all_servers",
+    "site",
     "clients",
 ]
 SERVER_ACTIONS: Final = ("slow_link", "hang_fsync", "rolling_restart")
@@ -78,6 +79,10 @@ class ClusterTable(_Table, frozen=True):
     coordinators: Literal[1, 3, 5] = 3
     aggregators: Annotated[int, msgspec.Meta(ge=1, le=200)] = 2
     key_holders: Literal[1, 3] | None = None
+    sites: Annotated[int, msgspec.Meta(ge=1, le=8)] = 1
+    site_round_trip_ms: Annotated[float, msgspec.Meta(ge=0, le=10_000)] = 0.0
+    site_mbit_s: Annotated[float, msgspec.Meta(ge=0, le=1e5)] = 0.0
+    """For the servers of each pair of sites, in each direction. 0 is unlimited."""
 
     @property
     def key_holder_count(self) -> int:

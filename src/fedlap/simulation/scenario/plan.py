@@ -16,6 +16,7 @@ from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.simulation.network.shaping import compute_max_segment_count
+from fedlap.simulation.network.sites import SiteAddresses
 from fedlap.simulation.scenario import Scenario
 
 JOB_ID = "simulation"
@@ -23,11 +24,12 @@ _EXAMPLE_SIGMA = 1.0
 
 ServerRole = Literal["coordinator", "aggregator", "key_holder"]
 
-# Reserved addresses, which no real host has.
-PHONE_NETWORK = ipaddress.IPv4Network("240.0.0.0/8")
+# Reserved addresses, which no real host has. Each worker has a part of every site's subnet.
+PHONE_NETWORK = ipaddress.IPv4Network("240.0.0.0/5")
+SITE_NETWORKS = tuple(PHONE_NETWORK.subnets(new_prefix=8))
 _WORKER_PREFIX_LENGTH = 20
 MAX_PHONES_PER_WORKER = 2 ** (32 - _WORKER_PREFIX_LENGTH) - 2
-MAX_WORKERS = 2 ** (_WORKER_PREFIX_LENGTH - PHONE_NETWORK.prefixlen)
+MAX_WORKERS = 2 ** (_WORKER_PREFIX_LENGTH - SITE_NETWORKS[0].prefixlen)
 
 
 class PhoneProfile(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,6 +55,7 @@ class ServerPlan(msgspec.Struct, frozen=True, kw_only=True):
     address: str
     port: int
     url: str
+    site_index: int = 0
 
 
 class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -97,6 +100,12 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     def list_servers(self, host_index: int) -> list[ServerPlan]:
         return [server for server in self.servers if server.host_index == host_index]
 
+    def list_site_addresses(self) -> list[SiteAddresses]:
+        return [
+            SiteAddresses([item.address for item in self.servers if item.site_index == index], str(network))
+            for index, network in enumerate(SITE_NETWORKS[: self.scenario.cluster.sites])
+        ]
+
     def list_urls(self, role: ServerRole) -> tuple[str, ...]:
         return tuple(server.url for server in self.servers if server.role == role)
 
@@ -132,7 +141,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
             PhoneProfile(
                 client_id=get_client_id(index),
                 worker_index=slots[index][0],
-                source_address=self._get_source_address(*slots[index]),
+                source_address=self._get_source_address(index, *slots[index]),
                 link_factor=link_factors[index],
                 downlink_bytes_per_second=median_rate * link_factors[index],
                 uplink_bytes_per_second=median_rate * link_factors[index] * fleet.uplink_factor,
@@ -168,10 +177,10 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
             for position, index in enumerate(indices[start:stop])
         }
 
-    def _get_source_address(self, worker_index: int, position: int) -> str | None:
+    def _get_source_address(self, phone_index: int, worker_index: int, position: int) -> str | None:
         if self.shaping == "none" and not self.is_isolated:
             return None
-        return str(get_worker_network(worker_index).network_address + position + 1)
+        return str(get_worker_network(worker_index, phone_index % self.scenario.cluster.sites)[position + 1])
 
 
 def get_client_id(phone_index: int) -> str:
@@ -179,9 +188,9 @@ def get_client_id(phone_index: int) -> str:
 
 
 @functools.cache
-def get_worker_network(worker_index: int) -> ipaddress.IPv4Network:
-    """Return the subnet of the source addresses of one worker's phones."""
-    address = PHONE_NETWORK[worker_index << (32 - _WORKER_PREFIX_LENGTH)]
+def get_worker_network(worker_index: int, site_index: int = 0) -> ipaddress.IPv4Network:
+    """Return the subnet of the source addresses of one worker's phones at one site."""
+    address = SITE_NETWORKS[site_index][worker_index << (32 - _WORKER_PREFIX_LENGTH)]
     return ipaddress.IPv4Network((address, _WORKER_PREFIX_LENGTH))
 
 
