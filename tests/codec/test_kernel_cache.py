@@ -72,5 +72,7 @@ def test_requirement_excludes_untested_minor_releases_of_numba():
     (specifier,) = (
         item.specifier for item in map(Requirement, project["dependencies"]) if item.name == "numba"
     )
+    if Version(numba.__version__) == min(Version(item.version) for item in specifier):
+        pytest.skip("scripts/test-lowest-versions has installed the lower bound")
     major, minor, *_ = Version(numba.__version__).release
     assert numba.__version__ in specifier and f"{major}.{minor + 1}.0" not in specifier

@@ -142,7 +142,7 @@ def test_targets_prefer_healthy_servers_and_the_reporter(tmp_path):
         ("aggregator-2", "aggregator", ["aggregator-1"]),
         ("aggregator-1", "leader", ["coordinator-2"]),
         ("coordinator-2", "all_coordinators", ["coordinator-1", "coordinator-3"]),
-        ("coordinator-2", "clients", ["240.0.0.0/8"]),
+        ("coordinator-2", "clients", ["240.0.0.0/5"]),
     ],
 )
 def test_partition_cuts_its_target_from_other_nodes_only(tmp_path, target, peer, expected_ids):

@@ -39,9 +39,10 @@ def extract_archive(name, tmp_path, monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def run_nodes(root):
-    """Upgrade the directory. Yield an operator with the profile that is in the cluster directory."""
-    run_command("upgrade", root / "cluster")
+async def run_nodes(root, is_upgraded_first=True):
+    """Yield an operator with the profile that is in the cluster directory."""
+    if is_upgraded_first:
+        run_command("upgrade", root / "cluster")
     cluster = LocalCluster(root / "cluster")
     try:
         for node_directory in (root / "cluster").glob("**/nodes/*"):

@@ -9,7 +9,7 @@ from fedlap.cli.main import app
 from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.node import lock_data_directory
-from tests.upgrade.archives import extract_archive
+from tests.upgrade.archives import extract_archive, run_nodes
 
 
 @pytest.fixture
@@ -40,6 +40,13 @@ def test_only_the_first_upgrade_writes(release, tmp_path, monkeypatch):
     files = read_files(directory)
     assert [run_upgrade(directory, *options).exit_code for options in (["--check"], [])] == [0, 0]
     assert read_files(directory) == files
+
+
+async def test_nodes_that_start_together_beside_their_authority_convert_it_once(root):
+    async with run_nodes(root, is_upgraded_first=False) as operator:
+        assert (await operator.get_job("finished")).latest_version == 18 and await operator.get_policy()
+    logs = "".join(path.read_text() for path in (root / "cluster" / "logs").iterdir())
+    assert logs.count("Upgraded the credentials") == 1
 
 
 def test_a_running_node_prevents_the_upgrade_but_not_the_check(root):

@@ -19,6 +19,7 @@ from fedlap.operations.provisioning import (
     get_node_directory,
     list_topologies,
 )
+from fedlap.operations.upgrade import upgrade_before_start
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableError
 
 _STOP_TIMEOUT_SECONDS = 15.0
@@ -131,6 +132,7 @@ async def run_local_cluster(directory: Path, report: Callable[[str], None]) -> N
                 f"{peer.node_id} has host {peer.host}; `cluster up` runs loopback clusters only, "
                 "so start each node on its host with `fedlap node`"
             )
+    upgrade_before_start(directory)
     nodes = NodeProcesses(directory)
     try:
         for peer in peers:

@@ -1,18 +1,38 @@
 """The entry point of a server process."""
 
 import asyncio
+import logging
 import os
 import signal
 from pathlib import Path
 
-from fedlap.runtime.config import load_node_config
+from fedlap.protocol.errors import FedlapError
+from fedlap.runtime.config import NodeConfig, load_node_config
+from fedlap.runtime.logs import configure_logging
 from fedlap.runtime.node import run_until_signalled
 from fedlap.security.files import has_current_format
+
+logger = logging.getLogger(__name__)
+
+
+def _upgrade_credentials(config: NodeConfig) -> None:
+    """An upgrade ends with the authority's file, so an outdated one may also mean that another is running."""
+    roots = config.directory.resolve().parents[1:3]
+    paths = [config.credentials_path, *(root / "authority.toml" for root in roots)]
+    try:
+        if not all(has_current_format(path) for path in paths if os.access(path, os.R_OK)):
+            from fedlap.operations.upgrade import upgrade_before_start
+
+            upgrade_before_start(config.directory)
+    except (FedlapError, OSError) as error:  # The node's own credentials may be current.
+        logger.warning("the cluster directory is not upgraded: %s", error)
 
 
 def run_node(directory: Path) -> None:
     """Run the node in `directory` until a signal ends it. Only its own role's code is imported."""
-    role = load_node_config(directory).role
+    role = (config := load_node_config(directory)).role
+    configure_logging()
+    _upgrade_credentials(config)
     authority_path = directory.resolve().parent.parent / "authority.toml"
     # The upgrade writes this file last, so no node starts while another one is converting its directory.
     if (

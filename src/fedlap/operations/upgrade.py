@@ -1,6 +1,7 @@
 """The offline conversion of a directory of an earlier release. Nodes convert their data when they start."""
 
 import contextlib
+import logging
 import shutil
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -16,7 +17,9 @@ from fedlap.replication import state_files
 from fedlap.runtime.config import NODE_FILE_NAME, NodeConfig, load_node_config
 from fedlap.security.files import has_current_format
 from fedlap.storage.blobs import BlobStore
-from fedlap.storage.locks import lock_directory
+from fedlap.storage.locks import lock_directory, wait_for_directory_lock
+
+logger = logging.getLogger(__name__)
 
 _DEPLOYMENT_STEP = (
     "Copy each node's directory, without its `data`, over the one on its host, and start all nodes."
@@ -65,6 +68,21 @@ def upgrade_directory(directory: Path, *, is_check: bool = False) -> UpgradeRepo
             steps += [] if root is None else upgrade_credentials(root)
         steps += [_DEPLOYMENT_STEP] if credential_changes else []
     return UpgradeReport(is_current, changes, notices, steps)
+
+
+def upgrade_before_start(directory: Path) -> None:
+    """Convert the credentials of a cluster's or node's `directory`, if the signing keys are beside it.
+
+    Of nodes that start together, one converts the credentials of all, and the others wait for it.
+    """
+    if (root := _find_root(directory)) is None:
+        return
+    if root.name == provisioning.KEY_HOLDER_DIRECTORY_NAME and provisioning.has_authority(root.parent):
+        root = root.parent
+    with wait_for_directory_lock(root / "nodes"):
+        if list_credential_changes(root):
+            steps = upgrade_credentials(root)
+            logger.warning("Upgraded the credentials in %s. %s", root, " ".join(steps))
 
 
 def _find_root(directory: Path) -> Path | None:

@@ -176,7 +176,8 @@ def _create_peers(
     ports = iter(_find_free_ports(sum(len(peer.ports) for peer in itertools.chain(*peers.values()))))
     return {
         role: [
-            PeerConfig(peer.node_id, peer.host, *itertools.islice(ports, len(peer.ports))) for peer in members
+            PeerConfig(peer.node_id, peer.host, next(ports), peer.replication_port and next(ports))
+            for peer in members
         ]
         for role, members in peers.items()
     }
