@@ -110,7 +110,7 @@ async def measure_rounds(directory: Path, parameter_count: int, block_count: int
         for number, block in enumerate(job.schedule, 1):
             terms = UpdateTerms(round=number, base_digest="0" * 64)
             metadata = UpdateMetadata(terms=terms, width=scheme.widths[0], step_count=1, weight=1)
-            plan = RoundPlan(number, block, 0, "0" * 64, 0, lambda n: n < 1, scheme, metadata)
+            plan = RoundPlan(number, block, 0, "0" * 64, 0, 1, lambda n: n < 1, scheme, metadata)
             with recorder.measure_step("compute path: check the block, write the provisional block"):
                 result = await learner.train_round(plan)
             with recorder.measure_step("beside it: check all other blocks"):

@@ -169,12 +169,12 @@ components:
           default: null
         is_available: {type: boolean, default: true}
         has_examples: {type: boolean, default: true}
-        is_credential_refused: {type: boolean, default: false}
         refusal:
           anyOf:
           - {$ref: '#/components/schemas/JobRefusal'}
           - {type: 'null'}
           default: null
+        is_credential_refused: {type: boolean, default: false}
         is_invited: {type: boolean, default: false}
         suspension_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
         contributed_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
@@ -203,11 +203,6 @@ components:
           - {type: number, minimum: 1, maximum: 1000000000000.0}
           - {type: 'null'}
           default: null
-        losses:
-          type: array
-          items: {$ref: '#/components/schemas/LossReport'}
-          maxItems: 4
-          default: []
         state_tag: {type: string, maxLength: 64, default: ''}
         wait_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
       required: []
@@ -245,25 +240,8 @@ components:
       properties:
         round: {type: integer, minimum: 0, maximum: 9007199254740992}
         train_seconds: {type: number, exclusiveMinimum: 0, maximum: 10000000.0}
+        delay_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
       required: [round, train_seconds]
-    LossReport:
-      description: Mean loss per token. A client sends null for a loss that is not finite or not measured.
-      type: object
-      properties:
-        round: {type: integer, minimum: 0, maximum: 9007199254740992}
-        train_loss:
-          anyOf:
-          - {type: number}
-          - {type: 'null'}
-          default: null
-        held_out_loss:
-          anyOf:
-          - {type: number}
-          - {type: 'null'}
-          default: null
-        is_diverged: {type: boolean, default: false}
-        is_held_out_diverged: {type: boolean, default: false}
-      required: [round]
     CheckInReply:
       type: object
       properties:
@@ -304,12 +282,12 @@ components:
           default: null
         stall_timeout_seconds: {type: number, default: 10.0}
         has_leader: {type: boolean, default: true}
-        is_refusal_deferred: {type: boolean, default: false}
         refused_digest:
           anyOf:
           - {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
           - {type: 'null'}
           default: null
+        is_refusal_deferred: {type: boolean, default: false}
       required: [is_invited]
     RecordPosition:
       description: The committed record that a reply describes. (epoch, sequence) orders the replies of one lineage.
@@ -354,6 +332,11 @@ components:
         max_stripes:
           anyOf:
           - {type: integer}
+          - {type: 'null'}
+          default: null
+        step_count:
+          anyOf:
+          - {type: integer, minimum: 1}
           - {type: 'null'}
           default: null
       required: [round, block, base_version, base_digest, ticket]
@@ -485,6 +468,11 @@ components:
           enum: [full, grid]
           default: grid
         local_steps: {type: integer, minimum: 1, maximum: 65536, default: 20}
+        round_seconds:
+          anyOf:
+          - {type: number, minimum: 1, maximum: 86400}
+          - {type: 'null'}
+          default: null
         batch_size: {type: integer, minimum: 1, maximum: 1024, default: 1}
         max_length: {type: integer, minimum: 8, maximum: 131072, default: 512}
         learning_rate:
@@ -512,7 +500,7 @@ components:
           - {type: integer, minimum: 1}
           - {type: 'null'}
           default: null
-        divergence_factor: {type: number, exclusiveMinimum: 1, default: 1.5}
+        divergence_factor: {type: number, exclusiveMinimum: 1, default: 1.03}
         secure_aggregation: {type: boolean, default: true}
         privacy_epsilon:
           anyOf:
@@ -557,6 +545,11 @@ components:
           - {type: number, exclusiveMinimum: 0}
           - {type: 'null'}
           default: null
+        base:
+          anyOf:
+          - {$ref: '#/components/schemas/ModelBase'}
+          - {type: 'null'}
+          default: null
       required: [source, dtype, weight_rms, blocks]
     BlockLayout:
       type: object
@@ -585,6 +578,15 @@ components:
         digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
         size_bytes: {type: integer, minimum: 0, maximum: 9007199254740992}
       required: [file_name, digest, size_bytes]
+    ModelBase:
+      description: Blocks that a client may already hold, and that differ from version 0's only in the leading stripes.
+      type: object
+      properties:
+        blocks:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        stripe_count: {type: integer, minimum: 0, maximum: 256}
+      required: [blocks, stripe_count]
     MaskingParameters:
       description: A level is an integer multiple of `scale`. docs/formats.md defines the arithmetic.
       type: object
@@ -607,6 +609,10 @@ components:
           - {$ref: '#/components/schemas/FormalGuarantee'}
           - {type: 'null'}
           default: null
+        evaluation_set_count:
+          enum: [1, 3]
+          default: 1
+        gain_clip: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0, default: 4.0}
         operator_holds_keys: {type: boolean, default: false}
       required: [envelope_key, ring_bits, scale, max_level, clip_level, min_stripes, max_stripes, max_stripe_updates,
         min_sum_size, noise_multiplier, rate_factor]
@@ -626,7 +632,6 @@ components:
         covers_origin: {type: boolean, default: true}
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
         statistics_share: {type: number, minimum: 0.001, maximum: 0.5, default: 0.5}
-        held_out_share: {type: number, minimum: 0.5, maximum: 0.8}
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         inherited_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from fedlap.client.interfaces import ClientRecord, StoredJob
+from fedlap.client.interfaces import ClientRecord, StoredJob, WorkShares
 from fedlap.client.state import operations as ops
 from fedlap.client.state.machine import ClientMachine
 from fedlap.client.state.pacing import StepProgress
@@ -63,7 +63,7 @@ class Driver:
         self.chain = chain
         """The job that the service announces."""
         self.options = {"enrolment": PLAIN_ENROLMENT} | options
-        self.manual_types = (ops.Sleep, ops.SendCheckIn, ops.SendUpdate, ops.TrainRound)
+        self.manual_types = (ops.Sleep, ops.SendCheckIn, ops.SendUpdate, ops.TrainRound, ops.CollectRound)
         self.now = 0.0
         self.blobs = {chain.descriptor_digest, *chain.manifests[installed_version].blocks}
         self.stored_job = StoredJob(chain, installed_version)
@@ -152,14 +152,14 @@ class Driver:
         for count in range(step_count + 1):
             self.now = start + count * step_seconds
             stop_at = self.list_actions(ops.LimitTraining)[-1].stop_at
-            progress = progress.add_step(count, self.now, operation.local_steps, stop_at)
+            progress = progress.add_step(count, self.now, operation.step_count, stop_at)
             self.feed(ops.StepFinished(operation, progress))
             if not progress.should_continue:
                 break
         count = progress.step_count
         fields = {"step_count": count, "weight": count, "train_loss": 2.0, "is_finite": True} | fields
         fields.setdefault("held_out_losses", None)
-        self.end(ops.TrainRound, (SimpleNamespace(**fields), progress))
+        self.end(ops.TrainRound, (SimpleNamespace(work=WorkShares(*[count / 20] * 3), **fields), progress))
         return operation.assignment.round
 
     def _perform(self, operation: ops.Operation):

@@ -44,6 +44,18 @@ def test_warm_up_step_is_not_projected_over_the_round() -> None:
     assert pacer.pace.train_seconds == pytest.approx(2.0 + 19 * 0.2)
 
 
+@pytest.mark.parametrize("suspended_step", [0, 1, 2, 10, 20])
+def test_suspension_enters_the_pace_only_if_the_next_round_is_as_slow(suspended_step) -> None:
+    pacer, paces = create_pacer(), []
+    for delay_seconds in (0.0, 600.0, 600.0):
+        times = [index + delay_seconds * (index >= suspended_step) for index in range(21)]
+        times = times[: max(suspended_step, 1) + 1] if delay_seconds else times
+        pacer.record_round_end(1, run_steps(pacer, times, 30.0), times[-1])
+        paces.append(pacer.pace.train_seconds)
+
+    assert paces[0] == 20 and paces[1] <= 120 and paces[2] >= 620
+
+
 @pytest.mark.parametrize(("stop_at", "expected_seconds"), [(math.inf, 3.0), (4.0, 20.0)])
 def test_round_is_scaled_to_local_steps_unless_it_exhausted_its_examples(stop_at, expected_seconds) -> None:
     progress = run_steps(pacer := create_pacer(), [0.0, 1.0, 2.0, 3.0], stop_at)

@@ -41,7 +41,7 @@ async def train_fixed_round(directory: Path, job: JobDescriptor, delta, is_train
         metadata = UpdateMetadata(terms=terms, width=4, step_count=0, weight=0)
         scheme = create_scheme(job, "0" * 64)
         result = await learner.train_round(
-            RoundPlan(1, 1, 0, "0" * 64, 0, lambda count: count < 2, scheme, metadata)
+            RoundPlan(1, 1, 0, "0" * 64, 0, 2, lambda count: count < 2, scheme, metadata)
         )
         assert not await result.find_corrupt_blocks()
     return result, old_bits, trainer.blocks[1]
@@ -108,10 +108,11 @@ async def test_held_out_loss_is_that_of_the_version_and_the_provisional_block_st
         await learner.load_model(job, model.block_digests)
         expected_loss = trainer.evaluate_held_out()
         metadata = UpdateMetadata(terms=UpdateTerms(round=1, base_digest=""), width=4, step_count=0, weight=0)
-        plan = RoundPlan(1, 1, 0, "", 0, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
+        plan = RoundPlan(1, 1, 0, "", 0, 2, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
         await learner.train_round(plan)
         provisional_loss = trainer.evaluate_held_out()
-        assert await learner.evaluate_held_out({1: model.block_digests[1]}) == expected_loss
+        evaluation = dataclasses.replace(plan, block=0, should_continue=lambda _: False, reference_blocks={})
+        assert (await learner.train_round(evaluation)).held_out_losses.candidate == expected_loss
         assert trainer.evaluate_held_out() == provisional_loss != expected_loss
         result = await learner.train_round(dataclasses.replace(plan, block=0))
         assert not await result.find_corrupt_blocks()
@@ -133,7 +134,7 @@ async def test_numpy_scalars_of_a_trainer_become_python_numbers(tmp_path: Path) 
         job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), model.layout)
         counts = await learner.load_model(job, model.block_digests), await learner.count_examples()
         metadata = UpdateMetadata(terms=UpdateTerms(round=1, base_digest=""), width=4, step_count=0, weight=0)
-        plan = RoundPlan(1, 1, 0, "", 0, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
+        plan = RoundPlan(1, 1, 0, "", 0, 2, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
         result = await learner.train_round(plan)
     assert list(map(type, (*counts, result.weight, result.train_loss))) == [int, int, int, float]
 

@@ -11,7 +11,7 @@ import pytest
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.budget import Origin
 from fedlap.client import DiskStore, events
-from fedlap.client.interfaces import ClientRecord, JobCharges, PrivacyLedger
+from fedlap.client.interfaces import ClientRecord, JobCharges, PrivacyLedger, WorkShares
 from fedlap.client.state import operations as ops
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import RecordPosition, UploadReply
@@ -22,7 +22,7 @@ from tests.support.masking import IDENTITY_KEYS, MaskedJob
 ENROLMENT = Enrolment(
     min_sum_size=2, max_epsilon="inf", identity_keys=IDENTITY_KEYS, credential="secret credential"
 )
-RESULT = {"step_count": 20, "weight": 20, "train_loss": 2.0, "is_finite": True}
+RESULT = {"step_count": 20, "weight": 20, "train_loss": 2.0, "is_finite": True, "work": WorkShares(1, 1, 1)}
 FULL_PROGRESS = StepProgress(20, 0.0, 1.0, 20.0)
 DEFAULT_ENROLMENT = msgspec.structs.replace(ENROLMENT, max_epsilon=None)
 

@@ -14,7 +14,7 @@ from fedlap.client.state.pacing import Pacer
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
 from tests.support.cluster import wait_until
-from tests.support.trainer import TinyTrainer
+from tests.support.trainer import TinyTrainer, UnmeasuredTrainer
 
 ROUND_COUNT = 5
 
@@ -47,7 +47,8 @@ async def test_client_sends_zeros_in_every_round_while_its_trainer_is_blocked(jo
     device.trainer, release = create_blocked_trainer(method_name)
     async with run_devices(device, peer):
         try:
-            assert {item.weight for item in await wait_for_uploads(job, device)} == {0}
+            first_index = 2 if method_name == "evaluate_held_out" else 0  # Round 3 evaluates first.
+            assert {item.weight for item in (await wait_for_uploads(job, device))[first_index:]} == {0}
         finally:
             release.set()
         # The store has deleted the blobs of earlier versions, and the late corrections still end at the last.
@@ -85,7 +86,7 @@ async def test_error_of_a_step_is_an_update_of_zeros(job: TinyJob, error_type):
 
 
 async def test_error_of_a_step_does_not_end_a_client_whose_trainer_lacks_measure_steps(job: TinyJob):
-    class FailingTrainer(TinyTrainer):
+    class FailingTrainer(UnmeasuredTrainer):
         def train_step(self):
             raise RecursionError
 

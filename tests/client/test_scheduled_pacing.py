@@ -1,150 +1,125 @@
-"""The pace and the choice of rounds under a fixed schedule, on a virtual clock."""
+"""The length, the pace and the use of scheduled rounds, on a virtual clock."""
 
 import asyncio
-import contextlib
-import math
 import time
 
 import pytest
 
-from fedlap.aggregation import create_scheme
-from fedlap.client.executor import Executor
-from fedlap.client.state import operations as ops
-from fedlap.client.state.pacing import Pacer
-from fedlap.protocol.device_messages import Assignment
-from tests.client.machine import Driver
-from tests.client.test_privacy import ENROLMENT, create_private_chain
-from tests.client.test_speed_changes import (
-    LOCAL_STEPS,
-    CancellableLongStepTrainer,
-    LongStepTrainer,
-    VariableTrainer,
-    load_learner,
-)
+from tests.client.scheduled_client import MeasuredTrainer, ResizingTrainer, load_client
 from tests.client.virtual_threads import use_virtual_clock
+from tests.support.trainer import UnmeasuredTrainer
 
 
-class PacedClient:
-    def __init__(self, learner):
-        self.learner, self._scheme = learner, create_scheme(learner._job, "0" * 64)
-        self.pacer = Pacer(learner._job, self._scheme)
-        self._executor = Executor(None, None, learner, None, lambda event: None, lambda event: None)
+@pytest.mark.parametrize(("block", "seconds"), [(0, 20.0), (1, 10.0)])
+@pytest.mark.parametrize("step_count", [10, 20])
+@use_virtual_clock
+async def test_round_lasts_its_budget_on_its_block_and_trains_all_of_it(tmp_path, block, seconds, step_count):
+    async with load_client(
+        tmp_path, trainer := MeasuredTrainer(1.0, 3.0, (1.0, 0.5)), local_steps=20
+    ) as client:
+        trainer.step_seconds = seconds / 20
+        rounds = await client.train_rounds(5, block=block, step_count=step_count)
 
-    async def train_round(self, deadline_seconds=math.inf, **fields):
-        """Return the number of real steps, or None if the round was skipped or closed at its deadline."""
-        executor, assignment = self._executor, Assignment(1, 1, 0, "", "")
-        executor.training_stop_time = deadline = time.monotonic() + deadline_seconds
-        operation = ops.TrainRound(assignment, 0, LOCAL_STEPS, self._scheme, None, **fields)
-        self.pacer.record_round_start(time.monotonic())
-        task = asyncio.create_task(executor.execute(operation))
-        await asyncio.wait([task], timeout=min(deadline_seconds, 1000))
-        executor.training_stop_time = -math.inf
-        result, progress = await task
-        self.pacer.record_round_end(1, progress, time.monotonic())
-        return None if progress.is_skipped or time.monotonic() > deadline else result.step_count
+    assert [item.seconds for item in rounds] == pytest.approx([seconds * step_count / 20] * 5, abs=0.01)
+    assert {item.step_count for item in rounds} == {step_count}
+    assert client.pacer.pace.train_seconds == pytest.approx(seconds)
 
 
-@contextlib.asynccontextmanager
-async def load_client(directory, trainer):
-    async with load_learner(directory, trainer) as (learner, _):
-        yield PacedClient(learner)
+@pytest.mark.parametrize("step_seconds", [0.3, 1.4, 8.0])
+@use_virtual_clock
+async def test_trainer_that_sizes_its_steps_is_never_idle_and_never_late(tmp_path, step_seconds):
+    async with load_client(tmp_path, trainer := ResizingTrainer(1.0, 2.0), local_steps=20) as client:
+        trainer.step_seconds = step_seconds
+        rounds = await client.train_rounds(10)
+
+    assert all(item.step_count for item in rounds)
+    assert trainer.busy_seconds > sum(item.seconds for item in rounds) - 0.1 > 199
+
+
+@pytest.mark.parametrize(
+    ("trainer_type", "stop_seconds", "seconds"),
+    [
+        (ResizingTrainer, 23, 22),
+        (ResizingTrainer, 99, 25),
+        (MeasuredTrainer, 99, 20),
+        (MeasuredTrainer, 13, 12),
+    ],
+)
+@use_virtual_clock
+async def test_deadline_shortens_a_round_or_extends_it_by_a_quarter(
+    tmp_path, trainer_type, stop_seconds, seconds
+):
+    async with load_client(tmp_path, trainer := trainer_type(1.0, 2.0), local_steps=20) as client:
+        trainer.step_seconds = 1.001
+        result = await client.train_round(stop_seconds=stop_seconds)
+
+    assert (result.seconds, result.step_count) == (pytest.approx(seconds, abs=0.01), seconds)
+    assert client.pacer.pace.train_seconds == 20
+
+
+@pytest.mark.parametrize("secure_aggregation", [False, True])
+@pytest.mark.parametrize(("step_seconds", "step_count"), [(0.1, 20), (12.0, 15)])
+@pytest.mark.parametrize("is_measured", [False, True])
+@use_virtual_clock
+async def test_round_seconds_holds_on_every_device(
+    tmp_path, secure_aggregation, step_seconds, step_count, is_measured
+):
+    trainer = MeasuredTrainer(step_seconds, step_seconds) if is_measured else UnmeasuredTrainer()
+    settings = {"local_steps": 20, "round_seconds": 180, "secure_aggregation": secure_aggregation}
+    async with load_client(tmp_path, trainer, **settings) as client:
+        trainer.step_seconds = step_seconds
+        rounds = await client.train_rounds(3)
+
+    assert [item.seconds for item in rounds] == pytest.approx([180] * 3, abs=0.01)
+    assert {item.step_count for item in rounds} <= {step_count, step_count - (not is_measured)}
+    assert client.pacer.pace.train_seconds == pytest.approx(180)
 
 
 @use_virtual_clock
-async def test_pace_is_the_scheduled_time_of_the_corrections_the_probe_and_the_steps(tmp_path):
-    async with load_client(tmp_path, VariableTrainer()) as client:
-        client.learner._schedule.write_seconds, start_time = 0.25, time.monotonic()
-        await client.train_round(correction_count=2)
-
-        assert client.pacer.pace.train_seconds == pytest.approx(time.monotonic() - start_time + 0.5)
-
-
-def test_round_counts_the_corrections_that_delay_it():
-    driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
-    driver.announce(0, {1: None, 2: None})
-    driver.train_round()
-    assert driver.get_running(ops.TrainRound).correction_count == 0
-    driver.announce(1, {2: None, 3: None})
-    driver.train_round()
-
-    assert driver.get_running(ops.TrainRound).correction_count == 1
+async def test_error_of_a_trainer_is_raised_under_round_seconds_without_a_guarantee(tmp_path):
+    async with load_client(
+        tmp_path, trainer := MeasuredTrainer(), round_seconds=9, secure_aggregation=False
+    ) as client:
+        trainer.train_step = lambda: 1 / 0
+        with pytest.raises(ZeroDivisionError):
+            await client.train_round()
 
 
 @use_virtual_clock
-async def test_round_whose_deadline_leaves_no_time_for_the_probe_is_not_started(tmp_path):
-    trainer = VariableTrainer()
-    trainer.measured_seconds = 2.0
-    async with load_client(tmp_path, trainer) as client:
-        await client.train_round()
-        for deadline_seconds, is_in_time in ((6.0, False), (8.0, True)):
-            assert client.pacer.can_fit_step(0, deadline_seconds) == is_in_time
-            assert bool(await client.train_round(deadline_seconds)) == is_in_time
+async def test_round_of_one_step_has_time_for_an_evaluation(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(1.0, 1.0), local_steps=1) as client:
+        trainer.step_seconds, trainer.evaluate_held_out = 1.0, lambda: time.sleep(1.0) or 3.0
+        result = await client.train_round(reference_blocks={0: client.block_digests[0]})
+
+    assert (result.step_count, result.losses) == (1, (3.0, 3.0))
+    assert client.pacer.pace.train_seconds == pytest.approx(result.seconds, abs=0.01)
 
 
 @use_virtual_clock
-async def test_probe_that_outlasts_the_deadline_alternates_with_delivered_rounds(tmp_path):
-    trainer, round_numbers = LongStepTrainer(), []
-    trainer.longest_seconds, trainer.probe_seconds = 0.4, 2.0
+async def test_round_whose_deadline_leaves_no_time_for_the_longest_step_is_not_started(tmp_path):
+    async with load_client(tmp_path, MeasuredTrainer(2.0, 2.0)) as client:
+        upload_seconds = (await client.train_round(stop_seconds=0.0)).observation[1]
+
+    assert [client.pacer.can_fit_step(0, upload_seconds + extra) for extra in (-0.1, 0.3)] == [False, True]
+
+
+@pytest.mark.parametrize("start_seconds", [0.7, 2.2])
+@use_virtual_clock
+async def test_suspension_costs_neither_the_update_nor_enters_the_pace(tmp_path, monkeypatch, start_seconds):
+    async with load_client(tmp_path, trainer := ResizingTrainer(0.5, 1.0)) as client:
+        loop, trainer.step_seconds = asyncio.get_running_loop(), 0.8
+        loop.call_later(start_seconds, monkeypatch.setattr, time, "monotonic", lambda: loop.time() + 30)
+        result = await client.train_round()
+        monkeypatch.undo()
+
+    assert result.step_count > 0 and client.pacer.pace.train_seconds == 2.0
+
+
+@use_virtual_clock
+async def test_trainer_receives_the_number_of_the_round(tmp_path):
+    trainer, round_numbers = MeasuredTrainer(), []
     trainer.set_round_number = round_numbers.append
     async with load_client(tmp_path, trainer) as client:
         await client.train_round()
-        step_counts = [await client.train_round(1.5) for _ in range(6)]
 
-        assert step_counts == [LOCAL_STEPS, None] * 3 and client.pacer.can_fit_step(0, 1.5)
-        assert len(round_numbers) == 4
-
-
-@use_virtual_clock
-async def test_slowdown_is_followed_although_no_deadline_leaves_time_for_the_probe(tmp_path):
-    trainer = LongStepTrainer()
-    trainer.longest_seconds, trainer.probe_seconds = 0.4, 2.0
-    async with load_client(tmp_path, trainer) as client:
-        trainer.longest_seconds = 4.0
-        for _ in range(8):
-            await client.train_round(1.5)
-
-        assert not client.pacer.can_fit_step(0, 1.5)
-
-
-@pytest.mark.parametrize("trainer_type", [LongStepTrainer, CancellableLongStepTrainer])
-@use_virtual_clock
-async def test_second_attempt_after_a_slowdown_has_ended_is_delivered(tmp_path, trainer_type):
-    trainer = trainer_type()
-    trainer.longest_seconds = 3.0
-    async with load_client(tmp_path, trainer) as client:
-        trainer.longest_seconds = 0.3
-        assert await client.train_round(1.0) is None
-        await asyncio.sleep(6.0 if trainer_type is LongStepTrainer else 4.0)
-
-        assert await client.train_round(1.0) == LOCAL_STEPS
-
-
-@use_virtual_clock
-async def test_pacer_follows_a_speed_up_at_the_end_of_its_round(tmp_path):
-    trainer = CancellableLongStepTrainer()
-    trainer.longest_seconds = 3.0
-    async with load_client(tmp_path, trainer) as client:
-        trainer.longest_seconds = 0.3
-        await client.train_round()
-
-        assert client.pacer.can_fit_step(0, 1.0)
-
-
-@pytest.mark.parametrize("slow_round_count", range(1, 8))
-@use_virtual_clock
-async def test_time_of_a_speed_up_does_not_depend_on_the_running_step(tmp_path, slow_round_count):
-    traces = []
-    for step_seconds in (0.0, 2.9):
-        trainer, trace = CancellableLongStepTrainer(), []
-        trainer.longest_seconds, trainer.step_seconds = 3.0, step_seconds
-        async with load_client(tmp_path / str(step_seconds), trainer) as client:
-            for _ in range(slow_round_count):
-                await client.train_round(0.5)
-            trainer.longest_seconds, trainer.step_seconds, start_time = 0.3, 0.0, time.monotonic()
-            for _ in range(12):
-                await client.train_round(0.5)
-                trace.append(time.monotonic() - start_time)
-            assert client.learner._schedule.steps.longest_step_seconds == 0.3
-        traces.append(trace)
-
-    assert traces[0] == pytest.approx(traces[1])
+    assert round_numbers == [1]

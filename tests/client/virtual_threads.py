@@ -5,7 +5,6 @@ import contextlib
 import functools
 import threading
 import time
-import timeit
 from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from unittest import mock
@@ -81,12 +80,8 @@ def use_virtual_clock(test):
         with (
             contextlib.closing(loop),
             mock.patch.object(ThreadPoolExecutor, "submit", submit_call),
+            mock.patch("gc.collect"),  # Each load times it, which takes no virtual time.
             mock.patch.multiple(time, monotonic=loop.time, sleep=suspend_thread),
-            mock.patch.multiple(
-                timeit,
-                repeat=functools.partial(timeit.repeat, timer=loop.time),
-                timeit=functools.partial(timeit.timeit, timer=loop.time),
-            ),
         ):
             loop.run_until_complete(run_all_calls())
 

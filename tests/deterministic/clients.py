@@ -9,7 +9,7 @@ import numpy as np
 from fedlap.client.client import Client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.store.disk_store import DiskStore
-from fedlap.client.trainer import RoundResult
+from fedlap.client.trainer import RoundResult, StepTimes
 from fedlap.transport.http_client import HttpClient, create_client_context
 from tests.support.trainer import TinyTrainer
 
@@ -23,12 +23,16 @@ def create_update(client_index, parameter_count):
 
 
 class CodeTrainer(TinyTrainer):
-    def __init__(self, client_index):
+    def __init__(self, client_index, settings):
         super().__init__(example_count=1)
-        self._client_index = client_index
+        self._client_index, self._settings = client_index, settings
+
+    def measure_steps(self):
+        return StepTimes(self._settings.step_seconds, self._settings.step_seconds)
 
     def train_step(self):
-        return True
+        self._step_count += 1
+        return self._step_count <= self._settings.example_count
 
     def finish_round(self):
         return RoundResult(create_update(self._client_index, self._start.size), 1, 1.0)
@@ -50,6 +54,8 @@ class VirtualTimeLearner(TrainerLearner):
         return await super().load_model(job, block_digests)
 
     async def train_round(self, plan):
+        if self._schedule is not None:
+            return await super().train_round(plan)
         step_count = 0
         while step_count < self._settings.example_count and plan.should_continue(step_count):
             await asyncio.sleep(self._settings.step_seconds)
@@ -74,7 +80,7 @@ class ClientProgram:
         profile = self.profile
         with (
             DiskStore(self.directory) as store,
-            VirtualTimeLearner(CodeTrainer(self.index), store, self) as learner,
+            VirtualTimeLearner(CodeTrainer(self.index, self), store, self) as learner,
         ):
             async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
                 options = {"privacy": profile.privacy, "observer": self.observe_event}

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.client.trainer import BlockBits, RoundResult
+from fedlap.client.trainer import BlockBits, RoundResult, StepTimes
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.job import JobDescriptor, JobSpec
@@ -19,7 +19,7 @@ ASSET_FILE_NAME = "config.json"
 ASSET_CONTENT = b'{"model_type": "tiny"}'
 
 
-class TinyTrainer:
+class UnmeasuredTrainer:
     """Minimises the mean square of the weights with noisy sign steps. `blocks` are its live tensors."""
 
     def __init__(self, example_count: int = 100, step_seconds: float = 0.0) -> None:
@@ -61,6 +61,11 @@ class TinyTrainer:
     def evaluate_held_out(self) -> float | None:
         values = convert_to_float32(np.concatenate(self.blocks), self._job.layout.dtype)
         return float(np.mean(np.square(values / WEIGHT_RMS)))
+
+
+class TinyTrainer(UnmeasuredTrainer):
+    def measure_steps(self) -> StepTimes:
+        return StepTimes(self.step_seconds + 0.005, self.step_seconds + 0.1)
 
 
 def create_tiny_model(blobs: BlobStore, block_count: int = 3, parameter_count: int = 5000) -> ImportedModel:

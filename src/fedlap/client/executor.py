@@ -102,6 +102,8 @@ class Executor:
                 # The next invitation may find the client on another network.
                 self._download_tuner, self._upload_tuner = ConnectionTuner(), ConnectionTuner()
                 await self._http.close_connections()
+            case ops.CollectRound():
+                return await operation.pending.collect_result()
             case ops.EncodeUpdate():
                 return await self._encode_update(operation)
             case ops.LoadModel() | ops.CountExamples() | ops.WriteBlock() | ops.TrainRound():
@@ -163,33 +165,29 @@ class Executor:
     async def _train_round(self, operation: ops.TrainRound) -> object:
         loop, progress = asyncio.get_running_loop(), StepProgress()
 
-        def record_schedule(lead_seconds: float, min_round_seconds: float) -> None:
+        def report_progress(new_progress: StepProgress) -> None:
             nonlocal progress
-            progress = progress._replace(lead_seconds=lead_seconds, min_round_seconds=min_round_seconds)
-
-        def should_continue(step_count: int, end_time: float | None = None, min_step_count: int = 1) -> bool:
-            nonlocal progress
-            progress = progress.add_step(
-                step_count, end_time or time.monotonic(), operation.local_steps, self.training_stop_time
-            )._replace(is_scheduled=end_time is not None, min_step_count=min_step_count)
+            progress = new_progress
             loop.call_soon_threadsafe(self._feed_input, ops.StepFinished(operation, progress))
+
+        def should_continue(step_count: int) -> bool:
+            now, stop_time = time.monotonic(), self.training_stop_time
+            report_progress(progress.add_step(step_count, now, operation.step_count, stop_time))
             return progress.should_continue
 
         item = operation.assignment
         plan = RoundPlan(
             *(item.round, item.block, item.base_version, item.base_digest),
-            *(operation.seed, should_continue, operation.scheme, operation.metadata),
+            seed=operation.seed,
+            step_count=operation.step_count,
+            should_continue=should_continue,
+            scheme=operation.scheme,
+            metadata=operation.metadata,
             get_stop_time=lambda: self.training_stop_time,
-            correction_count=operation.correction_count,
-            record_schedule=record_schedule,
+            report_progress=report_progress,
             reference_blocks=operation.reference_blocks,
         )
         result = await self._learner.train_round(plan)
-        step_seconds = progress.step_seconds if progress.step_count else operation.padding_step_seconds
-        is_padded = operation.padding_step_seconds is not None and not progress.is_scheduled
-        while is_padded and step_seconds and progress.should_continue:
-            await asyncio.sleep(step_seconds)
-            should_continue(progress.step_count + 1)
         return result, progress
 
     async def _encode_update(self, operation: ops.EncodeUpdate) -> object:

@@ -6,13 +6,14 @@ needs no thread per client.
 
 import math
 import sys
-from collections.abc import Callable, Collection, Mapping, Sequence, Set
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence, Set
 from dataclasses import dataclass
 from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
 from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
+from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH, RecordPosition
 from fedlap.protocol.encoding import Count, Digest, Message
 from fedlap.protocol.job import JobDescriptor
@@ -197,20 +198,18 @@ class RoundPlan:
     base_version: int
     base_digest: str
     seed: int
-    should_continue: Callable[..., bool]
+    step_count: int
+    """The round's budget, at most local_steps."""
+    should_continue: Callable[[int], bool]
     """Takes the number of finished steps. The learner calls it before the first step and after every
-    step, from any thread, and stops when it returns False. It also measures the pace, from the
-    current time or from an optional second argument, the step's end in a fixed schedule (monotonic).
-    An optional third is the number of steps that run even after the stop time."""
+    step, from any thread, and stops when it returns False. It also measures the pace."""
     scheme: AggregationScheme
     metadata: UpdateMetadata
     """As far as it is known before the round. TrainedRound.encode_update gets the final one."""
     get_stop_time: Callable[[], float] = lambda: math.inf
     """Returns the monotonic time by which the last step must end. Any thread may call it."""
-    correction_count: int = 0
-    """The calls of write_block that count towards this round's pace."""
-    record_schedule: Callable[[float, float], None] = lambda lead_seconds, min_round_seconds: None
-    """Takes those fields of StepProgress from a fixed schedule, before the steps and after a change."""
+    report_progress: Callable[[StepProgress], None] = lambda progress: None
+    """A RoundClock calls it in place of should_continue."""
     reference_blocks: Mapping[int, str] | None = None
     """Unless None, the round starts with a paired evaluation of base_version and a reference version, which
     has these digests in the blocks that differ."""
@@ -223,6 +222,14 @@ class LossPair(NamedTuple):
     reference: float
 
 
+class WorkShares(NamedTuple):
+    """As in ClientStatistics."""
+
+    step_share: float = 0.0
+    token_share: float = 0.0
+    target_share: float = 0.0
+
+
 class TrainedRound(Protocol):
     """The result of a round. Its methods run on the communication path, during the next round."""
 
@@ -232,6 +239,9 @@ class TrainedRound(Protocol):
     @property
     def weight(self) -> int:
         """Distinct examples that the round trained on, capped at the job's max_update_weight."""
+
+    @property
+    def work(self) -> WorkShares: ...
 
     @property
     def train_loss(self) -> float | None: ...
@@ -251,6 +261,15 @@ class TrainedRound(Protocol):
         """Encode the trained values with RoundPlan.scheme, `metadata` and a new secret."""
 
 
+class PendingRound(NamedTuple):
+    """A round whose scheduled time has ended. Its last step may still run."""
+
+    step_count: int
+    """The steps that have started."""
+    collect_result: Callable[[], Awaitable[TrainedRound | None]]
+    """Returns at a public time. None if the round was too short for a step, whatever the data."""
+
+
 class Learner(Protocol):
     """Asynchronous counterpart of Trainer. It reads blocks from the store. Calls do not overlap.
 
@@ -267,11 +286,11 @@ class Learner(Protocol):
     async def write_block(self, block: int, digest: str) -> str:
         """Copy the blob `digest` into `block`. Return the SHA-256 of the tensors that training uses."""
 
-    async def train_round(self, plan: RoundPlan) -> TrainedRound:
-        """Train plan.block. With job.spec.overlap, leave the provisional block in its tensors."""
+    async def train_round(self, plan: RoundPlan) -> TrainedRound | PendingRound:
+        """Train plan.block. With job.spec.overlap, leave the provisional block in its tensors.
 
-    async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
-        """Evaluate with the blobs `committed_blocks` in place of those provisional blocks, which stay."""
+        Under a guarantee no time may depend on the data. Use the RoundClock of compute/schedule.py.
+        """
 
 
 class Availability(Protocol):

@@ -35,6 +35,9 @@ class RoundResult:
     """NaN or infinity reports the round as diverged, and `delta` is not sent."""
     is_trained_only: bool = False
     """`delta` holds only the job's trained values, in block order. See codec/stripes.py."""
+    token_count: int | None = None
+    target_count: int | None = None
+    """The tokens of the examples, and those with a loss. Without them each step counts as a full one."""
 
 
 @dataclass(frozen=True)
@@ -42,16 +45,21 @@ class StepTimes:
     """Measured on synthetic examples."""
 
     step_seconds: float
-    """Of a typical step. A round lasts local_steps of these, and a reserve."""
+    """Of a typical step on the most expensive block. A round lasts local_steps of these."""
     longest_step_seconds: float
-    """Of start_round, one step on the longest examples, and finish_round. It sets the reserve."""
+    """Of start_round, one step on the longest examples, and finish_round. The upload waits for it."""
+    block_factors: tuple[float, ...] = ()
+    """For each block, the time of its step / step_seconds. Empty if all are 1."""
+
+    def get_step_seconds(self, block: int) -> float:
+        return self.step_seconds * (self.block_factors[block] if self.block_factors else 1.0)
 
 
 class Trainer(Protocol):
     """Owns the model's tensors and the private data.
 
-    All calls come from one worker thread, except read_block: a second thread also calls it during other
-    calls, for blocks that are not being trained or written.
+    All calls come from one worker thread, with two exceptions. A second thread calls read_block during other
+    calls, for blocks that are not being trained or written, and measure_steps during a call that is overdue.
 
     A trainer whose data can change may also have `count_examples(self) -> int`. While a client has no
     examples it calls that before each check-in, instead of loading the model again at growing intervals.
@@ -60,17 +68,20 @@ class Trainer(Protocol):
     another job is downloaded. They map files, whose disk space is not freed until then.
 
     A trainer that needs the round's number may have `set_round_number(self, round_number: int)`, which
-    precedes start_round.
+    precedes the round's evaluation and start_round.
 
-    A trainer whose speed depends on its data should have `measure_steps(self) -> StepTimes`. Under
-    job.guarantee it is called after load_model, neither may run the job's assets on private data, and every
-    later time that the operator sees follows from its results. It is called again before each round, where
-    it should take about one typical step.
+    Under job.guarantee or round_seconds, the library ends rounds and uploads at times that no call changes.
+    A round that has no result by then is an update of zeros. These optional methods help to use the time:
 
-    If the data can prolong a call beyond longest_step_seconds, the trainer should also have
-    `set_cancel_event(self, event: threading.Event)`, which precedes each such round and evaluation. Once
-    `event` is set, a call must return or raise CallCancelledError within that time, and leave no work
-    running. Its `interrupt_call(self)` is called by another thread before the model is unloaded.
+    - `measure_steps(self) -> StepTimes` sets the times, which otherwise follow from the model's size. It is
+      called after load_model, and neither may run the job's assets on private data. Later calls follow the
+      device's speed, in at most 5% of the time.
+    - `set_step_timeout(self, timeout_seconds: float)` precedes each step, which should be sized to end within
+      it. Under job.guarantee such a trainer gets steps until the round ends, also beyond local_steps.
+    - `set_cancel_event(self, event: threading.Event)` precedes each round. Once `event` is set the result is
+      no longer needed, and a call may raise CallCancelledError, so that it does not delay the next round.
+    - `interrupt_call(self)` is called by another thread before the model is unloaded. If a call does not
+      return, the next job uses a new thread.
     """
 
     def load_model(

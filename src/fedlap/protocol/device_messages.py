@@ -40,6 +40,8 @@ class PaceReport(Message, frozen=True):
     round: Count
     train_seconds: Annotated[float, msgspec.Meta(gt=0, le=1e7)]
     """Projected compute-path time of a whole round of local_steps, with set-up and correction."""
+    delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e7)] = 0.0
+    """From the end of a round until its update is encoded. The next round runs meanwhile."""
 
 
 RefusalReason = Literal["load_error", "policy"]
@@ -102,6 +104,8 @@ class Assignment(Message, frozen=True):
     """A patch download and an upload that take this long together cost the client no training time."""
     max_stripes: int | None = None
     """Further stripes exceed the aggregators' disks, or too few links carry them for the minimum sum size."""
+    step_count: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """The round's budget, if most clients lack the examples for local_steps."""
 
 
 class AggregatorAddress(Message, frozen=True):

@@ -32,7 +32,7 @@ _SETTING_LIMITS = {"tenure_rounds": 10**9, "fleet_size": 10**10, "divergence_fac
 _MAX_WEIGHT_RMS = 3.39e38
 
 # Default Adam step size per unit of weight RMS. See journal/learning-rate.md.
-_RELATIVE_LEARNING_RATE = 0.005
+RELATIVE_LEARNING_RATE = 0.005
 # The default server rate of a job of one pass over the blocks, and of a long job. See journal/forgetting.md.
 _ONE_PASS_SERVER_RATE = 0.7
 _MIN_SERVER_RATE = 0.25
@@ -62,6 +62,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     revision_precision: Literal["grid", "full"] = "grid"
     """With "grid", a revision's matrices are rounded to a grid. "full" takes several times the downloads."""
     local_steps: Annotated[int, msgspec.Meta(ge=1, le=MAX_UPDATE_WEIGHT)] = 20
+    round_seconds: Annotated[float, msgspec.Meta(ge=1, le=86_400)] | None = None
+    """The training time of a round on every device. None is each device's time for local_steps."""
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 1
     max_length: Annotated[int, msgspec.Meta(ge=8, le=131_072)] = 512
     """Tokens per example."""
@@ -231,7 +233,7 @@ def create_descriptor(
         raise InvalidInputError(f"weight_rms must be at most {_MAX_WEIGHT_RMS:g}; got {layout.weight_rms:g}")
     if spec.overlap and len(layout.blocks) < 2:
         raise InvalidInputError("overlap = true needs a model with at least 2 blocks; this model has 1")
-    learning_rate = spec.learning_rate or _RELATIVE_LEARNING_RATE * layout.weight_rms
+    learning_rate = spec.learning_rate or RELATIVE_LEARNING_RATE * layout.weight_rms
     if learning_rate <= 0:
         raise InvalidInputError("learning_rate is required for a model whose weights are all zero")
     max_update_rms = spec.max_update_rms or max(

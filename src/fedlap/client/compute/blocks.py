@@ -86,6 +86,10 @@ class TrainerBlocks:
         checksum, self._fingerprints[block] = self._compute_checksums(block)
         return checksum
 
+    def reset_block(self, block: int) -> None:
+        """Undo what a failed round may have done to `block`. The next check verifies the result."""
+        self._write_tensors(block, self._revisions[block])
+
     def write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         """Move the trained values of `block` along the client's own update `delta`."""
         bits, job = self._gather_trained_values(block), self._job

@@ -7,78 +7,49 @@ import math
 import threading
 import time
 import timeit
-from collections.abc import Callable, Collection, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, Self, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedlap.aggregation.scheme import UpdateMetadata
 from fedlap.client.compute.blocks import TrainerBlocks
 from fedlap.client.compute.measurement import (
-    add_margin,
+    assume_step_times,
     measure_encoding_seconds,
     measure_seconds,
     measure_step_times,
 )
-from fedlap.client.compute.payload import MemoryPayload, encode_payload
-from fedlap.client.compute.schedule import FixedSchedule, call_hiding_errors, sleep_until
-from fedlap.client.interfaces import LossPair, RoundPlan
+from fedlap.client.compute.round_output import RoundOutput
+from fedlap.client.compute.schedule import Schedule
+from fedlap.client.compute.scheduled_calls import ScheduledCalls
+from fedlap.client.interfaces import PendingRound, RoundPlan, WorkShares
 from fedlap.client.revision import Revision
 from fedlap.client.store.disk_store import DiskStore
-from fedlap.client.trainer import StepTimes, Trainer
+from fedlap.client.trainer import CallCancelledError, RoundResult, Trainer
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.work import TARGET_SHARE, count_round_tokens
 
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
 
-@dataclass(frozen=True)
-class _TrainedRound:
-    step_count: int
-    weight: int
-    train_loss: float | None
-    is_finite: bool
-    delta: NDArray[np.float32]
-    plan: RoundPlan
-    corrupt_blocks: Future[set[int]] | None = None
-    held_out_losses: LossPair | None = None
-    encoding_end_time: float = 0.0
-    """find_corrupt_blocks, which follows the encoding, does not return before this monotonic time."""
-
-    async def find_corrupt_blocks(self) -> Collection[int]:
-        if self.encoding_end_time:
-            await sleep_until(self.encoding_end_time)
-        return await asyncio.wrap_future(self.corrupt_blocks) if self.corrupt_blocks else ()
-
-    async def encode_update(self, metadata: UpdateMetadata) -> MemoryPayload:
-        return await encode_payload(self.plan.scheme, metadata, self.delta)
-
-
-def _create_empty_round(plan: RoundPlan) -> _TrainedRound:
-    return _TrainedRound(0, 0, None, True, np.empty(0, np.float32), plan)
-
-
 class TrainerLearner:
     """Implements Learner. Leaving the context waits for the trainer's running call.
 
-    Under a guarantee, a trainer that has `measure_steps` runs behind a FixedSchedule.
+    Under a guarantee or round_seconds, its methods return at the times of a Schedule.
     """
 
     def __init__(self, trainer: Trainer, store: DiskStore) -> None:
-        self._trainer = trainer
-        self._blocks = TrainerBlocks(trainer, store)
-        self._trainer_thread = ThreadPoolExecutor(1, "fedlap-trainer")
-        self._check_thread = ThreadPoolExecutor(1, "fedlap-check")
+        self._trainer, self._store = trainer, store
+        self._create_threads()
         self._job: JobDescriptor
-        self._schedule: FixedSchedule | None = None
-        self._example_count = 0
+        self._schedule: ScheduledCalls | None = None
+        self._example_count, self._garbage_collection_seconds = 0, 0.0
         self._queued_blocks: dict[int, Revision] = {}
         """The latest revision of each block whose scheduled write has not started."""
 
@@ -98,11 +69,8 @@ class TrainerLearner:
         await self._end_schedule()
         self._job = job
         self._example_count = await self._call_trainer(self._blocks.load_model, job, block_digests)
-        if job.guarantee is not None and (measure_steps := getattr(self._trainer, "measure_steps", None)):
-            measure_steps = partial(measure_step_times, measure_steps)
-            self._schedule = await self._call_trainer(self._measure_schedule, measure_steps, block_digests)
-        elif job.guarantee is not None:
-            logger.warning("the trainer has no measure_steps, so the operator sees how long its calls take")
+        if job.guarantee is not None or job.spec.round_seconds is not None:
+            self._schedule = await self._call_trainer(self._measure_schedule, block_digests)
         return self._example_count
 
     async def count_examples(self) -> int | None:
@@ -124,63 +92,62 @@ class TrainerLearner:
         await self._schedule.write_block(partial(self._write_queued_block, block))
         return digest
 
-    async def train_round(self, plan: RoundPlan) -> _TrainedRound:
-        if (schedule := self._schedule) is not None:
-            result = await schedule.train_round(self._train_scheduled_round, plan) or _create_empty_round(
-                plan
-            )
-            return replace(result, encoding_end_time=time.monotonic() + add_margin(schedule.encoding_seconds))
+    async def train_round(self, plan: RoundPlan) -> RoundOutput | PendingRound:
+        if self._schedule is not None:
+            return await self._schedule.train_round(self._train_scheduled_round, plan)
         interruption = threading.Event()
-        train = self._train_round if self._job.guarantee is None else self._train_round_hiding_errors
         try:
-            return await self._call_trainer(train, plan, interruption)
+            return await self._call_trainer(self._train_round, plan, interruption)
         finally:
             interruption.set()
-
-    async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
-        evaluate = self._blocks.evaluate_version
-        if self._job.guarantee is None:
-            return await self._call_trainer(evaluate)
-        if self._schedule is None:
-            return await self._call_trainer(call_hiding_errors, evaluate)
-        return await self._schedule.evaluate_model(evaluate)
 
     async def _end_schedule(self) -> None:
         """Unload in a fixed time, so that the next request does not show what the trainer was doing."""
         if self._schedule is not None:
             self._queued_blocks.clear()
             self._interrupt_trainer()
-            await self._schedule.unload_model(self._blocks.unload_model)
+            if not await self._schedule.unload_model(
+                self._blocks.unload_model, self._garbage_collection_seconds
+            ):
+                logger.error("a call of the trainer does not return, so the next job uses other threads")
+                self._trainer_thread.shutdown(wait=False, cancel_futures=True)
+                self._check_thread.shutdown(wait=False, cancel_futures=True)
+                self._create_threads()
             self._schedule = None
+
+    def _create_threads(self) -> None:
+        self._blocks = TrainerBlocks(self._trainer, self._store)
+        self._trainer_thread = ThreadPoolExecutor(1, "fedlap-trainer")
+        self._check_thread = ThreadPoolExecutor(1, "fedlap-check")
 
     def _interrupt_trainer(self) -> None:
         if hasattr(self._trainer, "interrupt_call"):
             self._trainer.interrupt_call()
 
-    def _measure_schedule(
-        self, measure_steps: Callable[[], StepTimes], block_digests: Sequence[str]
-    ) -> FixedSchedule:
+    def _measure_schedule(self, block_digests: Sequence[str]) -> ScheduledCalls:
         blocks = self._job.layout.blocks
         block = max(range(len(blocks)), key=lambda index: blocks[index].parameter_count)
         revision = self._blocks.open_revision(block, block_digests[block])
-        write_seconds = measure_seconds(partial(self._write_verified_block, block, revision))
-        encoding_seconds = measure_encoding_seconds(self._job) + measure_seconds(
-            lambda: self._blocks.start_check().check_all_blocks()
+        steps, probe_seconds = assume_step_times(self._job), 0.0
+        if measure_steps := getattr(self._trainer, "measure_steps", None):
+            measure_steps = partial(measure_step_times, measure_steps, len(blocks))
+            steps, probe_seconds = measure_steps(), measure_seconds(measure_steps)
+        else:
+            logger.warning(
+                "the trainer has no measure_steps, so a step is assumed to take %.2g s", steps.step_seconds
+            )
+        is_private = self._job.guarantee is not None
+        schedule = Schedule(
+            self._job.spec,
+            steps,
+            write_seconds=measure_seconds(partial(self._write_verified_block, block, revision)),
+            check_seconds=measure_seconds(lambda: self._blocks.start_check().check_all_blocks()),
+            encoding_seconds=measure_encoding_seconds(self._job),
+            is_extensible=is_private and hasattr(self._trainer, "set_step_timeout"),
         )
-        steps = measure_steps()
-        set_cancel_event = getattr(self._trainer, "set_cancel_event", None)
-        # Only with set_cancel_event is a round that the probe fills skipped without a charge.
-        probe_seconds = 0.0 if set_cancel_event else measure_seconds(measure_steps)
-        return FixedSchedule(
-            thread=self._trainer_thread,
-            local_steps=self._job.spec.local_steps,
-            measure_steps=measure_steps,
-            set_cancel_event=set_cancel_event,
-            steps=steps,
-            probe_seconds=max(probe_seconds, steps.step_seconds),
-            write_seconds=write_seconds,
-            encoding_seconds=encoding_seconds,
-            collection_seconds=timeit.timeit(gc.collect, number=1),
+        self._garbage_collection_seconds = timeit.timeit(gc.collect, timer=time.monotonic, number=1)
+        return ScheduledCalls(
+            self._trainer, self._trainer_thread, schedule, measure_steps, probe_seconds, is_private=is_private
         )
 
     def _write_queued_block(self, block: int) -> None:
@@ -202,16 +169,17 @@ class TrainerLearner:
                 f"the trainer's block {block} has checksum {checksum}, not {revision.digest}"
             )
 
-    def _train_scheduled_round(self, plan: RoundPlan) -> _TrainedRound:
-        result = self._train_round(plan, threading.Event())  # The schedule interrupts through `plan`.
+    def _train_scheduled_round(self, plan: RoundPlan, interruption: threading.Event) -> RoundOutput:
+        blocks = self._blocks
+        try:
+            result = self._train_round(plan, interruption)
+        except BaseException:
+            if self._blocks is blocks:  # Otherwise a resync would show the failure of an in-place trainer.
+                blocks.reset_block(plan.block)
+            raise
         if result.step_count == 0:
             self._count_examples()
         return result
-
-    def _train_round_hiding_errors(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
-        plan.should_continue(0)  # The executor then pads a round whose start_round fails.
-        result = call_hiding_errors(partial(self._train_round, plan, interruption))
-        return result or _create_empty_round(plan)
 
     def _count_examples(self) -> int | None:
         if not hasattr(self._trainer, "count_examples"):
@@ -222,8 +190,8 @@ class TrainerLearner:
     async def _call_trainer(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.wrap_future(self._trainer_thread.submit(function, *arguments))
 
-    def _train_round(self, plan: RoundPlan, interruption: threading.Event) -> _TrainedRound:
-        self._blocks.prepare_training(plan.block)
+    def _train_round(self, plan: RoundPlan, interruption: threading.Event) -> RoundOutput:
+        (blocks := self._blocks).prepare_training(plan.block)
         if hasattr(self._trainer, "set_round_number"):
             self._trainer.set_round_number(plan.round)
         losses = None if plan.reference_blocks is None else self._blocks.evaluate_pair(plan.reference_blocks)
@@ -231,6 +199,8 @@ class TrainerLearner:
         step_count = 0
         while not interruption.is_set() and plan.should_continue(step_count) and self._trainer.train_step():
             step_count += 1
+        if self._blocks is not blocks:  # This thread has hung, and another one has the trainer now.
+            raise CallCancelledError
         result = self._trainer.finish_round()
         delta = np.ascontiguousarray(result.delta, np.float32).reshape(-1)
         trained = get_block_values(self._job, plan.block)
@@ -246,6 +216,23 @@ class TrainerLearner:
         check = self._blocks.start_check()
         if self._job.spec.overlap and is_finite and step_count > 0:
             self._blocks.write_provisional_block(plan.block, delta)
-        weight = max(min(int(result.example_count), self._job.max_update_weight), 0)
-        corrupt_blocks = self._check_thread.submit(check.check_all_blocks)
-        return _TrainedRound(step_count, weight, train_loss, is_finite, delta, plan, corrupt_blocks, losses)
+        return RoundOutput(
+            plan,
+            step_count=step_count,
+            weight=max(min(int(result.example_count), self._job.max_update_weight), 0),
+            work=self._compute_work_shares(result, step_count),
+            train_loss=train_loss,
+            held_out_losses=losses,
+            is_finite=is_finite,
+            delta=delta,
+            corrupt_blocks=self._check_thread.submit(check.check_all_blocks),
+        )
+
+    def _compute_work_shares(self, result: RoundResult, step_count: int) -> WorkShares:
+        """Under a guarantee a step is a number of tokens, however many calls train them."""
+        round_tokens, step_share = count_round_tokens(self._job.spec), step_count / self._job.spec.local_steps
+        token_share = step_share if result.token_count is None else int(result.token_count) / round_tokens
+        target_share = token_share
+        if result.target_count is not None:
+            target_share = int(result.target_count) / (TARGET_SHARE * round_tokens)
+        return WorkShares(token_share if self._job.guarantee else step_share, token_share, target_share)

@@ -1,41 +1,54 @@
-"""The measurements behind a FixedSchedule."""
+"""The measurements behind a Schedule. None reads private data."""
 
 import math
 import secrets
+import threading
 import time
 import timeit
-from collections import deque
 from collections.abc import Callable
+from dataclasses import astuple
 
 import numpy as np
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.client.compute.schedule import add_margin
 from fedlap.client.trainer import ModelLoadError, StepTimes
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobDescriptor
 
-_MARGIN_FACTOR = 1.5
-MARGIN_SECONDS = 0.1
-"""For the operating system's scheduling, which dominates the calls of a small model."""
-
-
-def add_margin(duration_seconds: float) -> float:
-    return _MARGIN_FACTOR * duration_seconds + MARGIN_SECONDS
+# For a trainer without measure_steps. A step of 128 tokens takes about this long on one server core.
+_DEFAULT_SECONDS_PER_PARAMETER = 1e-8
+_MIN_DEFAULT_STEP_TIMES = StepTimes(0.2, 2.0)
 
 
 def measure_seconds(function: Callable[[], object]) -> float:
     """Return the shorter of two runs: one may include a warm-up, or a suspension of the process."""
-    return min(timeit.repeat(function, number=1, repeat=2))
+    return min(timeit.repeat(function, timer=time.monotonic, number=1, repeat=2))
 
 
-def measure_step_times(measure_steps: Callable[[], StepTimes]) -> StepTimes:
+def measure_step_times(measure_steps: Callable[[], StepTimes], block_count: int) -> StepTimes:
     """Return the result of a trainer's `measure_steps` in Python numbers."""
     steps = measure_steps()
     durations = float(steps.step_seconds), float(steps.longest_step_seconds)
     if not all(0 <= seconds < math.inf for seconds in durations):
         raise ModelLoadError(f"measure_steps must return finite durations of at least 0 s; got {durations}")
-    return StepTimes(*durations)
+    factors = tuple(map(float, getattr(steps, "block_factors", ())))
+    if len(factors) not in (0, block_count) or not all(0 < factor <= 1 for factor in factors):
+        raise ModelLoadError(f"block_factors must be empty, or have {block_count} values in (0, 1]")
+    return StepTimes(durations[0], max(durations), factors)
+
+
+def assume_step_times(job: JobDescriptor) -> StepTimes:
+    """Return the times of a trainer that declares none. Its real calls depend on its data."""
+    parameter_count = sum(block.parameter_count for block in job.layout.blocks)
+    step_seconds = max(
+        _DEFAULT_SECONDS_PER_PARAMETER * parameter_count * job.spec.batch_size,
+        _MIN_DEFAULT_STEP_TIMES.step_seconds,
+    )
+    longest_seconds = max(2 * step_seconds, _MIN_DEFAULT_STEP_TIMES.longest_step_seconds)
+    limit_seconds = (job.spec.round_seconds or math.inf) / 4
+    return StepTimes(min(step_seconds, limit_seconds), min(longest_seconds, limit_seconds))
 
 
 def measure_encoding_seconds(job: JobDescriptor) -> float:
@@ -50,69 +63,40 @@ def measure_encoding_seconds(job: JobDescriptor) -> float:
     )
 
 
+def exceeds_margin(steps: StepTimes, reference: StepTimes, step_count: int) -> bool:
+    """Return whether the longest step or a round of `step_count` is slower than the margin allows."""
+    return steps.longest_step_seconds > add_margin(
+        reference.longest_step_seconds
+    ) or step_count * steps.step_seconds > add_margin(step_count * reference.step_seconds)
+
+
 class SpeedProbe:
-    """One repeated call of Trainer.measure_steps, which is queued on the trainer's thread."""
+    """One repeated call of Trainer.measure_steps. Of the threads that call `run_once`, the first makes it."""
 
-    def __init__(self, measure_steps: Callable[[], StepTimes], timeout_seconds: float) -> None:
-        """`timeout_seconds` suffices for an earlier call and the probe, unless the device has slowed down."""
-        self._measure_steps = measure_steps
-        self._timeout_seconds = timeout_seconds
-        self._submit_time = time.monotonic()
-        self._start_time: float | None = None
-        """It depends on the previous call, and so on the data. `duration_seconds` does not."""
-        self.duration_seconds = 0.0
-        self._steps: StepTimes | None = None
+    def __init__(
+        self, measure_steps: Callable[[], StepTimes], previous_steps: StepTimes, latest_start_time: float
+    ) -> None:
+        self._measure_steps, self._previous_steps = measure_steps, previous_steps
+        self._latest_start_time = latest_start_time
+        self._lock = threading.Lock()
+        self.steps: StepTimes | None = None
+        """None if the measurement has failed."""
+        self.latest_end_time = math.inf
+        """The real end depends on the trainer's previous call, and so on the data. This time does not."""
 
-    @property
-    def is_due(self) -> bool:
-        return time.monotonic() >= self._submit_time + self._timeout_seconds
+    def run_unless_started(self) -> None:
+        if not self._lock.locked():
+            self.run_once()
 
-    @property
-    def is_slow(self) -> bool:
-        """The probe itself has run for longer than its timeout."""
-        return self._start_time is not None and time.monotonic() > self._start_time + self._timeout_seconds
-
-    def measure_steps(self) -> StepTimes:
-        self._start_time = time.monotonic()
-        steps = self._measure_steps()
-        self.duration_seconds = time.monotonic() - self._start_time
-        self._steps = steps
-        return steps
-
-    def has_passed_latest_end(self, previous_steps: StepTimes) -> bool:
-        """Return whether it would have ended behind the longest real step, at the old or the new speed."""
-        return self._steps is not None and all(
-            time.monotonic() >= self.compute_latest_end_time(steps) for steps in (previous_steps, self._steps)
-        )
-
-    def compute_latest_end_time(self, steps: StepTimes) -> float:
-        """Return when the probe with the result `steps` would have ended behind the longest real step."""
-        return self._submit_time + add_margin(steps.longest_step_seconds) + self.duration_seconds
-
-
-class RealStepTimer:
-    """Times the real steps on the trainer's thread, since a device can become slower than it was measured.
-
-    These times depend on the data. They may decide the number of real steps, but never a scheduled time.
-    """
-
-    def __init__(self) -> None:
-        self._longest_step_seconds = deque([0.0], maxlen=2)
-        """Of the previous round and of this one."""
-        self._finish_seconds = self._last_step_time = 0.0
-
-    @property
-    def reserve_seconds(self) -> float:
-        """Suffices for one more step and the end of the round."""
-        return add_margin(max(self._longest_step_seconds) + self._finish_seconds)
-
-    def record_step(self, step_count: int) -> None:
-        previous_time, self._last_step_time = self._last_step_time, time.monotonic()
-        if step_count == 0:
-            self._longest_step_seconds.append(0.0)
-        else:
-            step_seconds = self._last_step_time - previous_time
-            self._longest_step_seconds[-1] = max(self._longest_step_seconds[-1], step_seconds)
-
-    def record_round_end(self) -> None:
-        self._finish_seconds = time.monotonic() - self._last_step_time
+    def run_once(self) -> None:
+        with self._lock:
+            if self.latest_end_time < math.inf:
+                return
+            start_time = time.monotonic()
+            try:
+                steps = self._measure_steps()
+                if exceeds_margin(steps, self._previous_steps, 1):  # The process may have been suspended.
+                    steps = min(steps, self._measure_steps(), key=astuple)
+                self.steps = steps
+            finally:
+                self.latest_end_time = self._latest_start_time + time.monotonic() - start_time

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 
 from fedlap.client.events import BlockCorrected, Observer, TrainingEnded, TrainingStarted
-from fedlap.client.interfaces import TrainedRound
+from fedlap.client.interfaces import PendingRound, TrainedRound
 from fedlap.client.state.operations import (
     CountExamples,
     Ended,
@@ -44,8 +44,6 @@ class ComputePath:
         """Verified checksum of each block of the trainer. None: provisional, or to be written again."""
         self._provisional_rounds: dict[int, int] = {}
         self._tainted_rounds: frozenset[int] = frozenset()
-        self.correction_count = 0
-        """Blocks that were written since the start of the round's pace."""
         self._round_started_at = self._reload_at = 0.0
         self._preparing_round: int | None = None
         self._backoff = Backoff()
@@ -66,9 +64,7 @@ class ComputePath:
         version = assignment.base_version
         if self.example_count and self._preparing_round != assignment.round:
             self._preparing_round, self._round_started_at = assignment.round, now
-            self.correction_count = 0
         self.operation = self._choose_correction(version, assignment.round)
-        self.correction_count += isinstance(self.operation, WriteBlock)
         if self.operation is None and self.example_count:
             identity = (assignment.round, assignment.block, version, assignment.base_digest)
             self._report_event(TrainingStarted(*identity, tuple(self._checksums)))
@@ -170,12 +166,12 @@ class ComputePath:
             case TrainRound(assignment=assignment):
                 self._finish_round(assignment, result[0])
 
-    def _finish_round(self, assignment: Assignment, result: TrainedRound) -> None:
+    def _finish_round(self, assignment: Assignment, result: TrainedRound | PendingRound) -> None:
         self._backoff.reset()
         self._report_event(TrainingEnded(assignment.round, result.step_count))
         job = self._chain.descriptor
-        # Under a guarantee the next round's corrections, and so its start, must not depend on the result.
-        is_provisional = job.guarantee is not None or (result.is_finite and result.step_count > 0)
+        # Under a schedule the next round's corrections, and so its start, must not depend on the result.
+        is_provisional = isinstance(result, PendingRound) or (result.is_finite and result.step_count > 0)
         if is_provisional and job.spec.overlap and not self.is_tainted(assignment.round):
             self._provisional_rounds[assignment.block] = assignment.round
         if result.step_count == 0:

@@ -13,7 +13,7 @@ from functools import partial
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
 from fedlap.client import events
-from fedlap.client.interfaces import PendingUpdate, StoredJob, TrainedRound
+from fedlap.client.interfaces import PendingRound, PendingUpdate, StoredJob, TrainedRound
 from fedlap.client.state import operations as ops
 from fedlap.client.state.assignments import Assignments
 from fedlap.client.state.compute import ComputePath
@@ -25,7 +25,7 @@ from fedlap.client.state.servers import ServerDirectory
 from fedlap.client.state.uploads import Delivery, Upload, advance_uploads
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.device_messages import Assignment, CheckIn, CheckInReply, UploadReply
-from fedlap.protocol.errors import IntegrityError
+from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.statistics import ClientStatistics
 from fedlap.runtime.retry import Backoff
 
@@ -173,8 +173,7 @@ class JobState:
             if not is_intact:
                 self._start_resync("checksum")
             if isinstance(operation, ops.TrainRound) and is_intact:
-                self.pacer.record_round_end(operation.assignment.round, ended.result[1], now)
-                self._encode_update(operation, ended.result[0], ended.result[1], now)
+                self._end_round(operation, ended.result[0], ended.result[1], now)
             elif isinstance(operation, ops.TrainRound):
                 self.assignments.release_round(operation.assignment.round)
         else:
@@ -282,12 +281,40 @@ class JobState:
             credential=self.privacy.credential,
         )
         seed = hashlib.sha256(f"{spec.seed}/{self._client_id}/{assignment.round}".encode()).digest()[:4]
-        padding_seconds = self.pacer.step_seconds if self.chain.descriptor.guarantee else None
+        step_count = min(assignment.step_count or spec.local_steps, spec.local_steps)
         return ops.TrainRound(
-            *(assignment, int.from_bytes(seed), spec.local_steps, self.scheme, metadata),
-            *(padding_seconds, self.compute.correction_count),
+            *(assignment, int.from_bytes(seed), step_count, self.scheme, metadata),
             reference_blocks=self._evaluations.choose_reference(assignment.round, snapshot.blob_digests),
         )
+
+    def _end_round(
+        self,
+        training: ops.TrainRound,
+        result: TrainedRound | PendingRound,
+        progress: StepProgress,
+        now: float,
+    ) -> None:
+        self.pacer.record_round_end(training.assignment.round, progress, now)
+        if isinstance(result, PendingRound):
+            self._uploads.append(
+                Upload(training.assignment.round, ops.CollectRound(result, training, progress))
+            )
+        else:
+            self._encode_update(training, result, progress, now)
+
+    def _apply_collected_round(self, collection: ops.CollectRound, ended: ops.Ended, now: float) -> None:
+        round_number = collection.training.assignment.round
+        if isinstance(ended.error, IntegrityError | NotFoundError):
+            logger.warning("the local model needs a resync: %s", ended.error)
+            self.compute.example_count = None  # An asset may be the cause, and only a load reads those.
+            self.compute.taint_rounds_from(round_number)
+            self.assignments.release_round(round_number)
+            self._start_resync("checksum")
+        elif (result := ended.get_result()) is not None:
+            self._encode_update(collection.training, result, collection.progress, now)
+        else:
+            self.assignments.reset_round(round_number)
+            self._report_event(events.UpdateDiscarded(round_number, "no_steps"))
 
     # Uploads
 
@@ -315,13 +342,10 @@ class JobState:
         difference = self._evaluations.get_difference(round_number)
         if not _has_examples(result):
             return ClientStatistics(loss_difference=difference)
-        share = result.step_count / self.chain.descriptor.spec.local_steps
         return ClientStatistics(
             train_loss=result.train_loss if result.is_finite else math.inf,
             loss_difference=difference,
-            step_share=share,
-            token_share=share,
-            target_share=share,
+            **result.work._asdict(),
         )
 
     def _encode_update(
@@ -331,10 +355,6 @@ class JobState:
         reason = self._find_discard_reason(assignment.round, result)
         if training.reference_blocks is not None and reason != "corrupt_model":
             self._evaluations.record_losses(assignment.round, result.held_out_losses)
-        if reason is None and progress.is_skipped and self.chain.descriptor.guarantee:
-            self.assignments.reset_round(assignment.round)
-            self._report_event(events.UpdateDiscarded(assignment.round, "no_steps"))
-            return
         if reason is None:
             self.privacy.charge_round(assignment.round)
             encoding.metadata = dataclasses.replace(
@@ -358,6 +378,9 @@ class JobState:
 
     def _handle_upload(self, upload: Upload, ended: ops.Ended, servers: ServerDirectory, now: float) -> None:
         match ended.operation:
+            case ops.CollectRound() as collection:
+                self._uploads.remove(upload)
+                self._apply_collected_round(collection, ended, now)
             case ops.EncodeUpdate() as encoding:
                 self._save_update(upload, encoding, ended, now)
             case ops.SaveUpdate():

@@ -10,7 +10,14 @@ import msgspec
 
 from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
 from fedlap.client.events import Event
-from fedlap.client.interfaces import ClientRecord, Download, PendingUpdate, StoredJob, TrainedRound
+from fedlap.client.interfaces import (
+    ClientRecord,
+    Download,
+    PendingRound,
+    PendingUpdate,
+    StoredJob,
+    TrainedRound,
+)
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import AggregatorAddress, Assignment, CheckIn, UploadReply
 from fedlap.protocol.job import JobDescriptor
@@ -144,19 +151,23 @@ class WriteBlock(Operation):
 
 
 class TrainRound(Operation):
-    """(TrainedRound, its last StepProgress). Steps run while StepProgress.should_continue holds."""
+    """(TrainedRound or PendingRound, its last StepProgress). Steps run while should_continue holds."""
 
     assignment: Assignment
     seed: int
-    local_steps: int
+    step_count: int
     scheme: AggregationScheme
     metadata: UpdateMetadata
-    padding_step_seconds: float | None = None
-    """Unless None, steps for which the examples do not suffice are spent idle, so that no time shows their
-    number. Each lasts as long as the round's real steps, or this long if it had none."""
-    correction_count: int = 0
     reference_blocks: dict[int, str] | None = None
     """See RoundPlan."""
+
+
+class CollectRound(Operation):
+    """The result of PendingRound.collect_result."""
+
+    pending: PendingRound
+    training: TrainRound
+    progress: StepProgress
 
 
 class EncodeUpdate(Operation):

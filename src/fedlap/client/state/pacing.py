@@ -14,8 +14,9 @@ _JITTER_SHARE = 0.03
 _ASSUMED_UPLINK_FACTOR = 0.5
 _MIN_SAMPLE_BYTES = 24 * 1024
 _MIN_SAMPLE_SECONDS = 1.0
-_WARM_UP_FACTOR = 1.5
-"""A first step that takes this many times as long as the others includes a warm-up."""
+_OUTLIER_FACTOR = 3.0
+"""A step that takes this many times as long as the others includes a warm-up, or a suspension."""
+_MAX_WARM_UP_SECONDS = 5.0
 
 
 class RateEstimator:
@@ -49,56 +50,73 @@ class RateEstimator:
             self.bytes_per_second = statistics.median_low(self._rates)
 
 
+class RoundTimes(NamedTuple):
+    """The public times of one round. See client/compute/schedule.py."""
+
+    correction_seconds: float
+    """Precedes the round."""
+    lead_seconds: float
+    """For the round's work besides its steps."""
+    step_seconds: float
+    overrun_seconds: float
+    check_seconds: float
+    """These two follow the last scheduled step, while the next round runs."""
+    min_step_count: int
+    """These run even after the stop time, and last as long as one real step may."""
+    step_count: int
+    max_step_count: int
+    """Steps beyond step_count run only before a known stop time."""
+
+    @property
+    def grace_seconds(self) -> float:
+        return self.overrun_seconds + self.check_seconds
+
+
 class StepProgress(NamedTuple):
     """The times of a round's steps so far, and the decision on the next step."""
 
     step_count: int = 0
     started_at: float = 0.0
-    first_step_seconds: float = 0.0
+    longest_step_seconds: float = 0.0
     last_step_at: float = 0.0
     should_continue: bool = False
-    is_scheduled: bool = False
-    """The times come from a fixed schedule, in which the round ends with its last step."""
-    min_step_count: int = 1
-    """These run even after the stop time. In a fixed schedule they last as long as one real step may."""
-    lead_seconds: float = 0.0
-    """In a fixed schedule, the scheduled time of the corrections and the probe before the steps."""
-    min_round_seconds: float = 0.0
-    """In a fixed schedule, the time that the next round needs before its stop time."""
-
-    @property
-    def is_skipped(self) -> bool:
-        """The round had time for no step, whatever the data: it had closed, or its schedule was too short."""
-        was_stopped = self.started_at > 0 and not self.should_continue
-        return self.step_count == 0 and (self.is_scheduled or was_stopped)
+    times: RoundTimes | None = None
+    """Present if the steps are scheduled ones, and not the trainer's."""
 
     @property
     def step_seconds(self) -> float:
-        """The mean time of a step, without a warm-up."""
+        """The mean time of a step, without one outlier."""
         elapsed_seconds = self.last_step_at - self.started_at
         if self.step_count > 1:
-            later_seconds = (elapsed_seconds - self.first_step_seconds) / (self.step_count - 1)
-            if self.first_step_seconds > _WARM_UP_FACTOR * later_seconds:
-                return later_seconds
+            other_seconds = (elapsed_seconds - self.longest_step_seconds) / (self.step_count - 1)
+            if self.longest_step_seconds > _OUTLIER_FACTOR * other_seconds:
+                return other_seconds
         return elapsed_seconds / max(self.step_count, 1)
 
-    def add_step(self, step_count: int, now: float, local_steps: int, stop_at: float) -> "StepProgress":
+    def add_step(self, step_count: int, now: float, step_budget: int, stop_at: float) -> "StepProgress":
         """Record that `step_count` steps are finished at `now`. The last step must end by `stop_at`."""
         if step_count == 0:
             return self._replace(
                 step_count=0, started_at=now, last_step_at=now, should_continue=stop_at > -math.inf
             )
-        first_step_seconds = now - self.started_at if step_count == 1 else self.first_step_seconds
+        seconds = (now - self.last_step_at) / max(step_count - self.step_count, 1)
         progress = self._replace(
-            step_count=step_count, first_step_seconds=first_step_seconds, last_step_at=now
+            step_count=step_count,
+            longest_step_seconds=max(self.longest_step_seconds, seconds),
+            last_step_at=now,
         )
-        fits = now + add_jitter(progress.step_seconds, local_steps) <= stop_at
-        fits |= step_count < self.min_step_count and stop_at > -math.inf
-        return progress._replace(should_continue=fits and step_count < local_steps)
+        fits = now + add_jitter(progress.step_seconds, step_budget) <= stop_at
+        if self.times is not None and math.isfinite(stop_at):
+            fits, step_budget = fits or step_count < self.times.min_step_count, self.times.max_step_count
+        return progress._replace(should_continue=fits and step_count < step_budget)
 
 
-def add_jitter(step_seconds: float, local_steps: int) -> float:
-    return step_seconds * (1 + _JITTER_SHARE * local_steps)
+def add_jitter(step_seconds: float, step_budget: int) -> float:
+    return step_seconds * (1 + _JITTER_SHARE * step_budget)
+
+
+def _limit_seconds(seconds: float) -> float:
+    return min(max(seconds, 1e-6), 1e7)
 
 
 class Pacer:
@@ -114,7 +132,11 @@ class Pacer:
         self._expected_steps = job.spec.local_steps
         """Fewer than local_steps if the last round of a plain job exhausted the client's examples."""
         self.step_seconds = 0.0
-        self._min_round_seconds = 0.0
+        self._step_budget = job.spec.local_steps
+        self._min_lead_seconds = 0.0
+        """Under a schedule, the time before the last step of the shortest round."""
+        self._previous_step_seconds, self._previous_overhead_seconds = math.inf, 0.0
+        """As measured in the last round, with any suspension."""
         self._finish_seconds = 0.0
         self._encode_seconds = (0.0, 0.0)
         self._started_at = 0.0
@@ -126,17 +148,24 @@ class Pacer:
 
     def record_steps(self, round_number: int, progress: StepProgress) -> None:
         """Project the round's time. One step may be a warm-up, so it only replaces the lack of a pace."""
-        if progress.step_count > (0 if self.pace is None else 1):
+        if progress.times is not None:
+            self._apply_schedule(round_number, progress.times)
+        elif progress.step_count > (0 if self.pace is None else 1):
             self._project_pace(round_number, progress)
 
     def record_round_end(self, round_number: int, progress: StepProgress, now: float) -> None:
-        if progress.step_count > 0:
-            # The delay of a schedule's last timer can depend on the data, and the operator sees the pace.
-            self._finish_seconds = 0.0 if progress.is_scheduled else now - progress.last_step_at
+        if progress.step_count == 0:
+            return
+        if progress.times is not None:
+            self._apply_schedule(round_number, progress.times)
+        else:
+            self._finish_seconds = now - progress.last_step_at
             is_exhausted = progress.should_continue and self._job.masking is None
             self._expected_steps = progress.step_count if is_exhausted else self._job.spec.local_steps
             self._project_pace(round_number, progress)
-            self.finished_pace = self.pace
+            self._previous_step_seconds = progress.step_seconds
+            self._previous_overhead_seconds = self._measure_overhead_seconds(progress)
+        self.finished_pace = self.pace
 
     def record_encoding(self, duration_seconds: float) -> None:
         """Record the time from the end of training until the update was encoded and checked."""
@@ -145,7 +174,7 @@ class Pacer:
     def reset_estimates(self) -> None:
         """Forget the estimates that only a trained round can correct."""
         self.upload_rate = RateEstimator()
-        self.step_seconds = self._finish_seconds = self._min_round_seconds = 0.0
+        self.step_seconds = self._finish_seconds = self._min_lead_seconds = 0.0
         self.record_encoding(0.0)
 
     def compute_stop_time(self, block: int, deadline: float, transfer_seconds: float | None) -> float:
@@ -157,7 +186,7 @@ class Pacer:
         """
         download_seconds = self._patch_size_bytes / (self.download_rate.bytes_per_second or math.inf)
         width = self._find_width(block, (transfer_seconds or 0.0) - download_seconds)
-        jitter_seconds = add_jitter(self.step_seconds, self._job.spec.local_steps) - self.step_seconds
+        jitter_seconds = add_jitter(self.step_seconds, self._step_budget) - self.step_seconds
         reserved_seconds = max(
             self._estimate_delivery_seconds(block, width) - jitter_seconds,
             self._estimate_delivery_seconds(block, self._scheme.widths[-1]),
@@ -165,7 +194,7 @@ class Pacer:
         return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
-        seconds = self._min_round_seconds or add_jitter(self.step_seconds, self._job.spec.local_steps)
+        seconds = self._min_lead_seconds + add_jitter(self.step_seconds, self._step_budget)
         return seconds <= self.compute_stop_time(block, remaining_seconds, None)
 
     def choose_width(
@@ -198,16 +227,29 @@ class Pacer:
                 return width
         return self._scheme.widths[-1]
 
+    def _apply_schedule(self, round_number: int, times: RoundTimes) -> None:
+        """The operator sees the pace, and the data can delay any measured time. So this reads no clock."""
+        self.step_seconds, self._step_budget = times.step_seconds, times.step_count
+        self._min_lead_seconds = times.lead_seconds + (times.min_step_count - 1) * times.step_seconds
+        self._finish_seconds = times.grace_seconds
+        seconds = times.correction_seconds + times.lead_seconds + times.step_count * times.step_seconds
+        seconds *= self._job.spec.local_steps / times.step_count
+        self.pace = PaceReport(round_number, *map(_limit_seconds, (seconds, times.grace_seconds)))
+
     def _project_pace(self, round_number: int, progress: StepProgress) -> None:
-        self.step_seconds, self._min_round_seconds = progress.step_seconds, progress.min_round_seconds
-        remaining_seconds = self.step_seconds * max(self._expected_steps - progress.step_count, 0)
-        # Under a schedule the trainer's thread, and so the data, can delay the real start of the steps.
-        lead_seconds = (
-            progress.lead_seconds if progress.is_scheduled else progress.started_at - self._started_at
-        )
-        elapsed_seconds = lead_seconds + (progress.last_step_at - progress.started_at)
-        train_seconds = elapsed_seconds + remaining_seconds + self._finish_seconds
-        self.pace = PaceReport(round_number, min(max(train_seconds, 1e-6), 1e7))
+        """A long delay may be a suspension of the process, so it counts only if the last round had it too."""
+        self.step_seconds = progress.step_seconds
+        if progress.step_count == 1:
+            self.step_seconds = min(self.step_seconds, _OUTLIER_FACTOR * self._previous_step_seconds)
+        seconds = self.step_seconds * max(self._expected_steps, progress.step_count)
+        max_overhead_seconds = max(seconds, _MAX_WARM_UP_SECONDS, self._previous_overhead_seconds)
+        seconds += min(self._measure_overhead_seconds(progress), max_overhead_seconds)
+        self.pace = PaceReport(round_number, _limit_seconds(seconds))
+
+    def _measure_overhead_seconds(self, progress: StepProgress) -> float:
+        """Return the round's time besides its steps: corrections, set-up, an outlier and the finish."""
+        elapsed_seconds = progress.last_step_at - self._started_at + self._finish_seconds
+        return elapsed_seconds - progress.step_count * progress.step_seconds
 
     def _estimate_delivery_seconds(self, block: int, width: int) -> float:
         rate, download_rate = self.upload_rate.expected_rate, self.download_rate.bytes_per_second

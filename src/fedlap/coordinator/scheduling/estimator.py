@@ -112,6 +112,8 @@ class FleetEstimator:
             np.divide(compute_planned_size(self._scheme, parameter_count, width), uploads or np.inf)
             for width in (widths[0], widths[-1])
         )
+        # One client cannot move the lower median.
+        delay_seconds = median_low([client.pace.delay_seconds for client in sample if client.pace] or [0.0])
         return FleetEstimate(
             train_seconds=train_seconds,
             download_seconds=np.divide(self.patch_size_bytes, downloads or np.inf) + self._unmeasured_seconds,
@@ -119,6 +121,7 @@ class FleetEstimator:
             preferred_upload_seconds=preferred_seconds if uploads else train_seconds,
             rates=LinkRates(round(median(uploads)), round(median(downloads))) if uploads else None,
             commit_seconds=self._commit_seconds,
+            delay_seconds=delay_seconds,
             delivery_share=self.delivery_share,
         )
 

@@ -57,6 +57,8 @@ class FleetEstimate:
     commit_seconds: float
     delivery_share: float
     """Counted updates / assignments in recent rounds."""
+    delay_seconds: float = 0.0
+    """As in PaceReport. It occupies neither the processor nor the link."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -116,10 +118,10 @@ def compute_min_cohort_size(job: JobDescriptor, delivery_share: float) -> int:
 
 def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
     train_seconds = _compute_median(fleet.train_seconds)
-    preferred_seconds = fleet.download_seconds + fleet.preferred_upload_seconds
+    preferred_seconds = fleet.download_seconds + fleet.delay_seconds + fleet.preferred_upload_seconds
     # Without overlap no transfer is hidden, so the smallest width would always win.
     upload_seconds = fleet.min_upload_seconds if job.spec.overlap else fleet.preferred_upload_seconds
-    transfer_seconds = fleet.download_seconds + upload_seconds
+    transfer_seconds = fleet.download_seconds + fleet.delay_seconds + upload_seconds
     window_periods = job.open_round_count - _MARGIN_SHARE
     # Per client, the shortest period at which its processor, its links and its window allow every step.
     link_seconds = np.maximum(np.maximum(upload_seconds, fleet.download_seconds), 1e-9)

@@ -15,7 +15,7 @@ from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.client import events
 from fedlap.client.client import Client
 from fedlap.client.compute.payload import MemoryPayload
-from fedlap.client.interfaces import Learner, ModelStore, PendingUpdate, RoundPlan, TrainedRound
+from fedlap.client.interfaces import Learner, ModelStore, PendingRound, PendingUpdate, RoundPlan, TrainedRound
 from fedlap.client.state import operations as ops
 from fedlap.client.state.links import ConnectionTuner
 from fedlap.client.state.servers import ServerDirectory
@@ -189,7 +189,7 @@ class _InterceptedLearner:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._learner, name)
 
-    async def train_round(self, plan: RoundPlan) -> TrainedRound:
+    async def train_round(self, plan: RoundPlan) -> TrainedRound | PendingRound:
         scheme, encoders = plan.scheme, self._context.encoders
 
         def create_encoder(metadata: UpdateMetadata, secret: bytes) -> UpdateEncoder:

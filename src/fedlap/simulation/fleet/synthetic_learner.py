@@ -1,6 +1,7 @@
 """The synthetic replacement of the trainer: timed steps and a generated update, with no thread per phone."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Collection, Mapping, Sequence
@@ -9,12 +10,14 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedlap.aggregation.scheme import UpdateMetadata
-from fedlap.client.interfaces import LossPair, RoundPlan, UpdatePayload
+from fedlap.client.compute.schedule import RoundClock, Schedule, sleep_until
+from fedlap.client.interfaces import LossPair, PendingRound, RoundPlan, UpdatePayload, WorkShares
+from fedlap.client.trainer import StepTimes
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.kernels import Floats
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import IntegrityError, NotFoundError
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.statistics import ClientStatistics
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
 from fedlap.simulation.fleet.memory_store import MemoryStore
@@ -22,7 +25,6 @@ from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.updates import SyntheticPayload, UpdateRecipe
 
 _REFERENCE_LOSS, _GAIN_PER_PASS = 3.0, 0.05
-_TIMER_RESOLUTION_SECONDS = 0.001
 _GENERATION_WINDOW = 0.6
 """Phones generate their updates at a random step in this leading share of a round, not all at its end."""
 
@@ -46,7 +48,7 @@ class SyntheticLearner:
         """What the client will report, so that the update can be encoded ahead."""
         self.last_width: int | None = None
         self._next_step_time = 0.0
-        self._resume_time = 0.0
+        self._resume_time = self.encoding_seconds = 0.0
 
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         self._job, self.last_width = job, None
@@ -73,45 +75,60 @@ class SyntheticLearner:
         gain = _GAIN_PER_PASS * len(reference_blocks) / len(self._block_digests)
         return LossPair(_REFERENCE_LOSS - gain, _REFERENCE_LOSS)
 
-    async def train_round(self, plan: RoundPlan) -> "_SyntheticRound":
-        """Step k ends k step times after the start, so a late timer does not delay the following steps."""
+    async def train_round(self, plan: RoundPlan) -> "_SyntheticRound | PendingRound":
         spec = self._job.spec
         losses = None if plan.reference_blocks is None else self._evaluate_pair(plan.reference_blocks)
         if losses or not self._job.guarantee:
             self._loss_difference = losses.candidate - losses.reference if losses else None
         self._next_step_time = max(time.monotonic(), self._resume_time)
-        max_step_count = spec.local_steps
+        max_step_count, step_seconds = plan.step_count, self._phone.train_seconds / spec.local_steps
         if self._worker.behaviour.median_example_count:
             max_step_count = min(-(-self._phone.example_count // spec.batch_size), max_step_count)
-        generation_step = int(random.Random(plan.seed).random() * _GENERATION_WINDOW * max_step_count)
-        generations = {}
-        step_count = 0
-        while plan.should_continue(step_count) and step_count < max_step_count:
-            if step_count == generation_step:
-                share = max_step_count / spec.local_steps
-                expected_metadata = replace(
-                    plan.metadata,
-                    width=self.last_width or plan.scheme.widths[0],
-                    step_count=max_step_count,
-                    allowed_step_count=spec.local_steps,
-                    weight=self._compute_weight(max_step_count),
-                    statistics=ClientStatistics(
-                        loss_difference=self._loss_difference,
-                        step_share=share,
-                        token_share=share,
-                        target_share=share,
-                    ),
-                )
-                generations[expected_metadata] = self.start_generation(plan, expected_metadata)
-            self._next_step_time += self._phone.train_seconds / spec.local_steps
-            while (remaining_seconds := self._next_step_time - time.monotonic()) > 0:
-                await asyncio.sleep(max(remaining_seconds, _TIMER_RESOLUTION_SECONDS))
-            step_count += 1
-        weight = self._compute_weight(step_count)
-        return _SyntheticRound(self, plan, spec.local_steps, step_count, weight, generations, losses)
+        result = _SyntheticRound(self, plan, spec, self._phone.example_count, max_step_count, {}, losses)
+        delay_seconds = random.Random(plan.seed).random() * _GENERATION_WINDOW * max_step_count * step_seconds
+        timer = asyncio.get_running_loop().call_later(delay_seconds, self._generate_ahead, result)
+        try:
+            if self._job.guarantee or spec.round_seconds:
+                return await self._follow_schedule(result, step_seconds)
+            step_count = 0
+            while plan.should_continue(step_count) and step_count < max_step_count:
+                # Step k ends k step times after the start, so a late timer does not delay the later steps.
+                self._next_step_time += step_seconds
+                while time.monotonic() < self._next_step_time:
+                    await sleep_until(self._next_step_time)
+                step_count += 1
+            return replace(result, step_count=step_count)
+        finally:
+            timer.cancel()
 
-    async def evaluate_held_out(self, committed_blocks: Mapping[int, str]) -> float | None:
-        return None
+    async def _follow_schedule(self, result: "_SyntheticRound", step_seconds: float) -> PendingRound:
+        """Keep the shipped client's public times, as a trainer whose steps all take `step_seconds`."""
+        steps = StepTimes(step_seconds, step_seconds)
+        schedule = Schedule(self._job.spec, steps, encoding_seconds=self.encoding_seconds)
+        clock = RoundClock(result.plan, schedule.compute_round_times(result.plan))
+        await clock.run_steps()
+        await sleep_until(self._resume_time)
+        paused_seconds = max(self._next_step_time - clock.start_time, 0.0)
+        step_count = round((clock.step_count * clock.times.step_seconds - paused_seconds) / step_seconds)
+        result = replace(result, step_count=min(max(step_count, 1), result.step_count))
+
+        async def collect_result() -> _SyntheticRound | None:
+            end_time = await clock.wait_for_collection() + schedule.max_encoding_seconds
+            return replace(result, encoding_end_time=end_time) if clock.step_count else None
+
+        return PendingRound(result.step_count, collect_result)
+
+    def _generate_ahead(self, result: "_SyntheticRound") -> None:
+        plan = result.plan
+        expected_metadata = replace(
+            plan.metadata,
+            width=self.last_width or plan.scheme.widths[0],
+            step_count=result.step_count,
+            allowed_step_count=plan.step_count,
+            weight=result.weight,
+            statistics=ClientStatistics(loss_difference=self._loss_difference, **result.work._asdict()),
+        )
+        result.generations[expected_metadata] = self.start_generation(plan, expected_metadata)
 
     def pause_training(self, duration_seconds: float) -> None:
         self._next_step_time += duration_seconds
@@ -120,9 +137,6 @@ class SyntheticLearner:
     def start_generation(self, plan: RoundPlan, metadata: UpdateMetadata) -> asyncio.Future[_GeneratedUpdate]:
         """Compute the update and the provisional block in the worker's thread pool."""
         return asyncio.get_running_loop().run_in_executor(None, self._generate_update, plan, metadata)
-
-    def _compute_weight(self, step_count: int) -> int:
-        return min(self._phone.example_count, step_count * self._job.spec.batch_size)
 
     def _generate_update(self, plan: RoundPlan, metadata: UpdateMetadata) -> _GeneratedUpdate:
         job, trained = self._job, get_block_values(self._job, plan.block)
@@ -149,14 +163,24 @@ class SyntheticLearner:
 class _SyntheticRound:
     learner: SyntheticLearner
     plan: RoundPlan
-    local_steps: int
+    spec: JobSpec
+    example_count: int
     step_count: int
-    weight: int
     generations: dict[UpdateMetadata, asyncio.Future[_GeneratedUpdate]]
     """The update that was generated during the round, if any."""
     held_out_losses: LossPair | None
     train_loss: float | None = None
     is_finite: bool = True
+    encoding_end_time: float = 0.0
+
+    @property
+    def weight(self) -> int:
+        return min(self.example_count, self.step_count * self.spec.batch_size)
+
+    @property
+    def work(self) -> WorkShares:
+        share = self.step_count / self.spec.local_steps
+        return WorkShares(share, share, share)
 
     async def find_corrupt_blocks(self) -> Collection[int]:
         return ()
@@ -164,12 +188,13 @@ class _SyntheticRound:
     async def encode_update(self, metadata: UpdateMetadata) -> UpdatePayload:
         """Take as long as the encoding did, also if it ran ahead of time."""
         start_time = time.monotonic()
-        metadata = replace(metadata, allowed_step_count=metadata.allowed_step_count or self.local_steps)
+        metadata = replace(metadata, allowed_step_count=metadata.allowed_step_count or self.spec.local_steps)
         generation = self.generations.pop(metadata, None) or self.learner.start_generation(
             self.plan, metadata
         )
         self.generations.clear()
         self.learner.last_width = metadata.width
         update = await generation
-        await asyncio.sleep(max(start_time + update.encode_seconds - time.monotonic(), 0))
+        self.learner.encoding_seconds = min(self.learner.encoding_seconds or math.inf, update.encode_seconds)
+        await sleep_until(max(start_time + update.encode_seconds, self.encoding_end_time))
         return update.payload

@@ -1,0 +1,195 @@
+"""Runs a trainer's calls on its thread, and returns at the times of a Schedule whatever they do."""
+
+import asyncio
+import logging
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
+from functools import partial
+from typing import TypeVar
+
+from fedlap.client.compute.measurement import SpeedProbe, exceeds_margin
+from fedlap.client.compute.round_output import RoundOutput
+from fedlap.client.compute.schedule import (
+    MARGIN_FACTOR,
+    MARGIN_SECONDS,
+    RoundClock,
+    Schedule,
+    add_margin,
+    sleep_until,
+)
+from fedlap.client.interfaces import PendingRound, RoundPlan
+from fedlap.client.trainer import CallCancelledError, StepTimes, Trainer
+from fedlap.protocol.errors import IntegrityError, NotFoundError
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+_MAX_PROBE_TIME_SHARE = 0.05
+
+
+class ScheduledCalls:
+    """A call that is late has no result. It keeps the thread, so the calls after it may be late too."""
+
+    def __init__(
+        self,
+        trainer: Trainer,
+        thread: ThreadPoolExecutor,
+        schedule: Schedule,
+        measure_steps: Callable[[], StepTimes] | None,
+        probe_seconds: float,
+        *,
+        is_private: bool,
+    ) -> None:
+        """A repeated `measure_steps` takes `probe_seconds`. If `is_private`, errors are only logged."""
+        self.schedule = schedule
+        self._trainer, self._thread, self._is_private = trainer, thread, is_private
+        self._measure_steps, self._probe_seconds = measure_steps, probe_seconds
+        self._probe_thread = ThreadPoolExecutor(1, "fedlap-probe")
+        self._probe: SpeedProbe | None = None
+        self._next_probe_time = time.monotonic() + probe_seconds / _MAX_PROBE_TIME_SHARE
+        self._real_step_seconds = deque([0.0], maxlen=2)
+        """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
+        self._error: BaseException | None = None
+
+    async def write_block(self, write: Callable[[], None]) -> None:
+        """`write` also runs if the thread becomes free only after its time."""
+        end_time = time.monotonic() + self.schedule.write_seconds
+        self._submit_call(write)
+        await sleep_until(end_time)
+        self._raise_error()
+
+    async def unload_model(self, unload: Callable[[], None], unload_seconds: float) -> bool:
+        """Return whether `unload` has ended. The time also covers a running call and a probe."""
+        seconds = self.schedule.longest_call_seconds + self._probe_seconds
+        end_time = time.monotonic() + seconds + add_margin(self.schedule.check_seconds + unload_seconds)
+        future = self._submit_call(unload)
+        await sleep_until(end_time)
+        return future.done()
+
+    async def train_round(
+        self, train: Callable[[RoundPlan, threading.Event], RoundOutput], plan: RoundPlan
+    ) -> PendingRound:
+        """Return at the round's scheduled end. `train` runs as many real steps as fit."""
+        clock = RoundClock(plan, self.schedule.compute_round_times(plan, self._submit_probe()))
+        cancel_event, longest_seconds = threading.Event(), self.schedule.steps.longest_step_seconds
+        started_count, last_step_time = 0, 0.0
+
+        def should_continue(step_count: int) -> bool:
+            nonlocal started_count, last_step_time
+            now, durations = time.monotonic(), self._real_step_seconds
+            durations.append(max(durations.pop(), now - last_step_time) if step_count else 0.0)
+            remaining_seconds, last_step_time = clock.predict_end_time() - now, now
+            timeout_seconds = (
+                remaining_seconds + clock.times.overrun_seconds - MARGIN_SECONDS
+            ) / MARGIN_FACTOR - 2 * self.schedule.write_seconds
+            if hasattr(self._trainer, "set_step_timeout"):
+                self._trainer.set_step_timeout(timeout_seconds)
+                fits = remaining_seconds > 0
+            else:
+                fits = max(longest_seconds, *durations) <= timeout_seconds
+            is_in_budget = step_count < plan.step_count or self.schedule.is_extensible
+            started_count += (is_permitted := step_count == 0 or (fits and is_in_budget))
+            return is_permitted
+
+        def run_round() -> RoundOutput | None:
+            if hasattr(self._trainer, "set_cancel_event"):
+                self._trainer.set_cancel_event(cancel_event)
+            return train(replace(plan, should_continue=should_continue), cancel_event)
+
+        def cancel_round() -> None:
+            future.cancel()
+            cancel_event.set()
+
+        async def collect_result() -> RoundOutput | None:
+            try:
+                return self._take_result(plan, clock, await clock.wait_for_collection(), future)
+            finally:
+                cancel_round()
+
+        future = self._submit_call(run_round)
+        try:
+            await clock.run_steps()
+        except asyncio.CancelledError:
+            cancel_round()
+            raise
+        return PendingRound(started_count, collect_result)
+
+    def _take_result(
+        self, plan: RoundPlan, clock: RoundClock, collection_time: float, future: Future[RoundOutput | None]
+    ) -> RoundOutput | None:
+        """Return None if the round was too short for a step, whatever the data."""
+        result = future.result() if future.done() else None
+        self._apply_probe(collection_time)
+        self._raise_error()
+        duration_seconds = collection_time - clock.start_time
+        if clock.step_count == 0 or self.schedule.steps.longest_step_seconds > duration_seconds:
+            return None
+        if result is None or not result.is_checked:
+            logger.warning(
+                "round %d has no result after its %.1f s. If the trainer needs longer, return larger times "
+                "from its measure_steps, or set the job's round_seconds",
+                *(plan.round, duration_seconds),
+            )
+            result = RoundOutput(plan)
+        return replace(result, encoding_end_time=collection_time + self.schedule.max_encoding_seconds)
+
+    def _submit_probe(self) -> float:
+        """Queue a measurement if one is due, and return its time. No call that hangs can prevent it."""
+        now, delay_seconds = time.monotonic(), self.schedule.longest_call_seconds
+        if self._measure_steps is None or self._probe is not None or now < self._next_probe_time:
+            return 0.0
+        self._next_probe_time = now + self._probe_seconds / _MAX_PROBE_TIME_SHARE
+        self._probe = SpeedProbe(self._measure_steps, self.schedule.steps, now + delay_seconds)
+        run_probe = partial(self._call_hiding_errors, self._probe.run_unless_started)
+        self._submit_call(self._probe.run_once)
+        asyncio.get_running_loop().call_later(delay_seconds, self._probe_thread.submit, run_probe)
+        return self._probe_seconds
+
+    def _apply_probe(self, public_time: float) -> None:
+        """Follow a change of the device's speed that exceeds the margin. Smaller ones stay invisible."""
+        if self._probe is None or self._probe.latest_end_time > public_time:
+            return
+        steps, schedule, self._probe = self._probe.steps, self.schedule, None
+        if steps is None or not any(
+            exceeds_margin(*pair, schedule.spec.local_steps)
+            for pair in ((steps, schedule.steps), (schedule.steps, steps))
+        ):
+            return
+        logger.info("the device's speed has changed, so a step now takes %.3g s", steps.step_seconds)
+        factor = add_margin(steps.step_seconds) / add_margin(schedule.steps.step_seconds)
+        self._probe_seconds *= factor
+        self._real_step_seconds = deque([0.0], maxlen=2)
+        self.schedule = replace(
+            schedule,
+            steps=steps,
+            write_seconds=factor * schedule.write_seconds,
+            check_seconds=factor * schedule.check_seconds,
+            encoding_seconds=factor * schedule.encoding_seconds,
+        )
+
+    def _submit_call(self, function: Callable[[], ResultT]) -> Future[ResultT | None]:
+        return self._thread.submit(self._call_hiding_errors, function)
+
+    def _call_hiding_errors(self, function: Callable[[], ResultT]) -> ResultT | None:
+        """Keep an error that needs a resync. Only log one that the data may have caused."""
+        try:
+            return function()
+        except CallCancelledError:
+            pass
+        except BaseException as error:  # A Rust panic is not an Exception.
+            if self._is_private and not isinstance(error, IntegrityError | NotFoundError):
+                logger.error("the trainer raised %s", type(error).__name__, exc_info=error)
+            else:
+                self._error = error
+        return None
+
+    def _raise_error(self) -> None:
+        """Raise the error of any earlier call."""
+        if (error := self._error) is not None:
+            self._error = None
+            raise error

@@ -1,0 +1,106 @@
+"""No behaviour of a trainer changes a time, a pace or a step count that the operator sees."""
+
+import threading
+import time
+
+import numpy as np
+import pytest
+
+from fedlap.client.trainer import StepTimes
+from tests.client.scheduled_client import (
+    LOCAL_STEPS,
+    CancellableTrainer,
+    MeasuredTrainer,
+    ResizingTrainer,
+    load_client,
+)
+from tests.client.virtual_threads import use_virtual_clock
+from tests.support.trainer import UnmeasuredTrainer
+
+TRAINER_TYPES = [UnmeasuredTrainer, MeasuredTrainer, CancellableTrainer, ResizingTrainer]
+TIMER_SECONDS = 0.01
+
+
+def add_fault(trainer, method_name, fault):
+    """`fault` is a delay in seconds, an exception's type, or a return value."""
+    method = getattr(trainer, method_name)
+
+    def call_method(*arguments):
+        if isinstance(fault, type):
+            raise fault
+        if not isinstance(fault, float):
+            return fault
+        time.sleep(fault)
+        return method(*arguments)
+
+    setattr(trainer, method_name, call_method)
+
+
+@pytest.mark.parametrize("trainer_type", TRAINER_TYPES)
+@pytest.mark.parametrize("method_name", ["evaluate_held_out", "start_round", "train_step", "finish_round"])
+@pytest.mark.parametrize(
+    ("speed_factor", "stop_seconds"), [(1, np.inf), (4, np.inf), (30, np.inf), (0.1, 0.5), (4, 0.5)]
+)
+@use_virtual_clock
+async def test_operator_sees_the_same_whatever_the_trainer_does(
+    tmp_path, trainer_type, method_name, speed_factor, stop_seconds
+):
+    traces = []
+    for index, fault in enumerate([0.0, 0.4, 2.9, 1000.0, None, OSError, SystemExit]):
+        async with load_client(tmp_path / str(index), trainer := trainer_type()) as client:
+            add_fault(trainer, method_name, fault)
+            start_time, options = time.monotonic(), {"stop_seconds": stop_seconds, "reference_blocks": {}}
+            rounds = await client.train_rounds(2, **options)
+            trainer.times = StepTimes(0.5 * speed_factor, 0.5 * speed_factor)
+            rounds += await client.train_rounds(5, **options)
+            await client.learner.load_model(client.job, client.block_digests)
+            traces.append([*np.ravel([item.observation for item in rounds]), time.monotonic() - start_time])
+
+        assert traces[-1] == pytest.approx(traces[0], abs=TIMER_SECONDS), fault
+
+
+@pytest.mark.parametrize(("step_seconds", "step_count"), [(0.0, LOCAL_STEPS), (1.0, 3), (5.0, 1)])
+@use_virtual_clock
+async def test_trainer_without_measure_steps_trains_what_fits(tmp_path, step_seconds, step_count):
+    async with load_client(tmp_path, UnmeasuredTrainer(100, step_seconds)) as client:
+        assert (await client.train_round()).step_count == step_count
+
+
+@use_virtual_clock
+async def test_trainer_that_is_too_slow_for_the_assumed_times_is_told_the_remedies(tmp_path, caplog):
+    async with load_client(tmp_path / "default", UnmeasuredTrainer(100, 20.0)) as client:
+        assert (await client.train_round()).step_count == 0
+    assert "measure_steps, or set the job's round_seconds" in caplog.text
+    async with load_client(tmp_path / "long", UnmeasuredTrainer(100, 20.0), round_seconds=120) as client:
+        assert (await client.train_round()).step_count == LOCAL_STEPS
+
+
+@use_virtual_clock
+async def test_check_that_hangs_neither_delays_the_upload_nor_lets_an_unchecked_update_pass(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(), overlap=False) as client:
+        first_round, read_block = await client.train_round(), trainer.read_block
+        add_fault(trainer, "read_block", 1000.0)
+        second_round, trainer.read_block = await client.train_round(), read_block
+
+    assert second_round.observation == pytest.approx(first_round.observation, abs=TIMER_SECONDS)
+    assert second_round.step_count == 0
+
+
+@use_virtual_clock
+async def test_crash_that_leaves_the_block_modified_causes_no_resync(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        expected_bits = trainer.blocks[1].copy()
+        trainer.train_step = lambda: trainer.blocks[1].fill(0) or 1 / 0
+        await client.train_round(block=1)
+
+    assert np.array_equal(trainer.blocks[1], expected_bits)
+
+
+@use_virtual_clock
+async def test_model_is_unloaded_within_the_scheduled_time(tmp_path):
+    trainer, is_unloaded = MeasuredTrainer(), threading.Event()
+    trainer.unload_model = lambda: time.sleep(0.5) or is_unloaded.set()
+    async with load_client(tmp_path, trainer) as client:
+        await client.learner.unload_model()
+
+        assert is_unloaded.is_set()
