@@ -74,8 +74,7 @@ def iterate_figures(settings, server, dialogues, workers):
     for number, block in enumerate(job.schedule, start=1):
         if not spec.overlap:
             write_blocks()
-        # The trainer holds one chat out.
-        chat_count = spec.local_steps * spec.batch_size + 1
+        chat_count = spec.local_steps * spec.batch_size
         chats = [dialogues.draw_chats(generator, chat_count) for _ in range(trained_count)]
         payloads, old_bits = workers.map_clients(Worker.train_client, number, chats), server.blocks[block]
         write_blocks()

@@ -20,6 +20,7 @@ from fedlap.training.dataset import ClientDataset
 from fedlap.training.drift import compute_divergences, record_baseline
 from fedlap.training.general_prompts import GENERAL_PROMPTS
 from fedlap.training.loss import compute_total_loss
+from fedlap.training.memorisation import MemorisationGuard
 from fedlap.training.trainer import TransformersTrainer
 from fedlap.training.working_copy import WorkingCopy
 
@@ -67,10 +68,10 @@ class Worker:
         job, trainer, block = self._job, self._trainer, self._job.get_block(round_number)
         generator = np.random.default_rng([job.spec.seed, round_number, client])
         path = write_chats(self._directory / f"client{client}.jsonl", chats)
-        trainer.dataset = ClientDataset(ChatFile(path), self._encoder)
-        trainer.count_examples()
-        # No chat is trained twice, so the memorisation guard needs no real held-out loss.
-        trainer.dataset.guard.record_held_out_loss(1.0)
+        chat_file = ChatFile(path)
+        chat_file.index["is_held_out"] = False  # Every client trains the same number of chats.
+        trainer.dataset = ClientDataset(chat_file, self._encoder)
+        trainer._guard = MemorisationGuard()  # Each call stands for a new client.
         if client in self._provisional_blocks:
             trainer.write_block(*self._provisional_blocks[client])
         trainer.start_round(block, int(generator.integers(2**32)))

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import os
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -20,12 +19,14 @@ from fedlap.operations.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.causal_model import load_encoder
 from fedlap.training.chats import read_chats
-from fedlap.training.history import load_history
+from fedlap.training.examples import create_example
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_messages, create_tokenizer
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.imported_job import ImportedJob
 
+HELD_OUT_QUESTIONS = "cfr"
+"""write_questions makes a held-out chat of each of these letters, and of no other."""
 ENDLESS_LOOP = "{% for i in range(100000) %}{% for j in range(100000) %}{% endfor %}{% endfor %}"
 # One operation of the interpreter, during which no other thread of its process runs.
 ENDLESS_POWER = "{% if 7 ** (messages | length * 10**9) > 0 %}{% endif %}"
@@ -51,7 +52,7 @@ def load_private_trainer(directory, statement, *questions, **options):
     checkpoint = create_crafted_checkpoint(directory / "model", statement)
     job = ImportedJob(checkpoint, directory, PrivacyPolicy(min_sum_size=2))
     trainer = TransformersTrainer(write_questions(directory / "chats.jsonl", *questions), **options)
-    assert job.load_trainer(trainer) == len(questions)
+    assert job.load_trainer(trainer) == len(set(questions) - set(HELD_OUT_QUESTIONS))
     return job, trainer
 
 
@@ -114,23 +115,8 @@ def test_client_process_receives_a_bounded_number_of_windows(tmp_path):
     (tmp_path / "long.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
     [chat], encoder = read_chats(tmp_path / "long.jsonl"), trainer.dataset._encoder
 
-    assert len(encoder.encode_segment(chat, 0)) == 512
+    assert len(encoder.encode_windows(chat, 0)) == 512
     assert "over 512 windows" in encoder.skipped_replies.list_causes()[0]
-
-
-async def test_round_ends_while_the_history_waits_for_an_fsync(tmp_path, monkeypatch):
-    history_path, release = tmp_path / "training.json", threading.Event()
-    _, trainer = load_private_trainer(tmp_path, "", "Hello", history_path=history_path)
-    trainer.start_round(0, 0)
-    assert trainer.train_step()
-    monkeypatch.setattr(os, "fsync", lambda descriptor: release.wait(20))
-    try:
-        assert trainer.finish_round().example_count == 1
-        assert not history_path.exists()
-    finally:
-        release.set()
-
-    await wait_until(lambda: load_history(history_path).trained_keys)
 
 
 def test_examples_equal_those_of_the_client_process_also_after_a_kill(tmp_path):
@@ -138,12 +124,12 @@ def test_examples_equal_those_of_the_client_process_also_after_a_kill(tmp_path):
     job, trainer = load_private_trainer(tmp_path, "", "Hello " * 30)
     [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
     expected_keys = [item.key for item in load_encoder(job.asset_directory, 64).encode_segment(chat, 0)]
-    assert [item.key for item in encoder.encode_segment(chat, 0)] == expected_keys != []
+    assert [create_example(item).key for item in encoder.encode_windows(chat, 0)] == expected_keys != []
 
     [child] = set(psutil.Process().children()) - previous_children
     child.kill()
 
-    assert [item.key for item in encoder.encode_segment(chat, 0)] == expected_keys
+    assert [create_example(item).key for item in encoder.encode_windows(chat, 0)] == expected_keys
 
 
 def test_chat_is_encoded_again_if_the_process_is_killed_while_it_works(tmp_path):
@@ -160,7 +146,7 @@ def test_chat_is_encoded_again_if_the_process_is_killed_while_it_works(tmp_path)
 
     encoder._send_request = kill_and_send_request
 
-    assert len(encoder.encode_segment(chat, 0)) == 1 and not child.is_running()
+    assert len(encoder.encode_windows(chat, 0)) == 1 and not child.is_running()
 
 
 async def test_cancelled_call_frees_the_thread_and_suspends_the_template(tmp_path):
@@ -173,8 +159,7 @@ async def test_cancelled_call_frees_the_thread_and_suspends_the_template(tmp_pat
     try:
         await wait_until(lambda: trainer.dataset._encoder._replies)
         cancel_event.set()
-        with pytest.raises(CallCancelledError):
-            await step
+        assert not await step
         await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
     finally:
         trainer.interrupt_call()
@@ -191,7 +176,7 @@ async def test_stored_reply_does_not_resume_the_template_of_another_chat(tmp_pat
         for count, chat in enumerate(chats, 1):
             with mock.patch.object(encoder, "_set_suspended"):
                 trainer.set_cancel_event(cancel_event := threading.Event())
-                call = asyncio.create_task(asyncio.to_thread(encoder.encode_segment, chat, 0))
+                call = asyncio.create_task(asyncio.to_thread(encoder.encode_windows, chat, 0))
                 await wait_until(lambda: any(reply.running() for reply in list(encoder._replies.values())))
                 cancel_event.set()
                 with pytest.raises(CallCancelledError):
@@ -203,7 +188,7 @@ async def test_stored_reply_does_not_resume_the_template_of_another_chat(tmp_pat
         await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
         trainer.set_cancel_event(threading.Event())
 
-        assert encoder.encode_segment(chats[0], 0) and child.status() == psutil.STATUS_STOPPED
+        assert encoder.encode_windows(chats[0], 0) and child.status() == psutil.STATUS_STOPPED
     finally:
         trainer.interrupt_call()
 
@@ -211,7 +196,8 @@ async def test_stored_reply_does_not_resume_the_template_of_another_chat(tmp_pat
 async def test_suspended_tokenizer_process_ends_with_its_killed_client(tmp_path):
     program = (
         "import sys; from fedlap.training.isolated_encoder import IsolatedEncoder; "
-        "encoder = IsolatedEncoder(sys.argv[1], 64); encoder.wait_until_ready(); print(flush=True); input()"
+        "encoder = IsolatedEncoder(sys.argv[1], 64, [], 999); encoder.wait_until_ready(); "
+        "print(flush=True); input()"
     )
     # PR_SET_CHILD_SUBREAPER, as in a container: the kernel then sends no SIGHUP to the orphan.
     reaper_program = (
@@ -235,7 +221,7 @@ async def test_suspended_tokenizer_process_ends_with_its_killed_client(tmp_path)
 
 
 def test_cancelled_choice_of_the_held_out_chat_is_repeated(tmp_path):
-    _, trainer = load_private_trainer(tmp_path, "", *(f"Hello {index}" for index in range(5)))
+    _, trainer = load_private_trainer(tmp_path, "", *"abde", HELD_OUT_QUESTIONS[0])
     trainer.set_cancel_event(cancel_event := threading.Event())
     cancel_event.set()
     with pytest.raises(CallCancelledError):
@@ -270,7 +256,7 @@ def test_peak_memory_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp_pa
     _, trainer = load_private_trainer(tmp_path, allocation, "Hello", "PIN 7381")
     peak_sizes_kib = []
     for chat in read_chats(tmp_path / "chats.jsonl"):
-        trainer.dataset._encoder.encode_segment(chat, 0)
+        trainer.dataset._encoder.encode_windows(chat, 0)
         [child] = set(psutil.Process().children()) - previous_children
         status = Path(f"/proc/{child.pid}/status").read_text()
         peak_sizes_kib.append(int(status.partition("VmHWM:")[2].split()[0]))
@@ -286,7 +272,7 @@ def test_processor_time_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp
     [child], durations = set(psutil.Process().children()) - previous_children, []
     for chat in read_chats(tmp_path / "chats.jsonl"):
         start_seconds = child.cpu_times().user
-        trainer.dataset._encoder.encode_segment(chat, 0)
+        trainer.dataset._encoder.encode_windows(chat, 0)
         durations.append(child.cpu_times().user - start_seconds)
 
     assert durations[1] - durations[0] < 0.05

@@ -6,9 +6,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedlap.model.assets import DEFAULT_CHAT_TEMPLATE
+from fedlap.training.chat_encoder import split_into_windows
 from fedlap.training.chat_formats import parse_chat
-from fedlap.training.examples import ExampleEncoder, split_into_windows
-from fedlap.training.memorisation import MemorisationGuard
+from fedlap.training.examples import ExampleEncoder
 from fedlap.training.templates import ChatTemplate
 from tests.support.checkpoints import CHATML_TEMPLATE, END_OF_TURN, create_messages, create_tokenizer
 
@@ -116,19 +116,6 @@ def test_a_long_chat_is_rendered_in_linear_work_and_each_reply_has_its_context(m
     text = apply_template(create_messages(*contents), tokenize=False)
     assert all(tokenizer.decode(example.token_ids) in text for example in examples)
     assert {len(example.token_ids) for example in examples[1:]} == {64}
-
-
-def test_steps_shrink_on_memorised_examples_but_not_when_the_model_improves_in_general():
-    first, second = create_examples(create_tokenizer(), [create_chat("a", "b"), create_chat("c", "d")], 64)
-    guard = MemorisationGuard()
-    guard.record_held_out_loss(4.0)
-    assert guard.compute_step_factor([first], [100.0]) == 1
-
-    assert guard.compute_step_factor([first], [95.0]) == 1
-    assert guard.compute_step_factor([first], [50.0]) < 0.01
-    assert guard.compute_step_factor([second], [50.0]) == 1
-    guard.record_held_out_loss(2.0)
-    assert guard.compute_step_factor([first], [50.0]) == 1
 
 
 @pytest.mark.parametrize(

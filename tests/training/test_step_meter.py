@@ -1,31 +1,59 @@
-"""The repeated measurement of steps."""
+"""The measurement of steps on random tokens."""
+
+from types import SimpleNamespace
 
 import pytest
 
 from fedlap.client.trainer import StepTimes
-from fedlap.training.step_meter import StepMeter
+from fedlap.protocol.job import JobSpec
+from fedlap.training import step_meter
+
+EXPECTED_TIMES = StepTimes(1.0, 2.0, (1.0, 0.75, 0.5))
 
 
-def create_meter(slowdown_factors):
-    """Each run takes the next of `slowdown_factors`, or 1, times one second per 128 tokens."""
-    factors, token_counts = iter(slowdown_factors), []
+def create_meter(monkeypatch, step_factors=(), restart_seconds=0.0, **settings):
+    """128 tokens take 1 s on the first block and 0.5 s on the last, times two slowdown factors."""
+    device, factors = SimpleNamespace(slowdown_factor=1, token_counts=[]), iter(step_factors)
 
-    def time_round(token_count):
-        token_counts.append(token_count)
-        return (next(factors, 1) * token_count / 128,) * 2
+    def time_step(block, token_count):
+        device.token_counts.append(token_count)
+        return device.slowdown_factor * next(factors, 1) * (1 - block / 4) * token_count / 128
 
-    return StepMeter(time_round, 512), token_counts
-
-
-@pytest.mark.parametrize("slowdown_factors", [[5] * 4, [1, 1, 5, 5], [5, 5]])
-def test_busy_period_during_the_first_measurement_is_corrected(slowdown_factors):
-    meter, _ = create_meter(slowdown_factors)
-
-    assert [meter.measure_steps() for _ in range(9)][-1] == StepTimes(1, 4)
+    monkeypatch.setattr(step_meter, "_time_benchmark", lambda: device.slowdown_factor / 64)
+    spec = JobSpec(rounds=1, clients_per_round=2, **settings)
+    job = SimpleNamespace(spec=spec, layout=SimpleNamespace(blocks=range(3)))
+    return step_meter.StepMeter(job, time_step, restart_seconds), device
 
 
-def test_later_measurement_runs_one_typical_step_and_repeats_only_an_outlier():
-    meter, token_counts = create_meter([1] * 5 + [100, 1, 3, 3])
+@pytest.mark.parametrize("max_length", [64, 256, 1024])
+def test_each_block_has_its_own_time_whatever_max_length(monkeypatch, max_length):
+    assert create_meter(monkeypatch, max_length=max_length)[0].measure_steps() == EXPECTED_TIMES
 
-    assert [meter.measure_steps() for _ in range(4)] == [StepTimes(1, 4)] * 3 + [StepTimes(3, 12)]
-    assert token_counts[4:] == [128] * 5
+
+@pytest.mark.parametrize("paused_run_index", range(5))
+def test_suspension_during_one_run_changes_nothing(monkeypatch, paused_run_index):
+    assert create_meter(monkeypatch, [1] * paused_run_index + [100])[0].measure_steps() == EXPECTED_TIMES
+
+
+def test_busy_period_during_the_first_measurement_is_corrected(monkeypatch):
+    meter, device = create_meter(monkeypatch)
+    device.slowdown_factor = 4
+    assert meter.measure_steps().step_seconds == 4
+    device.slowdown_factor = 1
+
+    assert [meter.measure_steps() for _ in range(3)][-1] == EXPECTED_TIMES
+
+
+def test_later_measurement_runs_no_step_and_ignores_an_outlier(monkeypatch):
+    (meter, device), durations = create_meter(monkeypatch), []
+    meter.measure_steps()
+    device.token_counts.clear()
+    for factor in (100, 1, 1, 1, 1, 3, 3, 3):
+        device.slowdown_factor = factor
+        durations.append(meter.measure_steps().step_seconds)
+
+    assert (durations, device.token_counts) == ([1] * 7 + [3], [])
+
+
+def test_longest_step_includes_a_restart_of_the_tokenizer_process(monkeypatch):
+    assert create_meter(monkeypatch, restart_seconds=3.0)[0].measure_steps().longest_step_seconds == 4.0

@@ -15,6 +15,7 @@ from fedlap.training import stored_model
 from fedlap.training.causal_model import load_encoder
 from fedlap.training.chats import read_chats
 from fedlap.training.evaluation import compute_held_out_loss, evaluate_model
+from fedlap.training.held_out import list_held_out_replies
 from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import (
     CHATML_TEMPLATE,
@@ -50,9 +51,9 @@ def rewrite_tensors(directory, change_tensors):
 )
 def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
     job = ImportedJob(create_checkpoint(tmp_path / "source", family, dtype), tmp_path, learning_rate=0.01)
-    chat_path = write_chats(tmp_path / "chats.jsonl")
+    chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=40)
     trainer = TransformersTrainer(chat_path)
-    assert job.load_trainer(trainer) == 9
+    assert 30 < job.load_trainer(trainer) < 40
 
     for _ in range(6):
         block = job.get_next_block()
@@ -67,7 +68,9 @@ def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
         for version in (0, 6)
     )
     assert final_loss < initial_loss - 0.5
-    assert trainer.evaluate_held_out() == pytest.approx(final_loss, abs=0.1)
+    held_out_chats = list(filter(list_held_out_replies, read_chats(chat_path)))
+    held_out_loss = evaluate_model(tmp_path / "6", held_out_chats, 64).loss
+    assert trainer.evaluate_held_out() == pytest.approx(held_out_loss, abs=0.05)
 
 
 @pytest.mark.parametrize("resident_bytes", [0, 1e9], ids=["streamed", "resident"])
@@ -99,6 +102,7 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
     job.load_trainer(trainer)
     model = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
     example = next(load_encoder(source, 64).encode_chats(read_chats(chat_path)))
+    monkeypatch.setattr("fedlap.protocol.work.EXAMPLE_TOKENS", len(example.token_ids))
     labels = example.token_ids.clone()
     labels[: example.target_positions[0]] = -100
     parameters = [model.get_parameter(tensor.name) for tensor in job.descriptor.layout.blocks[1].tensors]
@@ -271,20 +275,3 @@ def test_evaluation_equals_the_loss_of_transformers(tmp_path):
     assert [(sample.prompt, sample.reference) for sample in evaluation.samples] == [
         ("Where is order 00?", "It is on its way.")
     ]
-
-
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_held_out_chat_and_memorisation_guard_survive_a_reload_and_a_restart(tmp_path, is_restarted):
-    job = ImportedJob(create_checkpoint(tmp_path / "source", "llama"), tmp_path)
-    chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=6)
-    options = {"history_path": tmp_path / "training.json"} if is_restarted else {}
-    job.load_trainer(trainer := TransformersTrainer(chat_path, **options))
-    train_round(trainer, 0, step_count=5)
-    held_out_loss = trainer.evaluate_held_out()
-    chat_path.write_text(chat_path.read_text().partition("\n")[2])
-
-    job.load_trainer(trainer := TransformersTrainer(chat_path, **options) if is_restarted else trainer)
-
-    trainer.dataset.start_round(0)
-    step_factor = trainer.dataset.guard.compute_step_factor(trainer.dataset.draw_batch(1), [0.1])
-    assert (trainer.evaluate_held_out(), step_factor < 0.01) == (held_out_loss, True)

@@ -15,11 +15,14 @@ import numpy as np
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chat_formats import Chat, parse_chat
 from fedlap.training.chat_lines import enumerate_lines, is_truncated_record, open_lines, strip_line
+from fedlap.training.held_out import list_held_out_replies
 from fedlap.training.record_fields import quote_name
 
 logger = logging.getLogger(__name__)
 
-_INDEX_DTYPE = np.dtype([(name, np.int64) for name in ("key", "offset", "line_number", "reply_count")])
+_INDEX_DTYPE = np.dtype(
+    [(name, np.int64) for name in ("key", "offset", "line_number", "reply_count", "is_held_out")]
+)
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _STALE_SIGNATURE = (0,)
 
@@ -116,7 +119,7 @@ class SkippedReplies:
 class ChatFile:
     """An index of the chats in a file that another program appends to, rewrites or deletes.
 
-    It holds 32 bytes per chat and no text, except for the formats that open_lines converts in memory.
+    It holds 40 bytes per chat and no text, except for the formats that open_lines converts in memory.
     Invalid lines are skipped, because an interrupted append leaves one in the middle of the file later.
     """
 
@@ -142,6 +145,9 @@ class ChatFile:
                 logger.warning("the chat file is unreadable, so training stops until it changes: %s", error)
                 self.index = self.index[:0].copy()
             self._signature, self._converted_content = _STALE_SIGNATURE, None
+
+    def count_training_chats(self) -> int:
+        return int(np.count_nonzero(self.index["reply_count"][self.index["is_held_out"] == 0]))
 
     def read_chat(self, row: np.void) -> Chat | None:
         line = self.read_line(row)
@@ -170,7 +176,7 @@ class ChatFile:
     def _build_index(self) -> str | None:
         """Parse the lines whose content is new. Return why a line was omitted, if one was."""
         order = self.index["key"].argsort()
-        known_keys, known_counts = self.index["key"][order], self.index["reply_count"][order]
+        known_keys, known_fields = self.index["key"][order], self.index[["reply_count", "is_held_out"]][order]
         values, offset, skipped = array("q"), 0, SkippedReplies()
         error_count, first_error, problem = 0, None, None
         with open_lines(self._path) as file:
@@ -178,7 +184,7 @@ class ChatFile:
                 key, line_offset, offset = _compute_key(line), offset, offset + len(line)
                 position = known_keys.searchsorted(key)
                 if position < known_keys.size and known_keys[position] == key:
-                    values.extend((key, line_offset, line_number, known_counts[position]))
+                    values.extend((key, line_offset, line_number, *known_fields[position]))
                     continue
                 try:
                     chat = _parse_line(self._path, line, line_number)
@@ -189,13 +195,16 @@ class ChatFile:
                         error_count, first_error = error_count + 1, first_error or str(error)
                     continue
                 if self._client_id in (None, chat.client_id):
-                    values.extend((key, line_offset, line_number, len(chat.reply_indexes)))
+                    is_held_out = bool(list_held_out_replies(chat))
+                    values.extend((key, line_offset, line_number, len(chat.reply_indexes), is_held_out))
                     skipped.record_chat(chat)
                 else:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
         self.index = np.frombuffer(values, _INDEX_DTYPE)
         skipped.log_causes()
+        if self.index["is_held_out"].any() and not self.count_training_chats():
+            logger.warning("every chat with a reply is held out, so training waits for more chats")
         if error_count:
             logger.warning("skipped %d invalid lines, the first: %s", error_count, first_error)
         return problem or first_error

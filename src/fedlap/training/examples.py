@@ -1,22 +1,15 @@
-"""Conversion of chats to token windows whose loss covers each token of each reply exactly once."""
+"""Token windows as the tensors that training and evaluation read."""
 
-import bisect
 import hashlib
-import itertools
-import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
 
+import numpy as np
 import torch
 
-from fedlap.training.chat_formats import SYSTEM_ROLES, Chat, Message
-from fedlap.training.chats import SkippedReplies
-from fedlap.training.templates import ChatTemplate, RenderedReply, UnsupportedReplyError
-
-SEGMENT_REPLY_COUNT = 16
-"""A chat is tokenised in segments of this many replies, so that the cost is linear in its length."""
+from fedlap.training.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder, Window, split_into_windows
+from fedlap.training.chat_formats import Chat
 
 
 @dataclass(frozen=True, repr=False, eq=False)
@@ -30,51 +23,23 @@ class Example:
         """Identifies the example without retaining its text."""
         return hashlib.sha256(torch.cat([self.token_ids, self.target_positions]).numpy().data).digest()[:16]
 
-    def exclude_replies(self, other: "Example") -> "Example | None":
-        """Return the example without the replies that `other` has after the same tokens, if any is left."""
-        length = min(len(self.token_ids), len(other.token_ids))
-        shared_count = int((self.token_ids[:length] == other.token_ids[:length]).cumprod(0).sum())
-        positions = self.target_positions
-        ends = positions[~torch.isin(positions + 1, positions)]
-        shared_ends = ends[(ends < shared_count) & torch.isin(ends, other.target_positions)]
-        if not len(shared_ends):
+    def crop_to_length(self, max_length: int, generator: np.random.Generator) -> "Example":
+        """Return a random one of the windows of `max_length` tokens that cover the targets."""
+        if len(self.token_ids) <= max_length:
             return self
-        positions = positions[positions > shared_ends[-1]]
-        return Example(self.token_ids, positions) if len(positions) else None
+        windows = list(
+            split_into_windows(
+                self.token_ids.tolist(), self.target_positions.tolist(), max_length, bos_count=1
+            )
+        )
+        return create_example(windows[generator.integers(len(windows))])
 
 
-def split_into_windows(
-    token_ids: list[int], targets: list[int], max_length: int, bos_count: int = 0
-) -> Iterator[Example]:
-    """Cover the sorted `targets` with windows of at most `max_length` tokens.
-
-    A window gives its first target at least half of `max_length` as context, if the text has that
-    much. So a long prompt loses its beginning, and no reply is cut off. Every window starts with the
-    first `bos_count` tokens, without which a model such as Gemma predicts badly.
-    """
-    first_index = 0
-    while first_index < len(targets):
-        limit = max(targets[first_index] - max_length // 2, 0) + max_length
-        stop_index = bisect.bisect_left(targets, limit)
-        stop = targets[stop_index - 1] + 1
-        start = max(stop - max_length, 0)
-        kept_count = min(bos_count, targets[first_index] - start)
-        window = token_ids[:kept_count] + token_ids[start + kept_count : stop]
-        yield Example(torch.tensor(window), torch.tensor(targets[first_index:stop_index]) - start)
-        first_index = stop_index
+def create_example(window: Window) -> Example:
+    return Example(*map(torch.tensor, window))
 
 
-class ExampleEncoder:
-    def __init__(self, template: ChatTemplate, max_length: int, vocabulary_size: float = math.inf) -> None:
-        self.template = template
-        self.skipped_replies = SkippedReplies()
-        self.max_length, self._vocabulary_size = max_length, vocabulary_size
-        self._bos_token_ids = {template.tokenizer.bos_token_id, *template.tokenizer.encode("")}
-
-    def count_bos_tokens(self, token_ids: Iterable[int]) -> int:
-        """Return the number of leading tokens that the tokenizer puts before any text."""
-        return len(list(itertools.takewhile(self._bos_token_ids.__contains__, token_ids)))
-
+class ExampleEncoder(ChatEncoder):
     def encode_chats(self, chats: Iterable[Chat]) -> Iterator[Example]:
         for chat in chats:
             self.skipped_replies.record_chat(chat)
@@ -82,72 +47,4 @@ class ExampleEncoder:
                 yield from self.encode_segment(chat, segment)
 
     def encode_segment(self, chat: Chat, segment: int) -> list[Example]:
-        """Tokenise each reply after its own prompt. Replies share a sequence if that changes no prompt."""
-        reply_indexes = chat.reply_indexes[segment * SEGMENT_REPLY_COUNT :][:SEGMENT_REPLY_COUNT]
-        context = self._select_context(chat.messages, reply_indexes[0])
-        sequences: list[tuple[list[int], list[int]]] = []
-        for index in reply_indexes:
-            messages = context + chat.messages[reply_indexes[0] : index + 1]
-            try:
-                prompt_ids, completion_ids = self.encode_last_reply(messages, chat.template_arguments)
-            except UnsupportedReplyError as error:
-                self.skipped_replies.record_cause(str(error), chat.line_number)
-                continue
-            targets = list(range(max(len(prompt_ids), 1), len(prompt_ids) + len(completion_ids)))
-            if sequences and prompt_ids[: len(sequences[-1][0])] == sequences[-1][0]:
-                targets = sequences.pop()[1] + targets
-            sequences.append((prompt_ids + completion_ids, targets))
-        return [
-            window
-            for ids, targets in sequences
-            for window in split_into_windows(ids, targets, self.max_length, self.count_bos_tokens(ids))
-        ]
-
-    def encode_last_reply(
-        self, messages: Sequence[Message], arguments: dict[str, Any]
-    ) -> tuple[list[int], list[int]]:
-        """Encode the last of `messages`. Raise UnsupportedReplyError if the model cannot use it."""
-        try:
-            prompt_ids, completion_ids = self.encode_reply(self.template.render_reply(messages, arguments))
-            max_token_id = max(prompt_ids + completion_ids)
-        except UnsupportedReplyError:
-            raise
-        except Exception as error:  # A client that exits would reveal what its chats contain.
-            raise UnsupportedReplyError(f"the tokenizer fails on a chat ({type(error).__name__})") from None
-        if max_token_id >= self._vocabulary_size:
-            raise UnsupportedReplyError(
-                f"the tokenizer produces an id beyond the model's {self._vocabulary_size} embeddings"
-            )
-        return prompt_ids, completion_ids
-
-    def encode_reply(self, reply: RenderedReply) -> tuple[list[int], list[int]]:
-        """Return the token ids of the prompt, as inference tokenises it, and of the completion."""
-        tokenizer = self.template.tokenizer
-        prompt_ids, token_ids = map(self._encode_text, (reply.prompt, reply.prompt + reply.completion))
-        if token_ids[: len(prompt_ids)] == prompt_ids:
-            return prompt_ids, token_ids[len(prompt_ids) :]
-        # A token spans the end of the prompt.
-        completion_ids = self._encode_text(reply.completion)
-        if tokenizer.decode(prompt_ids + completion_ids) == tokenizer.decode(token_ids):
-            return prompt_ids, completion_ids
-        # SentencePiece adds a space to a separate text, so the spanning token becomes the first target.
-        pairs = enumerate(zip(prompt_ids, token_ids, strict=False))
-        start = next(index for index, (prompt_id, token_id) in pairs if prompt_id != token_id)
-        return token_ids[:start], token_ids[start:]
-
-    def _encode_text(self, text: str) -> list[int]:
-        return list(self.template.tokenizer.encode(text, add_special_tokens=False, verbose=False))
-
-    def _select_context(self, messages: Sequence[Message], stop: int) -> list[Message]:
-        """Return `messages[:stop]` without the older turns that no window of a later reply can reach."""
-        first = next((index for index in range(stop) if messages[index]["role"] not in SYSTEM_ROLES), stop)
-        start, token_count = stop, 0
-        while start > first + 1 and (token_count < self.max_length or messages[start]["role"] == "tool"):
-            start -= 1
-            token_count += len(self._encode_text(messages[start]["content"].rpartition("</think>")[2])) + 1
-        if start <= first + 1:
-            return list(messages[:stop])
-        # Templates require the dialogue to begin with a user message.
-        user_indexes = (index for index in range(start, first - 1, -1) if messages[index]["role"] == "user")
-        user_index = next(user_indexes, start)
-        return [*messages[:first], *messages[user_index:start][:1], *messages[start:stop]]
+        return list(map(create_example, self.encode_windows(chat, segment)))

@@ -5,7 +5,8 @@ the memory or crash, depending on a chat, and the operator would see the effect.
 """
 
 import contextlib
-import multiprocessing.connection
+import json
+import math
 import os
 import pickle
 import queue
@@ -14,20 +15,21 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
 import psutil
-import torch
 
 from fedlap.client.trainer import CallCancelledError
-from fedlap.training.causal_model import load_encoder
+from fedlap.training.chat_encoder import ChatEncoder, Window
 from fedlap.training.chat_formats import Chat
 from fedlap.training.chats import SkippedReplies
-from fedlap.training.examples import Example
+from fedlap.training.templates import ChatTemplate
+from fedlap.training.tokenizer import load_tokenizer
 
 MAX_ENCODING_BYTES = 2**30
 """The address space that the child process may add to that of the loaded tokenizer."""
@@ -39,47 +41,47 @@ _MAX_PENDING_REQUEST_COUNT = 16
 _CANCEL_POLL_SECONDS = 0.01
 MAX_SEGMENT_WINDOW_COUNT = 512
 """The client's process converts each window of a segment while it holds the interpreter lock."""
-# A suspended process cannot read EOF. PR_SET_PDEATHSIG (1) precedes the imports, which take seconds.
+_CHILD_ENVIRONMENT = {
+    "TOKENIZERS_PARALLELISM": "false",
+    "OPENBLAS_NUM_THREADS": "1",
+    "TRANSFORMERS_VERBOSITY": "error",
+}
+# A suspended process cannot read EOF. PR_SET_PDEATHSIG (1) precedes the imports.
+# Transformers would import PyTorch, which takes five times as long as the rest of the start.
 _CHILD_PROGRAM = f"""
 import ctypes, runpy, signal, sys
 if sys.platform == "linux":
     ctypes.CDLL(None).prctl(1, ctypes.c_ulong(signal.SIGKILL))
+sys.modules["torch"] = None
 runpy.run_module("{__name__}", run_name="__main__", alter_sys=True)
 """
 
 
-class EncoderRestartError(Exception):
-    """The child process has ended, and its replacement is not ready yet."""
-
-
 class IsolatedEncoder:
-    """Encodes like the ExampleEncoder of `directory`. `max_length` is within the model's context length."""
+    """Encodes like a ChatEncoder with the tokenizer in `directory`."""
 
-    def __init__(self, directory: Path, max_length: int) -> None:
+    def __init__(
+        self, directory: Path, max_length: int, eos_token_ids: Sequence[int], vocabulary_size: float
+    ) -> None:
         self.max_length, self.skipped_replies = max_length, SkippedReplies()
-        self._command = [sys.executable, "-P", "-c", _CHILD_PROGRAM, str(directory), str(max_length)]
+        arguments = json.dumps([str(directory), max_length, eos_token_ids, vocabulary_size])
+        self._command = [sys.executable, "-P", "-c", _CHILD_PROGRAM, arguments]
         self.cancel_event = threading.Event()
-        """Once it is set, encode_segment suspends the child process and raises CallCancelledError."""
+        """Once it is set, encode_windows suspends the child process and raises CallCancelledError."""
+        self.deadline = math.inf
+        """A monotonic time with the same effect."""
         self._lock, self._is_closed, self._is_suspended = threading.Lock(), False, False
-        self._is_restarting = False
         self._pipe_thread = ThreadPoolExecutor(1, "fedlap-encoder")
         self._replies: dict[bytes, Future[Any]] = {}
         """By request. That of a cancelled call stays, so that a chat may take longer than one call."""
         self._pipe_thread.submit(self._start_process).result()  # The process dies with its starting thread.
 
-    @property
-    def has_exited(self) -> bool:
-        return self._process.poll() is not None
-
-    def wait_until_ready(self) -> None:
+    def wait_until_ready(self) -> float:
+        """Return the processor time of the start in seconds, which a restart after a kill also takes."""
         self._send_request(b"")
+        return float(sum(psutil.Process(self._process.pid).cpu_times()[:2]))
 
-    def complete_restart(self) -> None:
-        """Replace a killed process, and wait for seconds until it is ready. Only before the first chat."""
-        self.cancel_event = threading.Event()  # That of an ended call would suspend the restart.
-        self._pipe_thread.submit(self._fetch_reply, b"").result()
-
-    def encode_segment(self, chat: Chat, segment: int, should_await_restart: bool = True) -> list[Example]:
+    def encode_windows(self, chat: Chat, segment: int) -> list[Window]:
         if self.cancel_event.is_set():
             raise CallCancelledError
         request = pickle.dumps((chat, segment))
@@ -87,11 +89,11 @@ class IsolatedEncoder:
             if len(self._replies) >= _MAX_PENDING_REQUEST_COUNT:
                 del self._replies[next(iter(self._replies))]
             self._replies[request] = self._pipe_thread.submit(self._fetch_reply, request)
-        self._wait_for_reply(request, should_await_restart)
+        self._wait_for_reply(request)
         windows, causes = self._replies.pop(request).result()
         for cause in causes:
             self.skipped_replies.record_cause(cause, chat.line_number)
-        return [Example(*map(torch.tensor, window)) for window in windows]
+        return list(windows)
 
     def close(self) -> None:
         """Make the running and all later calls raise RuntimeError. Any thread may call it."""
@@ -99,19 +101,18 @@ class IsolatedEncoder:
             self._is_closed = True
             self._process.kill()
 
-    def _wait_for_reply(self, request: bytes, should_await_restart: bool) -> None:
+    def _wait_for_reply(self, request: bytes) -> None:
         """The process runs only during this call, also if the request of a cancelled call is pending."""
         reply = self._replies[request]
         if reply.done():
             return
         self._set_suspended(False)
         while not wait([reply], _CANCEL_POLL_SECONDS).done:
-            is_cancelled = self.cancel_event.is_set()
-            if is_cancelled or (self._is_restarting and not should_await_restart):
+            if self.cancel_event.is_set() or time.monotonic() > self.deadline:
                 self._set_suspended(True)
                 if reply.cancel():
                     del self._replies[request]
-                raise CallCancelledError if is_cancelled else EncoderRestartError
+                raise CallCancelledError
         # Requests are served in order, and no cancelled one stays queued, so none is running now.
 
     def _set_suspended(self, is_suspended: bool) -> None:
@@ -124,7 +125,8 @@ class IsolatedEncoder:
         """Repeat `request` if the process was killed, as by the OOM killer, rather than having crashed."""
         for _ in range(_MAX_ATTEMPT_COUNT):
             try:
-                self._replace_ended_process()
+                if self._process.poll() is not None:
+                    self._start_process()
                 return self._send_request(request)
             except (OSError, EOFError, pickle.UnpicklingError):
                 self._process.kill()  # This does not change the status of a process that is exiting.
@@ -134,23 +136,6 @@ class IsolatedEncoder:
             if -exit_status not in (signal.SIGKILL, signal.SIGTERM):
                 return [], ["the chat template or the tokenizer crashes, or exceeds its memory limit"]
         return [], [f"the tokenizer's process was killed {_MAX_ATTEMPT_COUNT} times, as for lack of memory"]
-
-    def _replace_ended_process(self) -> None:
-        """The start takes seconds. It runs during all calls, also those that do not wait for it."""
-        if self._process.poll() is None:
-            return
-        self._is_restarting = True
-        try:
-            self._start_process()
-            self._write_request(b"")
-            assert self._process.stdout is not None
-            while not multiprocessing.connection.wait([self._process.stdout.fileno()], _CANCEL_POLL_SECONDS):
-                self._process.send_signal(signal.SIGSTOP if self.cancel_event.is_set() else signal.SIGCONT)
-            pickle.load(self._process.stdout)
-            with self._lock:
-                self._process.send_signal(signal.SIGSTOP if self._is_suspended else signal.SIGCONT)
-        finally:
-            self._is_restarting = False
 
     def _start_process(self) -> None:
         with self._lock:
@@ -162,20 +147,18 @@ class IsolatedEncoder:
                 self._command,
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
-                env=os.environ | {"TOKENIZERS_PARALLELISM": "false", "PYTHONPATH": os.pathsep.join(sys.path)},
+                env=os.environ | _CHILD_ENVIRONMENT | {"PYTHONPATH": os.pathsep.join(sys.path)},
                 process_group=0,  # A terminal's SIGINT is for the client.
             )
             self._finalizer: Any = weakref.finalize(self, _stop_process, self._process)
+            if self._is_suspended:
+                self._process.send_signal(signal.SIGSTOP)
 
     def _send_request(self, request: bytes) -> Any:
-        self._write_request(request)
-        assert self._process.stdout is not None
-        return pickle.load(self._process.stdout)
-
-    def _write_request(self, request: bytes) -> None:
-        assert self._process.stdin is not None
+        assert self._process.stdin is not None and self._process.stdout is not None
         pickle.dump(request, self._process.stdin)
         self._process.stdin.flush()
+        return pickle.load(self._process.stdout)
 
 
 def _stop_process(process: subprocess.Popen[bytes]) -> None:
@@ -211,9 +194,12 @@ def _limit_memory_growth(size_bytes: int) -> Iterator[None]:
         resource.setrlimit(resource.RLIMIT_AS, limits)
 
 
-def _serve_requests(directory: Path, max_length: int) -> None:
+def _serve_requests(
+    directory: str, max_length: int, eos_token_ids: list[int], vocabulary_size: float
+) -> None:
     replies, sys.stdout = sys.stdout.buffer, sys.stderr
-    encoder = load_encoder(directory, max_length)
+    template = ChatTemplate(load_tokenizer(Path(directory)), eos_token_ids)
+    encoder = ChatEncoder(template, max_length, vocabulary_size)
     requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
     threading.Thread(target=_read_requests, args=(requests,), daemon=True).start()
     limit_bytes = psutil.Process().memory_info().vms + MAX_ENCODING_BYTES
@@ -224,21 +210,20 @@ def _serve_requests(directory: Path, max_length: int) -> None:
         encoder.skipped_replies = recorder = _CauseRecorder()
         request = requests.get()
         with _limit_memory_growth(_BASE_ENCODING_BYTES + _ENCODING_BYTES_PER_CHAT_BYTE * len(request)):
-            examples = encoder.encode_segment(*pickle.loads(request)) if request else []
-        if len(examples) > MAX_SEGMENT_WINDOW_COUNT:
-            del examples[MAX_SEGMENT_WINDOW_COUNT:]
+            windows = encoder.encode_windows(*pickle.loads(request)) if request else []
+        if len(windows) > MAX_SEGMENT_WINDOW_COUNT:
+            del windows[MAX_SEGMENT_WINDOW_COUNT:]
             recorder.causes.append(
                 f"consecutive replies need over {MAX_SEGMENT_WINDOW_COUNT} windows of max_length tokens, "
                 "so their end is omitted"
             )
-        windows = [(item.token_ids.numpy(), item.target_positions.numpy()) for item in examples]
         pickle.dump((windows, recorder.causes), replies)
         replies.flush()
 
 
 if __name__ == "__main__":
     try:
-        _serve_requests(Path(sys.argv[1]), int(sys.argv[2]))
+        _serve_requests(*json.loads(sys.argv[1]))
     except BaseException as error:  # A traceback could quote a chat.
         print(f"the encoder's process failed with {type(error).__name__}", file=sys.stderr, flush=True)
         os._exit(1)

@@ -1,69 +1,86 @@
 """Protection of a client's few examples against being memorised. See journal/overfitting.md."""
 
-from collections.abc import Sequence
+import logging
+import statistics
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
+import msgspec
+
+from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
+from fedlap.protocol.encoding import compute_digest, encode_message
+from fedlap.protocol.errors import IntegrityError, NotFoundError
+from fedlap.protocol.job import RELATIVE_LEARNING_RATE, JobDescriptor
+from fedlap.storage.durable import SECRET_FILE_MODE, replace_file
 from fedlap.training.examples import Example
 
-_MIN_HELD_OUT_LOSS = 1e-6
+logger = logging.getLogger(__name__)
+
+_MIN_FULL_DRAW_COUNT = 2.0
+# A client's update is one of clients_per_round in the mean, so a larger cohort memorises more slowly.
+_FULL_DRAWS_PER_CLIENT = 0.5
+_DRAW_EXPONENT = 4
+_MIN_LOSS_RATIO, _LOSS_EXPONENT = 0.9, 12
+
+
+class _DrawCounts(msgspec.Struct):
+    format_version: int = 1
+    job_digest: str = ""
+    final_version: str = ""
+    """JOB@VERSION of the job's end."""
+    counts: dict[bytes, int] = msgspec.field(default_factory=dict)
+    """By Example.key, in that job and the finished ones that it continues."""
 
 
 class MemorisationGuard:
-    """Shrinks the steps on examples whose loss has fallen further than the held-out loss.
+    """Shrinks the steps on examples that were drawn often, and whose loss is below the held-out loss.
 
-    Adam's step does not shrink with the gradient, so a long tenure would memorise a few chats. Examples
-    that repeat without being memorised, as in a large cohort, keep the full step size.
+    Adam's step does not shrink with the gradient, so a long tenure would memorise a few chats. Both losses
+    are those of the current version, so no earlier one, which may have diverged, affects a step.
     """
 
-    def __init__(
-        self,
-        loss_ratio: float = 0.9,
-        exponent: float = 12.0,
-        *,
-        first_relative_losses: dict[bytes, float] | None = None,
-    ) -> None:
-        """The guard continues from `first_relative_losses`, which is by Example.key, and updates it."""
-        self._loss_ratio = loss_ratio
-        self._exponent = exponent
-        self._held_out_loss, self.has_held_out_loss = 1.0, False
-        self._first_relative_losses = {} if first_relative_losses is None else first_relative_losses
+    def __init__(self, path: Path | None = None) -> None:
+        """The file `path` keeps the draw counts across restarts. Its loss only permits a few more draws."""
+        self._path, self._draws, self._full_draw_count = path, _DrawCounts(), _MIN_FULL_DRAW_COUNT
+        try:
+            self._draws = read_checked_file(path, _DrawCounts)[0] if path else self._draws
+        except NotFoundError:
+            pass
+        except IntegrityError as error:
+            logger.warning("%s is unreadable, so the memorisation guard starts again: %s", path, error)
 
-    def record_held_out_loss(self, loss: float) -> None:
-        """Record the loss on a fixed held-out example. Without one, every fall counts as memorisation."""
-        self._held_out_loss, self.has_held_out_loss = max(_MIN_HELD_OUT_LOSS, loss), True
-
-    def assume_held_out_loss(self, loss: float) -> None:
-        """Use `loss` until one is recorded: the held-out example is new, or there is none."""
-        self._held_out_loss, self.has_held_out_loss = max(_MIN_HELD_OUT_LOSS, loss), False
-
-    def scale_first_losses(self, factor: float) -> None:
-        """`factor` is the loss on the previous held-out example, divided by that on the new one."""
-        for key in self._first_relative_losses:
-            self._first_relative_losses[key] *= factor
-
-    def has_first_loss(self, example: Example) -> bool:
-        return example.key in self._first_relative_losses
-
-    def compute_expected_loss(self, example: Example) -> float:
-        """Return the first loss of `example`, scaled by the change of the held-out loss."""
-        return self._held_out_loss * self._first_relative_losses[example.key]
-
-    def is_inflated(self, loss: float, true_loss: float) -> bool:
-        """Return whether `true_loss` would look memorised after a first loss of `loss`, which may be NaN."""
-        return not self._loss_ratio * loss <= true_loss
-
-    def record_first_loss(self, example: Example, loss: float, held_out_loss: float) -> None:
-        """`held_out_loss` is that of the same weights, which may be worse than the last evaluated ones."""
-        self._first_relative_losses.setdefault(example.key, loss / max(held_out_loss, self._held_out_loss))
-
-    def compute_step_factor(
-        self, batch: Sequence[Example], losses: Sequence[float], should_record: bool = True
-    ) -> float:
-        """Return the factor on the learning rate of `batch`. With `should_record`, keep its first losses."""
-        first_losses = self._first_relative_losses
-        get_first_loss = first_losses.setdefault if should_record else first_losses.get
-        expected_loss = self._held_out_loss * sum(
-            get_first_loss(example.key, loss / self._held_out_loss)
-            for example, loss in zip(batch, losses, strict=True)
+    def select_job(self, job: JobDescriptor) -> None:
+        digest, draws = compute_digest(encode_message(job)), self._draws
+        counts = draws.counts if digest == draws.job_digest or job.origin == draws.final_version else {}
+        self._draws = _DrawCounts(
+            job_digest=digest, final_version=f"{job.job_id}@{job.spec.rounds}", counts=counts
         )
-        loss, threshold = sum(losses), self._loss_ratio * expected_loss
-        return float((loss / threshold) ** self._exponent) if loss < threshold else 1.0
+        slowness = max(RELATIVE_LEARNING_RATE * job.layout.weight_rms / job.learning_rate, 1.0)
+        self._full_draw_count = slowness * max(
+            _FULL_DRAWS_PER_CLIENT * job.spec.clients_per_round, _MIN_FULL_DRAW_COUNT
+        )
+
+    def record_step(
+        self, batch: Sequence[Example], losses: Sequence[float], get_held_out_loss: Callable[[], float | None]
+    ) -> float:
+        """Return the factor on the learning rate. `losses` are sums, and the held-out loss is per target."""
+        counts = self._draws.counts
+        counts.update({example.key: counts.get(example.key, 0) + 1 for example in batch})
+        draw_share = self._full_draw_count / statistics.harmonic_mean([counts[item.key] for item in batch])
+        if draw_share >= 1:
+            return 1.0
+        loss_share = 0.0
+        if (held_out_loss := get_held_out_loss()) is not None:
+            min_loss = _MIN_LOSS_RATIO * held_out_loss * sum(len(item.target_positions) for item in batch)
+            loss_share = sum(losses) / min_loss if sum(losses) < min_loss else 1.0
+        return max(draw_share**_DRAW_EXPONENT, loss_share**_LOSS_EXPONENT)
+
+    def save_counts(self) -> None:
+        """A failure is only logged, because the round's update is valid without the file."""
+        try:
+            if self._path is not None:
+                replace_file(
+                    self._path, encode_with_checksum(self._draws), mode=SECRET_FILE_MODE, is_synced=True
+                )
+        except OSError as error:
+            logger.warning("%s was not saved: %s", self._path, error)

@@ -1,38 +1,58 @@
-"""Repeated measurement of a trainer's steps on synthetic examples."""
+"""Measurement of a trainer's steps on random tokens."""
 
-import math
+import statistics
+import timeit
+from collections import deque
 from collections.abc import Callable
 
-from fedlap.client.trainer import StepTimes
+import numpy as np
+import torch
 
-# The typical example has a quarter of max_length tokens, and at least this many.
-_MIN_TYPICAL_LENGTH = 128
-_OUTLIER_FACTOR = 1.5
-_LONGEST_STEP_INTERVAL = 8
+from fedlap.client.trainer import StepTimes
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.work import count_step_tokens
+from fedlap.training.loss import MAX_PASS_TOKENS
+
+MIN_STEP_TOKENS = 8
+# A step that starts at a round's end may still be this long, so that a typical chat is not cut.
+_LONGEST_STEP_FACTOR = 2.0
+_BENCHMARK_SIZE, _BENCHMARK_PRODUCT_COUNT = 256, 24
+_BENCHMARK_HISTORY_LENGTH = 5
+
+
+def _time_benchmark() -> float:
+    """Time about 10 ms of matrix products. They need no model, so any thread may run them."""
+    matrix = torch.ones(_BENCHMARK_SIZE, _BENCHMARK_SIZE, dtype=torch.float32)
+    return min(timeit.repeat(lambda: matrix @ matrix, number=_BENCHMARK_PRODUCT_COUNT, repeat=2))
 
 
 class StepMeter:
-    """Usually times one typical step. The longest follows from the ratio of the shortest times so far."""
+    """Times the model's steps once. Later measurements scale them by the speed of a short benchmark."""
 
-    def __init__(self, time_round: Callable[[int], tuple[float, float]], max_length: int) -> None:
-        """`time_round` returns the seconds of a step on that many tokens, and those of its whole round."""
-        self._time_round, self._max_length = time_round, max_length
-        self._typical_length = min(max(max_length // 4, _MIN_TYPICAL_LENGTH), max_length)
-        self._previous_seconds = 0.0
-        self._min_step_seconds = self._min_longest_seconds = math.inf
-        self._call_count = 0
+    def __init__(
+        self, job: JobDescriptor, time_step: Callable[[int, int], float], restart_seconds: float
+    ) -> None:
+        """`time_step` takes a block and a token count. A step may wait `restart_seconds` for its tokens."""
+        self._job, self._time_step, self._restart_seconds = job, time_step, restart_seconds
+        self._benchmark_seconds: deque[float] = deque(maxlen=_BENCHMARK_HISTORY_LENGTH)
+        self._relative_costs: list[float] = []
+        """Of a step on each block, in benchmarks."""
 
     def measure_steps(self) -> StepTimes:
-        step_seconds = self._time_round(self._typical_length)[0]
-        if step_seconds > _OUTLIER_FACTOR * self._previous_seconds:
-            # One of two runs may include a warm-up, or a suspension of the process.
-            step_seconds = min(step_seconds, self._time_round(self._typical_length)[0])
-        is_faster = _OUTLIER_FACTOR * step_seconds < self._min_step_seconds
-        if is_faster or self._call_count % _LONGEST_STEP_INTERVAL == 0:
-            run_count = 2 if self._call_count == 0 else 1
-            seconds = min(self._time_round(self._max_length)[1] for _ in range(run_count))
-            self._min_longest_seconds = min(self._min_longest_seconds, seconds)
-        self._call_count += 1
-        self._previous_seconds = step_seconds
-        self._min_step_seconds = min(self._min_step_seconds, step_seconds)
-        return StepTimes(step_seconds, step_seconds * self._min_longest_seconds / self._min_step_seconds)
+        self._benchmark_seconds.append(_time_benchmark())
+        self._relative_costs = costs = self._relative_costs or self._measure_relative_costs()
+        step_seconds = max(costs) * statistics.median(self._benchmark_seconds)
+        longest_seconds = max(_LONGEST_STEP_FACTOR * step_seconds, step_seconds + self._restart_seconds)
+        return StepTimes(step_seconds, longest_seconds, tuple(cost / max(costs) for cost in costs))
+
+    def _measure_relative_costs(self) -> list[float]:
+        """The backward pass ends at the trained block, so the time falls linearly from the first block."""
+        block_count, step_tokens = len(self._job.layout.blocks), count_step_tokens(self._job.spec)
+        token_count = min(step_tokens, MAX_PASS_TOKENS)
+        self._time_step(0, MIN_STEP_TOKENS)  # A warm-up.
+        durations = []
+        for block in (0, block_count - 1) * 2:
+            durations.append(self._time_step(block, token_count) * step_tokens / token_count)
+            self._benchmark_seconds.append(_time_benchmark())
+        seconds = np.linspace(min(durations[::2]), min(durations[1::2]), block_count)
+        return [float(item) for item in seconds / statistics.median(self._benchmark_seconds)]

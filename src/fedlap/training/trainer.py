@@ -8,25 +8,31 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 
 import numpy as np
 import torch
 
 from fedlap.client.revision import Revision
-from fedlap.client.trainer import BlockBits, ModelLoadError, RoundResult, StepTimes
+from fedlap.client.trainer import BlockBits, CallCancelledError, ModelLoadError, RoundResult, StepTimes
 from fedlap.model.checkpoint import FROZEN_FILE_NAME
 from fedlap.model.tensor_file import list_tensors
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.training.causal_model import choose_compute_dtype, load_encoder
+from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_step_tokens
+from fedlap.training.causal_model import (
+    choose_compute_dtype,
+    list_eos_token_ids,
+    load_encoder,
+    read_generation_settings,
+)
 from fedlap.training.chats import ChatFile
 from fedlap.training.dataset import ClientDataset
-from fedlap.training.examples import Example, ExampleEncoder
-from fedlap.training.first_losses import MIN_DIVERGENCE_NATS, FirstLosses
-from fedlap.training.history import HistoryWriter, TrainingHistory, load_history
+from fedlap.training.examples import Example
 from fedlap.training.isolated_encoder import IsolatedEncoder
-from fedlap.training.step_meter import StepMeter
+from fedlap.training.memorisation import MemorisationGuard
+from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter
 from fedlap.training.stored_model import StoredModel, map_tensors, split_block
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 from fedlap.training.working_copy import WorkingCopy
@@ -35,15 +41,19 @@ from fedlap.training.working_copy import WorkingCopy
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
 # A smaller activation budget under a guarantee compensates for the memory of the tokenizer's process.
 _PRIVATE_ACTIVATION_FACTOR = 0.8
+_MIN_DIVERGENCE_NATS = 2.0
 
 logger = logging.getLogger(__name__)
 
 
 @dataclass
 class _Round:
+    block: int
     working_copy: WorkingCopy
     update_rule: UpdateRule
-    first_losses: FirstLosses
+    generator: np.random.Generator
+    get_held_out_loss: Callable[[], float | None]
+    """Of the stored weights. It is computed at most once."""
     loss_sums: list[tuple[Example, float]] = field(default_factory=list)
     """In training order, each from before its own step."""
 
@@ -64,15 +74,14 @@ class TransformersTrainer:
     ) -> None:
         """Use the chats of `client_id` in `chat_path`, or all of them. An invalid file raises here.
 
-        The file `history_path` keeps the held-out chat and the memorisation guard across restarts.
+        The file `history_path` keeps the memorisation guard across restarts.
         """
         if history_path and Path(history_path).resolve() == Path(chat_path).resolve():
             raise InvalidInputError(
                 f"the chat file {chat_path} would be replaced by the client's training history: "
                 "rename the file, or use another directory for the client"
             )
-        self._history_writer = HistoryWriter(history_path) if history_path else None
-        self._history = load_history(history_path) if history_path else TrainingHistory()
+        self._guard = MemorisationGuard(history_path)
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
         self._isolated_encoder: IsolatedEncoder | None = None
@@ -84,9 +93,12 @@ class TransformersTrainer:
         self._block_dtype: torch.dtype = getattr(torch, job.layout.dtype)
         self.unload_model()
         try:
-            encoder: ExampleEncoder | IsolatedEncoder = load_encoder(asset_directory, job.spec.max_length)
+            encoder = load_encoder(asset_directory, job.spec.max_length)
             if job.guarantee is not None:
-                encoder = self._isolated_encoder = IsolatedEncoder(asset_directory, encoder.max_length)
+                eos_token_ids = list_eos_token_ids(read_generation_settings(asset_directory))
+                self._isolated_encoder = IsolatedEncoder(
+                    asset_directory, encoder.max_length, eos_token_ids, encoder.vocabulary_size
+                )
             self._build_model(asset_directory, read_block)
         except InvalidInputError as error:  # No chat has been read, so the operator may see the message.
             if error.__cause__ is None:
@@ -95,42 +107,38 @@ class TransformersTrainer:
             logger.error("%s", error)
             step, error_name = str(error).partition(":")[0], type(error.__cause__).__name__
             raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
-        self._history.select_job(job)
-        self._round_number, self._has_started_calls = 1, False
-        self.dataset = ClientDataset(self._chat_file, encoder, self._history)
-        self._step_meter = StepMeter(self._time_synthetic_round, encoder.max_length)
-        if isinstance(encoder, IsolatedEncoder):
-            encoder.wait_until_ready()  # The operator sees the time of the load, so it encodes no chat.
-        else:
-            self.dataset.refresh_chats()
-            self._evaluate_held_out_example()  # The guard's first reference.
+        self._guard.select_job(job)
+        self._max_length, self._round_number = encoder.max_length, 1
+        self._held_out_examples: list[Example] | None = None
+        self._step_deadline, self._slowdown_factor = math.inf, 1.0
+        self.dataset = ClientDataset(self._chat_file, self._isolated_encoder or encoder)
+        # Under a guarantee the operator sees the time of the load, so it encodes no chat.
+        restart_seconds = self._isolated_encoder.wait_until_ready() if self._isolated_encoder else 0.0
+        self._step_meter = StepMeter(job, self._time_synthetic_step, restart_seconds)
         return self.count_examples()
 
     def measure_steps(self) -> StepTimes:
-        """Time the first block, whose backward pass is the longest. This reads no chat."""
-        self._round = None  # That of a cancelled call.
-        steps = self._step_meter.measure_steps()
-        if self._isolated_encoder is not None and not self._has_started_calls:
-            self._isolated_encoder.complete_restart()  # No chat can have caused a kill yet.
-        return steps
+        """This reads no chat, and only the first call uses the model."""
+        self._step_times = self._step_meter.measure_steps()
+        return self._step_times
 
-    def _time_synthetic_round(self, token_count: int) -> tuple[float, float]:
-        """Return the seconds of a step on random tokens, and those of the whole round of that step."""
-        vocabulary_size = self._get_vocabulary_size()
-        shape = (self._job.spec.batch_size, token_count)
-        rows = torch.randint(vocabulary_size, shape, generator=torch.Generator().manual_seed(0))
-        batch = [Example(token_ids, torch.arange(1, token_count)) for token_ids in rows]
-        round_start_time = time.monotonic()
-        current = self._create_round(0)
-        step_start_time = time.monotonic()
+    def _time_synthetic_step(self, block: int, token_count: int) -> float:
+        vocabulary_size = len(self.model.module.get_input_embeddings().weight)
+        token_ids = torch.randint(vocabulary_size, (token_count,), generator=torch.Generator().manual_seed(0))
+        rows = token_ids.tensor_split(math.ceil(token_count / min(EXAMPLE_TOKENS, self._max_length)))
+        batch = [
+            Example(row, torch.arange(math.ceil((1 - TARGET_SHARE) * len(row)), len(row))) for row in rows
+        ]
+        current, start_time = self._create_round(block, 0), time.monotonic()
         self.model.accumulate_gradients(batch, current.working_copy)
         current.update_rule.apply_gradient(1.0)
-        step_seconds = time.monotonic() - step_start_time
-        current.update_rule.compute_update()
-        return step_seconds, time.monotonic() - round_start_time
+        return time.monotonic() - start_time
 
-    def _get_vocabulary_size(self) -> int:
-        return len(self.model.module.get_input_embeddings().weight)
+    def set_step_timeout(self, timeout_seconds: float) -> None:
+        """The next step crops its examples to the tokens that fit. Only after measure_steps."""
+        self._step_deadline = time.monotonic() + timeout_seconds
+        if self._isolated_encoder is not None:
+            self._isolated_encoder.deadline = self._step_deadline
 
     def set_cancel_event(self, event: threading.Event) -> None:
         """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError."""
@@ -171,7 +179,7 @@ class TransformersTrainer:
         if self._job.guarantee is None:
             return self.dataset.count_examples()
         self._chat_file.refresh_index()
-        return int(np.count_nonzero(self._chat_file.index["reply_count"]))
+        return self._chat_file.count_training_chats()
 
     def write_block(self, block: int, bits: BlockBits | Revision) -> None:
         for name, tensor in split_block(self._job.layout.blocks[block], self._block_dtype, bits).items():
@@ -182,71 +190,96 @@ class TransformersTrainer:
             yield from self.model.iterate_bits(tensor.name, self._block_dtype)
 
     def set_round_number(self, round_number: int) -> None:
-        self._round_number = round_number
+        self._round_number, self._held_out_examples = round_number, None
+        self.set_step_timeout(math.inf)
 
     def start_round(self, block: int, seed: int) -> None:
-        self._round, self._has_started_calls = None, True
+        self._round = self._held_out_examples = None
         self.dataset.start_round(seed)
-        if not self.dataset.guard.has_held_out_loss:
-            self._evaluate_held_out_example()
-        self._round = self._create_round(block)
+        self._round = self._create_round(block, seed)
 
-    def _create_round(self, block: int) -> _Round:
+    def _create_round(self, block: int, seed: int) -> _Round:
         element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
         working_copy = WorkingCopy(element_counts, self._job.stripe_count)
         self.model.add_stored_values(working_copy, 1)
         update_rule = create_update_rule(self._job, block, self.model, working_copy)
-        first_losses = FirstLosses(
-            self._job, self.dataset, self._history, self.model.compute_mean_loss, self._get_vocabulary_size()
+        return _Round(
+            block, working_copy, update_rule, np.random.default_rng(seed), cache(self.evaluate_held_out)
         )
-        return _Round(working_copy, update_rule, first_losses)
 
     def train_step(self) -> bool:
         current = self._round
         assert current is not None
-        if not (batch := self.dataset.draw_batch(self._job.spec.batch_size)):
+        if not (batch := self._draw_step(current)):
             return False
         current.working_copy.gradient.zero_()
+        start_time = time.monotonic()
+        step_share = sum(len(example.token_ids) for example in batch) / count_step_tokens(self._job.spec)
         with self._hide_model_errors():
             # The loss is a sum, so every token weighs the same; both update rules ignore its scale.
             losses = self.model.accumulate_gradients(batch, current.working_copy)
             current.loss_sums += zip(batch, losses, strict=True)
-            step_factor = self.dataset.guard.compute_step_factor(batch, losses, should_record=False)
-            current.update_rule.apply_gradient(step_factor)
-            current.first_losses.add_step(batch, losses)
+            current.update_rule.apply_gradient(
+                step_share
+                if self._job.guarantee
+                else self._guard.record_step(batch, losses, current.get_held_out_loss)
+            )
+        if self._step_deadline < math.inf:
+            expected_seconds = step_share * self._step_times.get_step_seconds(current.block)
+            self._slowdown_factor = max((time.monotonic() - start_time) / expected_seconds, 1.0)
         return True
+
+    def _draw_step(self, current: _Round) -> list[Example]:
+        """Return batch_size examples, or under a guarantee as many as fill the tokens of a step."""
+        spec, batch, token_count = self._job.spec, list[Example](), 0
+        with contextlib.suppress(CallCancelledError):  # The template is late, so the round ends here.
+            while (
+                token_count < count_step_tokens(spec) if self._job.guarantee else len(batch) < spec.batch_size
+            ):
+                if batch and self._count_fitting_tokens(current.block) - token_count < MIN_STEP_TOKENS:
+                    break
+                if not (examples := self.dataset.draw_batch(1)):
+                    break
+                max_length = min(self._count_fitting_tokens(current.block) - token_count, self._max_length)
+                batch.append(
+                    examples[0].crop_to_length(max(int(max_length), MIN_STEP_TOKENS), current.generator)
+                )
+                token_count += len(batch[-1].token_ids)
+        return batch
+
+    def _count_fitting_tokens(self, block: int) -> float:
+        """Return the tokens that can be trained before the step's deadline, at the speed of the last step."""
+        if self._step_deadline == math.inf:
+            return math.inf
+        step_seconds = self._slowdown_factor * self._step_times.get_step_seconds(block)
+        return (self._step_deadline - time.monotonic()) / step_seconds * count_step_tokens(self._job.spec)
 
     def finish_round(self) -> RoundResult:
         current, self._round = self._round, None
         assert current is not None
-        with self._hide_model_errors():
-            current.first_losses.record_losses(self._round_number, current.update_rule.moves_working_copy)
-        if self._history_writer is not None:
-            write = self._history_writer.save_history(self._history)
-            if self._job.guarantee is None:  # The fixed schedule has no time for an fsync.
-                write.result()
+        if self._job.guarantee is None:
+            self._guard.save_counts()
         delta = current.update_rule.compute_update().numpy()
         train_loss = None
         with self._hide_model_errors():
             train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
-        return RoundResult(delta, len(current.loss_sums), train_loss, is_trained_only=True)
+        return RoundResult(
+            delta,
+            len(current.loss_sums),
+            train_loss,
+            is_trained_only=True,
+            token_count=sum(len(example.token_ids) for example, _ in current.loss_sums),
+            target_count=sum(len(example.target_positions) for example, _ in current.loss_sums),
+        )
 
     def evaluate_held_out(self) -> float | None:
-        if not self._has_started_calls and self._isolated_encoder and self._isolated_encoder.has_exited:
-            return None  # It reads no chat, so the next measure_steps may wait for the restart.
-        self._has_started_calls = True
-        self.dataset.count_examples()  # This also caches an example, for rounds during an encoder's restart.
-        loss, example = self._evaluate_held_out_example(), self.dataset.held_out_example
-        if loss is None or example is None:
-            return None
-        # The leader compares a job's held-out losses, so they must all be of one example.
-        reported_keys, job_digest = self._history.reported_example_keys, self._history.job_digest
-        if job_digest not in reported_keys:
-            reported_keys[job_digest] = example.key
-            # Under a guarantee the loss leaves only in an update, and finish_round saves the history.
-            if self._history_writer is not None and self._job.guarantee is None:
-                self._history_writer.save_history(self._history).result()
-        return loss if reported_keys[job_digest] == example.key else None
+        """The sample changes with set_round_number and start_round, and with nothing else."""
+        if self._held_out_examples is None:
+            self._held_out_examples = self.dataset.draw_held_out_examples(EXAMPLE_TOKENS, self._round_number)
+        loss = None
+        with self._hide_model_errors():
+            loss = self.model.compute_mean_loss(self._held_out_examples) if self._held_out_examples else None
+        return loss
 
     @contextlib.contextmanager
     def _hide_model_errors(self) -> Iterator[None]:
@@ -258,14 +291,6 @@ class TransformersTrainer:
                 raise
             logger.warning("skipped an example that the job's model cannot process: %s", type(error).__name__)
 
-    def _evaluate_held_out_example(self) -> float | None:
-        loss = None
-        if self.dataset.held_out_example is not None:
-            with self._hide_model_errors():
-                loss = self.model.compute_mean_loss([self.dataset.held_out_example])
-                self.dataset.record_held_out_loss(loss)
-        return loss
-
     def _compute_train_loss(self, loss_sums: list[tuple[Example, float]]) -> float:
         """Return the mean loss per token, or infinity if the round's own steps made the loss explode.
 
@@ -273,7 +298,7 @@ class TransformersTrainer:
         """
         examples, losses = zip(*loss_sums, strict=True)
         first_loss, last_loss = (losses[index] / len(examples[index].target_positions) for index in (0, -1))
-        min_initial_loss = (last_loss - MIN_DIVERGENCE_NATS) / self._job.spec.divergence_factor
+        min_initial_loss = (last_loss - _MIN_DIVERGENCE_NATS) / self._job.spec.divergence_factor
         # The first comparison is free, but between two examples. The second confirms it on one.
         if first_loss < min_initial_loss and self.model.compute_mean_loss(examples[-1:]) < min_initial_loss:
             return math.inf

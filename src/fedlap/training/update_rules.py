@@ -15,10 +15,8 @@ _MAX_STATIC_BLOCK_RATE = 0.25
 
 
 class UpdateRule(Protocol):
-    moves_working_copy: bool
-
     def apply_gradient(self, step_factor: float) -> None:
-        """Use the working copy's gradient, with the memorisation guard's `step_factor`."""
+        """Use the working copy's gradient, and move it `step_factor` times as far as a typical step."""
 
     def compute_update(self) -> torch.Tensor:
         """Return the change of the trained values. This ends the round."""
@@ -30,8 +28,6 @@ class AdamPath:
     Where the server multiplies updates, the steps are that much longer and the update is divided by as much.
     The later steps then correct an overshoot that the server's step would have.
     """
-
-    moves_working_copy = True
 
     def __init__(self, job: JobDescriptor, model: StoredModel, working_copy: WorkingCopy) -> None:
         self._step_scale = max(job.server_learning_rate, 1.0) if job.masking else 1.0
@@ -65,12 +61,14 @@ class GradientRoot:
         ]
         self._total = torch.zeros_like(working_copy.gradient)
         block_rate = job.server_learning_rate * job.stripe_count / STRIPE_COUNT
-        self.moves_working_copy = block_rate > _MAX_STATIC_BLOCK_RATE
+        self._remaining_steps = float(job.spec.local_steps if block_rate > _MAX_STATIC_BLOCK_RATE else 0)
+        """A round that exceeds its budget moves no further than one that fills it."""
 
     def apply_gradient(self, step_factor: float) -> None:
         job, working_copy = self._job, self._working_copy
-        self._total.sub_(working_copy.gradient, alpha=step_factor)
-        if self.moves_working_copy:
+        self._total.sub_(working_copy.gradient)
+        if step_factor := min(step_factor, self._remaining_steps):
+            self._remaining_steps -= step_factor
             step = self._convert_to_update(-working_copy.gradient).mul_(
                 2 * step_factor / job.spec.local_steps
             )

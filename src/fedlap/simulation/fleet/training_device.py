@@ -23,20 +23,26 @@ from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 
 
 class _SlowedTrainer:
-    """Forwards to a Trainer, and takes `slowdown` times as long for each step."""
+    """Forwards to a TransformersTrainer, and takes `slowdown` times as long for each step."""
 
-    def __init__(self, trainer: Trainer, slowdown: float) -> None:
+    def __init__(self, trainer: Any, slowdown: float) -> None:
         self._trainer, self._slowdown = trainer, slowdown
 
     def __getattr__(self, name: str) -> Any:
-        attribute = getattr(self._trainer, name)
-        if name == "measure_steps":
-            return lambda: StepTimes(*(self._slowdown * item for item in dataclasses.astuple(attribute())))
-        return attribute
+        return getattr(self._trainer, name)
+
+    def measure_steps(self) -> StepTimes:
+        steps, factor = self._trainer.measure_steps(), self._slowdown
+        return StepTimes(
+            factor * steps.step_seconds, factor * steps.longest_step_seconds, steps.block_factors
+        )
+
+    def set_step_timeout(self, timeout_seconds: float) -> None:
+        self._trainer.set_step_timeout(timeout_seconds / self._slowdown)
 
     def train_step(self) -> bool:
         start_time = time.monotonic()
-        has_trained = self._trainer.train_step()
+        has_trained: bool = self._trainer.train_step()
         time.sleep((self._slowdown - 1) * (time.monotonic() - start_time))
         return has_trained
 

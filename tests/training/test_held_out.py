@@ -1,0 +1,149 @@
+"""No trained reply is held out, whatever happens to the chat file and the client's directory."""
+
+import json
+import random
+from datetime import datetime
+from types import SimpleNamespace
+
+import pytest
+from transformers.utils import chat_template_utils
+
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.templates import ChatTemplate
+from fedlap.training.trainer import TransformersTrainer
+from tests.support.checkpoints import (
+    CHATML_TEMPLATE,
+    END_OF_TURN,
+    create_checkpoint,
+    create_messages,
+    create_tokenizer,
+)
+from tests.support.imported_job import ImportedJob
+from tests.training.test_crafted_templates import (
+    HELD_OUT_QUESTIONS,
+    create_crafted_checkpoint,
+    write_questions,
+)
+from tests.training.test_dataset import create_dataset, draw_replies, list_held_out_replies
+
+
+def load_trainer(job, directory):
+    trainer = TransformersTrainer(directory / "chats.jsonl", history_path=directory / "training.json")
+    job.load_trainer(trainer)
+    return trainer
+
+
+def train_round(trainer):
+    trainer.start_round(0, 0)
+    while trainer.train_step():
+        pass
+    trainer.finish_round()
+
+
+def write_records(path, records):
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+    return path
+
+
+def split_replies(dataset):
+    """Return the trained and the held-out replies."""
+    sides = draw_replies(dataset, 10**6), list_held_out_replies(dataset)
+    return [{reply for text in texts for reply in text.split(END_OF_TURN)} for texts in sides]
+
+
+EDITS = {
+    "copy": lambda messages: {"messages": messages},
+    "metadata": lambda messages: {"messages": messages, "metadata": {"id": 7}},
+    "continuation": lambda messages: {
+        "messages": messages + create_messages("?", messages[-1]["content"] + "+")
+    },
+    "truncation": lambda messages: {"messages": messages[:-2]},
+    "later question": lambda messages: {
+        "messages": messages[:-2] + create_messages("??", messages[-1]["content"])
+    },
+    "system prompt": lambda messages: {"messages": [{"role": "system", "content": "S"}, *messages]},
+    "spacing": lambda messages: {
+        "messages": [
+            item | {"content": f" {item['content'].upper()}"} if item["role"] == "user" else item
+            for item in messages
+        ]
+    },
+}
+
+
+@pytest.mark.parametrize("edit", EDITS)
+@pytest.mark.parametrize("opening_count", [25, 100], ids=["shared openings", "distinct openings"])
+@pytest.mark.parametrize("greeting", [[], [{"role": "assistant", "content": "Hi"}]], ids=["", "greeting"])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_no_reply_is_both_trained_and_held_out(tmp_path, edit, opening_count, greeting, is_wiped):
+    chats = [greeting + create_messages("q", f"o{i % opening_count}", "?", f"r{i}") for i in range(100)]
+    records = [{"messages": chat} for chat in chats] + list(map(EDITS[edit], chats))
+    path, generator, trained, held_out = tmp_path / "chats", random.Random(0), set(), set()
+    dataset = create_dataset(write_records(path, []), max_length=256)
+    for selection in (records[:100], records[100:], *(generator.sample(records, n) for n in (1, 3, 9, 60))):
+        write_records(path, selection)
+        replies = split_replies(create_dataset(path, max_length=256) if is_wiped else dataset)
+        trained, held_out = trained | replies[0], held_out | replies[1]
+
+    assert held_out and not trained & held_out
+    assert trained | held_out >= {f"r{index}" for index in range(100)}
+
+
+def test_a_tenth_of_the_chats_is_held_out_although_all_have_the_same_question(tmp_path):
+    records = [{"messages": create_messages("Write a poem.", str(index))} for index in range(3000)]
+
+    assert 2650 < create_dataset(write_records(tmp_path / "chats", records)).count_examples() < 2750
+
+
+def test_client_whose_chats_are_all_held_out_says_so(tmp_path, caplog):
+    dataset = create_dataset(write_questions(tmp_path / "chats", *HELD_OUT_QUESTIONS))
+
+    assert dataset.count_examples() == 0 and "every chat with a reply is held out" in caplog.text
+
+
+def test_evaluation_has_a_fixed_budget_whatever_max_length(tmp_path):
+    records = [{"messages": create_messages("?", f"{index} " * index)} for index in range(300)]
+    dataset = create_dataset(write_records(tmp_path / "chats", records), max_length=1024)
+    samples = [dataset.draw_held_out_examples(128, seed) for seed in range(20)]
+
+    assert all(128 <= sum(len(example.token_ids) for example in sample) <= 256 for sample in samples)
+    assert len({sample[0].key for sample in samples}) > 10
+
+
+@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
+def test_both_losses_of_a_pair_are_of_the_same_chat_although_the_file_changes(tmp_path, policy):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy)
+    write_questions(tmp_path / "chats.jsonl", "a", HELD_OUT_QUESTIONS[0])
+    loss = (trainer := load_trainer(job, tmp_path)).evaluate_held_out()
+    write_questions(tmp_path / "chats.jsonl", HELD_OUT_QUESTIONS[1], "a")
+
+    assert trainer.evaluate_held_out() == loss > 0
+    trainer.set_round_number(6)
+    assert trainer.evaluate_held_out() not in (None, loss)
+
+
+def test_restart_on_another_date_keeps_the_examples_of_a_template_with_the_date(tmp_path, monkeypatch):
+    checkpoint = create_crafted_checkpoint(tmp_path / "source", '{{ strftime_now("%d %b %Y") }}')
+    job = ImportedJob(checkpoint, tmp_path, max_length=128)
+    write_questions(tmp_path / "chats.jsonl", *(f"PIN {index}" for index in range(10, 14)))
+    for day in (1, 2):
+        clock = SimpleNamespace(now=lambda day=day: datetime(2030, 1, day))
+        monkeypatch.setattr(chat_template_utils, "datetime", clock)
+        trainer = load_trainer(job, tmp_path)
+
+        assert trainer.evaluate_held_out() is not None
+        train_round(trainer)
+        assert len(trainer._guard._draws.counts) == 3
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+@pytest.mark.parametrize("date_format", ["%d %b %Y", "%B %-d, %Y", "%Y-%m-%d %H:%M", "%A, 100%%d"])
+def test_template_formats_a_constant_date_like_strftime(date_format, is_named):
+    text = f"\n{{% if strftime_now is defined %}}[{{{{ strftime_now({date_format!r}) }}}}]{{% endif %}}"
+    tokenizer = create_tokenizer(text + CHATML_TEMPLATE)
+    if is_named:
+        tokenizer.chat_template = {"default": CHATML_TEMPLATE, "tool_use": tokenizer.chat_template}
+
+    reply = ChatTemplate(tokenizer).render_reply(create_messages("a", "b"), {"tools": []} if is_named else {})
+
+    assert reply.prompt.startswith(f"\n[{datetime(2024, 7, 26).strftime(date_format)}]<|im_start|>")
