@@ -3,10 +3,14 @@
 import bisect
 from typing import TYPE_CHECKING
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import (
+    add_round,
+    compute_max_cost,
+    compute_round_cost,
+    create_budget_report,
+)
 from fedlap.client.state.pacing import Pacer, StepProgress
 from fedlap.protocol.device_messages import CheckIn
-from fedlap.protocol.privacy import BudgetReport
 from fedlap.simulation.scenario.plan import PhoneProfile
 
 if TYPE_CHECKING:
@@ -33,7 +37,7 @@ class Client:
         self._is_loaded = self._is_training = self.is_stopped = self._knows_job = self.is_invited = False
         self._pacer: Pacer | None = None
         guarantee = service.descriptor.guarantee
-        self.budget = guarantee and BudgetReport(compute_max_cost(guarantee.epsilon))
+        self.remaining_cost, self.charged_rounds = guarantee and compute_max_cost(guarantee.epsilon), ()
         self._is_online = True
         if fleet.online_rounds and fleet.offline_rounds:
             online_share = fleet.online_rounds / (fleet.online_rounds + fleet.offline_rounds)
@@ -47,14 +51,16 @@ class Client:
         missing_bytes = round(
             max(self._usable_at - self._clock.now, 0) * self.profile.downlink_bytes_per_second
         )
+        job = self._service.descriptor
         return CheckIn(
-            self._service.job.job_id,
+            job.job_id,
             self._version,
             pending_bytes=missing_bytes if self._is_loaded else None,
             loading_bytes=missing_bytes,
             is_available=self._is_online,
             contributed_rounds=self.contributed_rounds,
-            budget=self.budget,
+            budget=job.guarantee
+            and create_budget_report(job, self.charged_rounds, self.remaining_cost, self._version),
             pace=self._pacer.pace,
             upload_bytes_per_second=self._pacer.upload_rate.bytes_per_second,
             download_bytes_per_second=self._pacer.download_rate.bytes_per_second,
@@ -147,7 +153,7 @@ class Client:
                 continue
             if not pacer.can_fit_step(terms.block, terms.deadline - now):
                 continue
-            if self.budget and self._compute_cost(number) > self.budget.remaining_cost:
+            if service.descriptor.guarantee and self._compute_cost(number) > self.remaining_cost:
                 continue
             is_latest = service.descriptor.get_base_version(number) == self._version
             if now < (self._usable_at if is_latest else self._base_usable_at):
@@ -192,9 +198,9 @@ class Client:
                 self.send_report()
             return
         self._is_training = False
-        if (budget := self.budget) is not None:
-            cost = self._compute_cost(number)
-            self.budget = BudgetReport(budget.remaining_cost - cost, add_round(budget.charged_rounds, number))
+        if self._service.descriptor.guarantee:
+            self.remaining_cost -= self._compute_cost(number)
+            self.charged_rounds = add_round(self.charged_rounds, number)
         pacer.record_round_end(number, progress._replace(should_continue=False), self._clock.now)
         self._service.figures.trained_steps += step_count
         width = pacer.choose_width(
@@ -207,7 +213,7 @@ class Client:
         self._start_round(session)
 
     def _compute_cost(self, number: int) -> float:
-        return compute_round_cost(self._service.descriptor, self.budget.charged_rounds, number)
+        return compute_round_cost(self._service.descriptor, self.charged_rounds, number)
 
     def start_upload(self, number: int, step_count: int, size_bytes: int) -> None:
         service = self._service

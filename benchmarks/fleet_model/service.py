@@ -12,6 +12,7 @@ from benchmarks.fleet_model.clock import Clock, ServerCapacity
 from benchmarks.fleet_model.figures import Figures
 from benchmarks.fleet_model.jobs import create_change, create_plan, create_record, create_summary
 from fedlap.aggregation import create_scheme
+from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -73,7 +74,9 @@ class Service:
         self.updates: defaultdict[int, dict[str, tuple[int, int]]] = defaultdict(dict)
         self.uploading: defaultdict[int, dict[str, int]] = defaultdict(dict)
         self.connected: dict[str, Client] = {}
-        self.scheduler = Scheduler(self.descriptor, self.job, 0.0)
+        self.fleet_sample = FleetSample()
+        """The aggregators keep it through a failover."""
+        self.scheduler = Scheduler(self.descriptor, self.job, 0.0, self.fleet_sample)
         self.clients = {
             profile.client_id: Client(self, profile, self.random.random() >= assumptions.never_loading_share)
             for profile in plan.create_phone_profiles()
@@ -227,7 +230,8 @@ class Service:
             if fault.target in ("leader", "all_coordinators", "all_servers"):
                 outage_seconds = 0.0 if fault.target == "leader" else fault.duration_seconds
                 self.clock.run_until(self.clock.now + outage_seconds + self._assumptions.failover_seconds)
-                self.scheduler, has_failed_over = Scheduler(self.descriptor, self.job, self.clock.now), True
+                self.scheduler = Scheduler(self.descriptor, self.job, self.clock.now, self.fleet_sample)
+                has_failed_over = True
                 self._collect_reports()
                 self._exchange_reports(is_inherited=True)
         return has_failed_over

@@ -3,8 +3,7 @@
 import { readRecord, writeRecord } from "./record.mjs";
 
 const DELTA = 1e-6;
-const MAX_REPORTED_COST = 1e4;
-const MAX_REPORTED_RANGES = 32;
+const REPORTED_ROUND_COUNT = 5;
 const INTEGRATION_POINTS = 1000;
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
@@ -45,7 +44,6 @@ export class Budget {
   #charges;
   #descriptor;
   #remainingCost;
-  #earlierCosts;
   /** The key holders have counted more than the ledger, which a reinstallation may have deleted. */
   isRefused = false;
 
@@ -57,12 +55,6 @@ export class Budget {
     this.#charges.cluster_id = clusterId;
     const allJobs = Object.values(this.#jobs);
     const jobs = allJobs.filter((job) => !job.cluster_id || !clusterId || job.cluster_id === clusterId);
-    const sumEarlierCosts = (items) =>
-      Math.min(sumValues(items.filter((job) => job !== this.#charges).map((job) => job.cost)), MAX_REPORTED_COST);
-    this.#earlierCosts = {
-      earlier_account_cost: sumEarlierCosts(jobs.filter((job) => job.account === account)),
-      earlier_total_cost: sumEarlierCosts(jobs),
-    };
     this.#remainingCost = Math.min(
       computeMaxCost(epsilon) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
       computeMaxCost(totalEpsilon) - sumValues(allJobs.map((job) => job.cost)),
@@ -88,17 +80,16 @@ export class Budget {
   }
 
   /** Return the `budget` of a check-in. */
-  createReport() {
-    if (this.isRefused) return { remaining_cost: 0, charged_rounds: [], ...this.#earlierCosts };
-    const ranges = [];
-    for (const round of this.#charges.rounds) {
-      if (ranges.at(-1)?.[1] === round - 1) ranges.at(-1)[1] = round;
-      else ranges.push([round, round]);
-    }
+  createReport(manifestVersion) {
+    if (this.isRefused) return { remaining_cost: 0 };
+    const { rounds } = this.#charges;
     return {
       remaining_cost: Math.max(this.#remainingCost, 0),
-      charged_rounds: ranges.slice(-MAX_REPORTED_RANGES),
-      ...this.#earlierCosts,
+      charged_count: rounds.length,
+      last_charged_round: rounds.at(-1) ?? 0,
+      next_costs: Array.from({ length: REPORTED_ROUND_COUNT }, (_, index) =>
+        computeRoundCost(this.#descriptor, rounds, manifestVersion + 1 + index),
+      ),
     };
   }
 }

@@ -167,7 +167,7 @@ export class Client extends EventEmitter {
 
   #createCheckIn() {
     const [job, reply] = [this.#job, this.#reply];
-    const budget = job?.budget?.createReport();
+    const budget = job?.budget?.createReport(job.chain.latestVersion);
     // The last update is delivered first. Without another round, the client may see the job's end.
     const openRounds = (reply.assignments ?? []).filter((item) => !job?.trainedRounds.has(item.round));
     const isDue = !reply.job || (openRounds.length && !openRounds.some((item) => job?.budget?.canAfford(item.round)));

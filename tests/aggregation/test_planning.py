@@ -7,8 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
-from fedlap.aggregation.budget import Origin, create_origin
-from fedlap.aggregation.fleet_costs import JobRun, count_absent_clients, predict_costs
+from fedlap.aggregation.available_budget import count_absent_clients
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
@@ -116,56 +115,26 @@ def test_a_new_client_can_pay_for_an_invitation(tenure_rounds):
     assert count_affordable_rounds(MaskedJob(**MAIN_JOB | settings).descriptor) == 3
 
 
-def test_cohort_of_a_queued_origin_can_pay_for_every_round_of_its_continuation():
-    settings = {
-        "policy": PrivacyPolicy(min_sum_size=10),
-        "rounds": 8,
-        "clients_per_round": 10,
-        "fleet_size": 14,
-    }
-    first = MaskedJob(**settings, job_id="first", privacy_epsilon=4).descriptor
-    second = MaskedJob(**settings, origin=create_origin("first", [(first, "queued", 0)])).descriptor
-    assert second.guarantee.inherited_cost == pytest.approx(compute_max_cost(4.0), rel=1e-4)
-
-
 @pytest.mark.parametrize(
-    ("min_noise", "recorded"),
+    ("recorded", "enrolled_count", "present_count", "expected_count"),
     [
-        (40.0, RecordedCosts()),
-        (0.0, RecordedCosts((CostQuantile(20_000, 0.3),))),
-        (0.0, RecordedCosts(revoked_count=2000)),
-    ],
-    ids=["the policy added noise", "more clients shared the rounds", "its clients are revoked"],
-)
-def test_a_finished_job_that_spent_less_than_its_plan_leaves_budget(min_noise, recorded):
-    policy = PrivacyPolicy(min_noise=min_noise, max_epsilon=8)
-    first = MaskedJob(**MAIN_JOB | {"policy": policy, "fleet_size": 2000}, job_id="first").descriptor
-    costs = FleetCosts(total_costs=predict_costs(recorded, [JobRun(first, "finished", 300)], None))
-    job = create_descriptor("second", first.spec, first.layout)
-    second = plan_job(job, PolicyReply(policy, (), costs=costs))
-    assert second.masking.noise_multiplier < 1.1 * first.masking.noise_multiplier
-
-
-@pytest.mark.parametrize(
-    ("recorded", "enrolled_count", "earlier_count", "present_count", "expected_count"),
-    [
-        pytest.param({}, 20, 10, 10, 10, id="half are absent"),
-        pytest.param({}, 20, 20, 0, 0, id="all checked in, and few cohorts were needed"),
-        pytest.param({}, 20, 0, 0, 10, id="a restore dropped the job"),
-        pytest.param({}, 20, 10, 17, 3, id="absent ones were started"),
-        pytest.param({"new_count": 20}, 40, 10, 10, 10, id="more were enrolled"),
-        pytest.param({"new_count": 20}, 40, 10, 30, 10, id="more were enrolled and started"),
-        pytest.param({}, 12, 10, 10, 2, id="absent ones were revoked"),
-        pytest.param({"new_count": 10}, 20, 10, 10, 0, id="new ones replaced the absent ones"),
-        pytest.param({"revoked_count": 4}, 16, 14, 14, 6, id="present ones were revoked"),
-        pytest.param({"quantiles": (), "new_count": None}, 20, 10, 10, 0, id="the key holders lost all"),
+        pytest.param({}, 20, 10, 10, id="half are absent"),
+        pytest.param({}, 20, 20, 0, id="all checked in, and few cohorts were needed"),
+        pytest.param({}, 20, 0, 10, id="a restore dropped the job"),
+        pytest.param({}, 20, 17, 3, id="absent ones were started"),
+        pytest.param({"new_count": 20}, 40, 10, 10, id="more were enrolled"),
+        pytest.param({"new_count": 20}, 40, 30, 10, id="more were enrolled and started"),
+        pytest.param({}, 12, 10, 2, id="absent ones were revoked"),
+        pytest.param({"new_count": 10}, 20, 10, 0, id="new ones replaced the absent ones"),
+        pytest.param({"revoked_count": 4}, 16, 10, 6, id="present ones were revoked"),
+        pytest.param({"quantiles": (), "new_count": None}, 20, 10, 0, id="the key holders lost all"),
     ],
 )
 def test_absent_clients_were_enrolled_during_a_job_and_have_not_checked_in(
-    recorded, enrolled_count, earlier_count, present_count, expected_count
+    recorded, enrolled_count, present_count, expected_count
 ):
     recorded = replace(RecordedCosts((CostQuantile(10, 0.5),), new_count=0), **recorded)
-    assert count_absent_clients(recorded, enrolled_count, earlier_count, present_count) == expected_count
+    assert count_absent_clients(recorded, enrolled_count, present_count) == expected_count
 
 
 def plan_default_fleet(enrolled_count, costs, **settings):
@@ -194,53 +163,27 @@ def test_a_remnant_of_budget_at_spent_clients_adds_no_noise():
     assert get_noise_multiplier(0.9) == get_noise_multiplier(1.0)
 
 
-def test_client_of_a_cancelled_jobs_open_rounds_can_pay_for_every_round_of_its_continuation():
-    settings = {"policy": PrivacyPolicy(), "rounds": 8, "clients_per_round": 100, "fleet_size": 125}
-    first = MaskedJob(**settings, privacy_epsilon=4).descriptor
-    second = MaskedJob(**settings, job_id="second", origin=Origin(first, 0)).descriptor
-    costs = [
-        compute_round_cost(job, ((1, number - 1),) if number > 1 else (), number)
-        for job, round_count in ((first, 2), (second, 8))
-        for number in range(1, round_count + 1)
-    ]
-    assert sum(costs) <= compute_max_cost(8.0)
-
-
-def test_the_cohort_of_a_cancelled_job_has_paid_for_open_rounds_that_no_key_holder_recorded():
-    settings = {"policy": PrivacyPolicy(), "rounds": 2, "clients_per_round": 100, "fleet_size": 200}
-    first = MaskedJob(**settings, job_id="first").descriptor
-    with pytest.raises(InvalidInputError, match="only 70 clients"):
-        MaskedJob(**settings, job_id="second", origin=Origin(first, 0))
-
-
 def test_continued_job_shares_the_budget_of_its_origin():
     first = MaskedJob(**MAIN_JOB, job_id="first").descriptor
-    second = MaskedJob(**MAIN_JOB, job_id="second", origin=Origin(first, 150)).descriptor
+    second = MaskedJob(**MAIN_JOB, job_id="second", origin=first).descriptor
     assert second.guarantee.account == first.guarantee.account
-    assert second.masking.noise_multiplier > 1.1 * first.masking.noise_multiplier
     assert "epsilon" not in describe_privacy(second)
-    second = add_masking(second, PrivacyPolicy(), BLANK_KEY, origin=Origin(first, 150), costs=COVERED_COSTS)
+    recorded = RecordedCosts(
+        (CostQuantile(first.guarantee.fleet_size, 150 * first.guarantee.mean_round_cost),)
+    )
+    second = add_masking(
+        second, PrivacyPolicy(), BLANK_KEY, origin=first, costs=replace(COVERED_COSTS, account_costs=recorded)
+    )
+    assert second.masking.noise_multiplier > 1.1 * first.masking.noise_multiplier
     assert "together with the jobs that it continues" in describe_privacy(second)
     with pytest.raises(InvalidInputError, match="also covers"):
-        MaskedJob(**MAIN_JOB, privacy_epsilon=1, origin=Origin(first, 1))
-    spent = MaskedJob(**MAIN_JOB | {"fleet_size": None}).descriptor
-    with pytest.raises(InvalidInputError, match="also covers"):
-        MaskedJob(**MAIN_JOB | {"fleet_size": None}, origin=Origin(spent, 300))
-
-
-@pytest.mark.parametrize("phase", ["queued", "running", "paused"])
-def test_continuation_is_planned_with_all_rounds_of_an_origin_that_has_not_ended(phase):
-    settings = MAIN_JOB | {"fleet_size": None}
-    first = MaskedJob(**settings, job_id="first").descriptor
-    MaskedJob(**settings, origin=create_origin("first", [(first, "cancelled", 10)]))
-    with pytest.raises(InvalidInputError, match="also covers"):
-        MaskedJob(**settings, origin=create_origin("first", [(first, phase, 10)]))
+        MaskedJob(**MAIN_JOB, privacy_epsilon=1, origin=first)
 
 
 def test_no_epsilon_is_claimed_for_a_model_that_was_trained_without_one():
     job = MaskedJob(**MAIN_JOB | {"policy": DEMO_POLICY}).descriptor
     for name in ("second", "third"):
-        job = MaskedJob(**MAIN_JOB, job_id=name, privacy_epsilon=1, origin=Origin(job, 1)).descriptor
+        job = MaskedJob(**MAIN_JOB, job_id=name, privacy_epsilon=1, origin=job).descriptor
         assert "No formal guarantee" in describe_privacy(job) and "epsilon 1" not in describe_privacy(job)
 
 
@@ -291,20 +234,18 @@ def test_policy_noise_brings_a_guarantee_and_the_demo_policy_has_none():
 
 
 def test_continuation_claims_no_epsilon_for_rounds_whose_keys_the_operator_held():
-    def continue_job(job_id, earlier_jobs, operator_holds_keys):
-        origin_id = earlier_jobs[-1].job_id
-        origin = create_origin(origin_id, [(job, "cancelled", 1) for job in earlier_jobs])
-        job = create_descriptor(job_id, first.spec, first.layout, f"{origin_id}@1")
+    def continue_job(job_id, origin, operator_holds_keys):
+        job = create_descriptor(job_id, first.spec, first.layout, f"{origin.job_id}@1")
         return add_masking(job, PrivacyPolicy(), BLANK_KEY, 0, origin, operator_holds_keys, COVERED_COSTS)
 
     first = MaskedJob(**MAIN_JOB, job_id="first").descriptor
-    pilot = continue_job("pilot", [first], operator_holds_keys=True)
-    moved = continue_job("moved", [first, pilot], operator_holds_keys=False)
+    pilot = continue_job("pilot", first, operator_holds_keys=True)
+    moved = continue_job("moved", pilot, operator_holds_keys=False)
 
     assert "epsilon 8" in describe_privacy(pilot) and "operator holds" in describe_privacy(pilot)
     assert "epsilon" not in describe_privacy(moved)
-    assert "epsilon" not in describe_privacy(continue_job("later", [first, pilot, moved], False))
-    assert "epsilon 8" in describe_privacy(continue_job("sibling", [pilot, first], False))
+    assert "epsilon" not in describe_privacy(continue_job("later", moved, False))
+    assert "epsilon 8" in describe_privacy(continue_job("sibling", first, False))
 
 
 def test_continuations_train_the_blocks_of_one_uninterrupted_job():
@@ -314,6 +255,6 @@ def test_continuations_train_the_blocks_of_one_uninterrupted_job():
     for index, version in enumerate([5, 0, 3, 5, 5]):
         blocks += job.schedule[:version]
         continuation = create_descriptor(f"job-{index}", spec, layout, f"{job.job_id}@{version}")
-        job = plan_job(continuation, reply, Origin(job, version))
+        job = plan_job(continuation, reply, job)
 
     assert tuple(blocks) == create_schedule(12, 18, spec.seed)

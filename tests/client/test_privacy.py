@@ -7,9 +7,9 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.budget import Origin
 from fedlap.client import DiskStore, events
 from fedlap.client.interfaces import ClientRecord, JobCharges, PrivacyLedger, WorkShares
 from fedlap.client.state import operations as ops
@@ -194,7 +194,10 @@ def test_budget_is_spent_to_its_limit_across_restarts_and_other_jobs() -> None:
     assert 0 <= remaining_cost < compute_cost(job, [1])
     request = get_request(driver.start())
     assert request.budget.remaining_cost == pytest.approx(remaining_cost, abs=1e-9)
-    assert request.budget.charged_rounds[0][0] == 1 and "privacy_epsilon" in request.refusal.message
+    assert (
+        request.budget.charged_count == request.budget.last_charged_round > 0
+        and "privacy_epsilon" in request.refusal.message
+    )
     driver.chain = create_private_chain("other")
     assert offer_every_round(driver) == rounds
     driver.chain = chain
@@ -236,7 +239,7 @@ def test_job_shares_the_budget_of_the_job_that_it_continues() -> None:
     chain = create_private_chain()
     driver = Driver(chain, enrolment=DEFAULT_ENROLMENT)
     assert offer_every_round(driver)
-    driver.chain = create_private_chain("next", origin=Origin(chain.descriptor, 1))
+    driver.chain = create_private_chain("next", origin=chain.descriptor)
     assert offer_every_round(driver) == []
 
 
@@ -285,7 +288,10 @@ def test_client_that_the_key_holders_refuse_for_its_budget_reports_none_and_trai
     driver.end(ops.SendUpdate, UploadReply("invalid", "i0", reason="budget"))
     driver.announce(0, {1: None})
     request = get_request(driver)
-    assert request.budget == BudgetReport(0.0, ()) and "key holders' count" in request.refusal.message
+    assert (
+        replace(request.budget, next_costs=()) == BudgetReport(0.0)
+        and "key holders' count" in request.refusal.message
+    )
     driver.announce(0, {1: None, 2: None})
     assert not driver.list_running(ops.TrainRound)
 

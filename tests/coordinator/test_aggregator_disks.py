@@ -20,7 +20,7 @@ from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.node_messages import AggregatorStatus, JobProgress, MergeRequest, RoundProgress
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
-from tests.coordinator.test_budget_planning import load_descriptor
+from tests.coordinator.test_budget_shortage import load_descriptor
 from tests.support.disk_faults import flip_bit
 from tests.support.masking import MaskedJob
 from tests.support.trainer import TinyTrainer, submit_tiny_job
@@ -121,7 +121,7 @@ async def test_plain_job_finishes_although_each_spool_holds_one_update(tmp_path)
 
 def create_pool():
     store = SimpleNamespace(state=SimpleNamespace(draining_node_ids=()))
-    return AggregatorPool(AggregatorRegistry(lambda identity: False), store)
+    return AggregatorPool(AggregatorRegistry(lambda identity: False), store, None)
 
 
 def record_status(pool, node_id, client_ids, problem="full", merged_ids="", can_merge=False, **fields):

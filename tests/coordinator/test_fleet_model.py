@@ -10,6 +10,8 @@ from benchmarks.fleet_model.__main__ import run_model
 from benchmarks.fleet_model.client import Client
 from benchmarks.fleet_model.service import Assumptions, Service
 from fedlap.aggregation.accounting import compute_round_cost
+from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
 
 
@@ -74,7 +76,7 @@ def test_a_job_with_the_default_fleet_size_finishes_with_smaller_cohorts(share, 
 @pytest.mark.parametrize(("share", "settings"), [(0.85, {}), (0.9, {}), (0.75, {"min_updates": 60})], ids=str)
 def test_a_job_that_its_clients_cannot_pay_for_spends_nothing_and_its_remedy_finishes(share, settings):
     service = run_default_fleet(share, **settings)
-    assert not any(client.budget.charged_rounds for client in service.clients.values())
+    assert not any(client.charged_rounds for client in service.clients.values())
     code, message = service.scheduler.reason
     fleet_size = int(re.search(r"none is spent yet: .* fleet_size = (\d+)", message)[1])
     assert code == "waiting_for_clients"
@@ -133,12 +135,10 @@ def test_the_budgets_limit_round_2_before_the_first_plan():
     assert second.assigned_count <= first.assigned_count < 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a modelled client trains no older round")
 def test_a_job_whose_budgets_pay_for_one_pass_finishes_or_spends_nothing():
     assert run_partial_fleet(6, 4, 200, 22, 10, 10).job.latest_version in (0, 6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admission ignores the cost of a repeat")
 def test_a_job_that_needs_more_first_passes_than_it_has_clients_finishes_or_spends_nothing():
     assert run_partial_fleet(6, 4, 200, 19, 10, 10).job.latest_version in (0, 6)
 
@@ -195,7 +195,8 @@ def test_a_default_fleet_that_is_online_a_third_of_the_time_starts_and_finishes(
         job={"fleet_size": None, "min_updates": min_updates},
     )
     service = Service(scenario, Assumptions())
-    service.scheduler.invitations.supply.present_count = present_count
+    for client_id in list(service.clients)[:present_count]:
+        service.fleet_sample.record_report(ClientReport(client_id, CheckIn()), None, 0, 0.0)
     assert service.run_job().start_time < max_start_seconds
     assert service.job.phase == "finished"
     assert min(item.counted_count for item in list(service.job.history)[2:]) >= 27
@@ -215,7 +216,6 @@ def test_failovers_do_not_lift_the_cohort_limit_of_a_fleet_that_barely_pays_for_
         job={"fleet_size": None},
     )
     service = Service(scenario, Assumptions())
-    service.job = replace(service.job, present_count=44)
     for client in list(service.clients.values())[44:]:
         client.stop_process(1e9)
     service.run_job()
@@ -297,7 +297,8 @@ def test_revocations_during_a_job_lower_the_cohort_limit():
                 revoked_ids = set(list(self.clients)[44:100])
                 for client_id in revoked_ids:
                     self.clients[client_id].stop_process(1e9)
-                self.scheduler.invitations.record_revocations(revoked_ids)
+                self.fleet_sample.apply_revocations({f"subject:{key}" for key in revoked_ids}, 1)
+                self.scheduler.invitations.apply_revocations()
 
     service = RevokingService(scenario, Assumptions())
     for client in list(service.clients.values())[100:]:
@@ -320,7 +321,7 @@ def test_a_short_job_whose_clients_have_spent_part_of_their_budgets_finishes(aff
         compute_round_cost(service.descriptor, ((1, index),), index + 1) for index in range(affordable_count)
     ]
     for client in service.clients.values():
-        client.budget = replace(client.budget, remaining_cost=1.001 * sum(costs))
+        client.remaining_cost = 1.001 * sum(costs)
     service.run_job()
     assert service.job.phase == "finished"
 

@@ -320,13 +320,13 @@ def test_a_round_that_lacks_clients_invites_one_whose_budget_ends_with_it(is_des
     reports = [ClientReport(f"client-{index}", CheckIn("job", 0, 0), False) for index in range(10)]
     invitations.record_reports([] if is_deserted else reports, 0.0)
     invitations.refresh_readiness(1.0, set(), [], 0.0)
-    check_in = CheckIn("job", 0, 0, budget=BudgetReport(1.5 * compute_round_cost(job, (), 1), ()))
+    check_in = CheckIn("job", 0, 0, budget=BudgetReport(1.5 * compute_round_cost(job, (), 1)))
     assert invitations.record_reports([ClientReport("last", check_in, False)], 0.0) == expected_ids
 
 
 def test_the_first_cohort_invites_clients_whose_budget_pays_for_two_rounds():
     job = MaskedJob(policy=PrivacyPolicy(min_sum_size=10), rounds=40, clients_per_round=10).descriptor
-    check_in = CheckIn("job", 0, 0, budget=BudgetReport(2.5 * compute_round_cost(job, (), 1), ()))
+    check_in = CheckIn("job", 0, 0, budget=BudgetReport(2.5 * compute_round_cost(job, (), 1)))
     reports = [ClientReport(f"client-{index}", check_in, False) for index in range(10)]
     assert len(Scheduler(job, create_job()[1], 0.0).invitations.record_reports(reports, 0.0)) == 10
 
@@ -337,7 +337,7 @@ def test_a_job_that_no_client_can_pay_for_names_the_budget_and_the_remedy(has_co
     client_ids = tuple(f"client-{index}" for index in range(10))
     cohorts = [Cohort(1, client_ids), Cohort(2, client_ids)] * has_cohorts
     scheduler = Scheduler(job, record_cohorts(create_job()[1], cohorts), 0.0)
-    check_in = CheckIn("job", 0, 0, is_available=False, budget=BudgetReport(0.0, ()))
+    check_in = CheckIn("job", 0, 0, is_available=False, budget=BudgetReport(0.0))
     scheduler.invitations.record_reports([ClientReport(key, check_in, False) for key in client_ids], 0.0)
     scheduler.decide_action(1.0)
     code, message = scheduler.reason

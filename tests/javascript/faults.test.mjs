@@ -155,7 +155,7 @@ test("a ledger of format 1 opens, and a changed digit in its successor is detect
   const jobs = { digest: { account: "job", cost: 1, rounds: [1] } };
   writeFileSync(path, JSON.stringify({ format_version: 1, jobs }));
   new Budget(path, chain, Infinity).chargeRound(2);
-  assert.deepEqual(new Budget(path, chain, Infinity).createReport().charged_rounds, [[1, 2]]);
+  assert.deepEqual(new Budget(path, chain, Infinity).createReport(0).next_costs.map(Math.sign), [0, 0, 1, 1, 1]);
 
   writeFileSync(path, readFileSync(path, "utf8").replace('"cost":1.25', '"cost":0.25'));
   assert.throws(() => new Budget(path, chain, Infinity), /damaged/);

@@ -170,13 +170,14 @@ test("the ledger limits an account and all jobs, across restarts", (context) => 
     descriptor.masking.guarantee.account = account;
     const openBudget = () => new Budget(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon);
     for (let round = 1; openBudget().canAfford(round); round++) openBudget().chargeRound(round);
-    return openBudget().createReport().charged_rounds;
+    const report = openBudget().createReport(0);
+    return [report.charged_count, report.last_charged_round];
   }
-  const expectedRanges = [[1, privacyVectors.affordable_round_count]];
-  assert.deepEqual(spendBudget("first", "a", Infinity), expectedRanges);
-  assert.deepEqual(spendBudget("continued", "a", Infinity), []);
-  assert.deepEqual(spendBudget("limited", "b", 8), []);
-  assert.deepEqual(spendBudget("other", "b", Infinity), expectedRanges);
+  const expectedCharges = Array(2).fill(privacyVectors.affordable_round_count);
+  assert.deepEqual(spendBudget("first", "a", Infinity), expectedCharges);
+  assert.deepEqual(spendBudget("continued", "a", Infinity), [0, 0]);
+  assert.deepEqual(spendBudget("limited", "b", 8), [0, 0]);
+  assert.deepEqual(spendBudget("other", "b", Infinity), expectedCharges);
   writeFileSync(ledgerPath, "{");
   assert.throws(() => spendBudget("damaged", "c", Infinity), SyntaxError);
 });

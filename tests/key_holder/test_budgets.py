@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
-from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
@@ -89,7 +88,7 @@ async def test_jobs_share_a_budget_by_account_or_by_policy(policy, is_continued,
             await holders.leader.end_jobs(api.EndRequest((first.masking.envelope_key,)))
             assert b"private_key" not in holders.record.payload
         # The operator's plan claims that the first job has spent nothing.
-        await holders.start_job("second", origin=Origin(first, 0) if is_continued else None, **SETTINGS)
+        await holders.start_job("second", origin=first if is_continued else None, **SETTINGS)
         assert await check_clients(holders, 1) == [expected, "accepted"]
         await holders.restart()
         assert await check_clients(holders, 2) == [expected, "accepted"]
@@ -109,7 +108,7 @@ async def test_a_continuation_after_a_restore_fits_the_ledgers_of_its_clients(is
         await holders.restart()
         costs = api.FleetCosts(await holders.leader.get_costs(api.CostRequest("job")))
         job = create_descriptor("second", first.spec, first.layout, "job@1")
-        second = add_masking(job, POLICY, BLANK_KEY, origin=Origin(first, 1), costs=costs)
+        second = add_masking(job, POLICY, BLANK_KEY, origin=first, costs=costs)
         spent_cost = sum(
             compute_round_cost(item, ((1, number - 1),) if number > 1 else (), number)
             for item, round_count in ((first, 7), (second, 12))

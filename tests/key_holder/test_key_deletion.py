@@ -7,7 +7,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedlap.aggregation.budget import Origin
 from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator import key_registration
 from fedlap.coordinator.server import run_coordinator
@@ -67,7 +66,7 @@ async def test_key_expires_after_30_days_of_uptime_and_its_job_can_be_continued(
         assert not any(text in stored for text in (b"private_key", b"mask_seed", b"draw_secrets"))
         quantiles = (await holders.leader.get_costs(api.CostRequest("job"))).quantiles
         assert dict(quantiles) == pytest.approx(dict(costs.quantiles))
-        await holders.start_job("second", origin=Origin(first.descriptor, 0), **SETTINGS)
+        await holders.start_job("second", origin=first.descriptor, **SETTINGS)
         assert await check_clients(holders, 1) == ["budget", "accepted"]
 
 

@@ -4,7 +4,6 @@ import itertools
 
 import pytest
 
-from fedlap.aggregation.budget import Origin
 from fedlap.key_holder.charge_runs import create_charges
 from fedlap.operations import key_holder_merge
 from fedlap.protocol import key_holder_messages as api
@@ -73,7 +72,7 @@ async def test_merge_adds_the_costs_and_revocations_of_another_history_once(
         if is_ended:
             await former.end_job()
         save_history(former, tmp_path)
-    origin = Origin(former.job.descriptor, 0)
+    origin = former.job.descriptor
     async with run_key_holders(POLICY, job_id="second", origin=origin, **SETTINGS) as holders:
         await merge_history(holders, tmp_path)
         await holders.restart()

@@ -41,7 +41,7 @@ class MaskedJob:
         block_count=2,
         **settings,
     ):
-        """`origin` is a budget.Origin."""
+        """`origin` is the descriptor of the job that this one continues."""
         settings = {"rounds": 4, "clients_per_round": 40, "update_rms": UPDATE_RMS} | settings
         blocks = tuple(
             BlockLayout(name, parameter_count, (TensorLayout(name, (parameter_count,)),))
@@ -51,7 +51,7 @@ class MaskedJob:
             job_id,
             JobSpec(secure_aggregation=True, **settings),
             ModelLayout("test", "bfloat16", 0.02, blocks),
-            origin and f"{origin.job.job_id}@{origin.round_count}",
+            origin and f"{origin.job_id}@1",
         )
         envelope_key = envelope_key or certify_envelope_key(IDENTITY_KEY, job_id, ENVELOPE_PRIVATE_KEY)
         self.parameter_count = parameter_count

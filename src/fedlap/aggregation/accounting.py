@@ -10,7 +10,7 @@ import math
 from collections.abc import Callable, Iterable
 
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import PRIVACY_DELTA, RoundRanges
+from fedlap.protocol.privacy import PRIVACY_DELTA, REPORTED_ROUND_COUNT, BudgetReport, RoundRanges
 
 _BISECTION_STEPS = 100
 _MAX_EPSILON = 700.0  # The exponential overflows above it.
@@ -88,6 +88,19 @@ def compute_job_cost(job: JobDescriptor, charged: RoundRanges, last_round: int) 
             latest_passes[slot] = pass_index, 1 + overlap
             cost += 1 + 2 * overlap
     return cost / job.get_masking().noise_multiplier ** 2
+
+
+def create_budget_report(
+    job: JobDescriptor, charged: RoundRanges, remaining_cost: float, version: int
+) -> BudgetReport:
+    """`version` is the client's manifest_version."""
+    numbers = range(version + 1, version + 1 + REPORTED_ROUND_COUNT)
+    return BudgetReport(
+        max(remaining_cost, 0.0),
+        sum(last - first + 1 for first, last in charged),
+        charged[-1][1] if charged else 0,
+        tuple(compute_round_cost(job, charged, number) for number in numbers),
+    )
 
 
 def add_round(charged: RoundRanges, round_number: int) -> RoundRanges:

@@ -3,15 +3,13 @@
 See journal/privacy-budget.md.
 """
 
-import itertools
 import math
-from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
-from fedlap.aggregation.fleet_costs import JobRun, get_costs, list_last_ranks, predict_costs
+from fedlap.aggregation.cost_quantiles import get_costs, list_last_ranks
 from fedlap.aggregation.tuning import choose_statistics_share, estimate_noise_variance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
@@ -34,37 +32,6 @@ _CORRELATIONS = [index / 20 for index in range(20)]
 # A client with less than this share of the budget left does not count.
 _MIN_REMAINING_SHARE = 0.05
 _RUNBOOK_LINK = "docs/runbook.md#clients-have-spent-their-budgets"
-
-
-class Origin(NamedTuple):
-    """The job that another one continues."""
-
-    job: JobDescriptor
-    round_count: int
-    """Its latest version."""
-    runs: Sequence[JobRun] = ()
-    """All of the service's jobs. Empty: `job` is the only one, and was cancelled."""
-
-    @property
-    def account(self) -> str | None:
-        return self.job.guarantee.account if self.job.guarantee else None
-
-    def list_runs(self) -> Sequence[JobRun]:
-        return self.runs or [JobRun(self.job, "cancelled", self.round_count)]
-
-    def has_operator_held_keys(self) -> bool:
-        """Return whether the operator could read the updates of this job, or of one that it continues."""
-        jobs = {run.job.job_id: run.job for run in self.runs}
-        job: JobDescriptor | None = self.job
-        while job and not (job.masking and job.masking.operator_holds_keys):
-            job = jobs.pop((job.origin or "").partition("@")[0], None)
-        return job is not None
-
-
-def create_origin(origin_id: str, jobs: Iterable[JobRun]) -> Origin:
-    """`jobs` has the fields of a JobRun for each of the service's jobs."""
-    runs = {run.job.job_id: run for run in itertools.starmap(JobRun, jobs)}
-    return Origin(runs[origin_id].job, runs[origin_id].latest_version, tuple(runs.values()))
 
 
 class _Budget(NamedTuple):
@@ -176,20 +143,19 @@ def _choose_noise(
 
 
 def plan_guarantee(
-    job: JobDescriptor, epsilon: float, reply: PolicyReply, origin: Origin | None
+    job: JobDescriptor, epsilon: float, reply: PolicyReply, origin: JobDescriptor | None
 ) -> tuple[FormalGuarantee, float]:
     """Return the guarantee and its noise multiplier."""
-    spec, inherited = job.spec, origin.job.guarantee if origin else None
+    spec, inherited = job.spec, origin.guarantee if origin else None
     fleet_size = spec.fleet_size or max(reply.enrolled_count, spec.clients_per_round)
     account_costs = reply.costs.account_costs.quantiles
     is_covered = not (job.origin or job.layout.origin)
-    if origin and inherited:
+    if inherited:
         is_covered = inherited.covers_origin and reply.costs.origin_entry_digests is not None
         if epsilon < inherited.epsilon:
             raise InvalidInputError(
                 f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
             )
-        account_costs = predict_costs(reply.costs.account_costs, origin.list_runs(), inherited.account)
     noise_multiplier, correlation, round_count, budget = _choose_noise(
         job, epsilon, fleet_size, account_costs, reply
     )

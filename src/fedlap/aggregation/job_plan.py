@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.budget import Origin
 from fedlap.aggregation.planning import BLANK_KEY, add_masking, require_min_sum_size
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.protocol.encoding import decode_message, encode_message
@@ -11,14 +10,16 @@ from fedlap.protocol.job import JobDescriptor, create_schedule
 from fedlap.protocol.key_holder_messages import PolicyReply
 
 
-def plan_job(job: JobDescriptor, reply: PolicyReply | None, origin: Origin | None = None) -> JobDescriptor:
+def plan_job(
+    job: JobDescriptor, reply: PolicyReply | None, origin: JobDescriptor | None = None
+) -> JobDescriptor:
     """Return `job` with a blank envelope key. Raise InvalidInputError if it cannot run under `reply`.
 
     `reply` is None for a cluster without key holders.
     """
     _require_decodable(job)
     if origin is not None and job.origin is not None:
-        job = _continue_schedule(job, origin.job, int(job.origin.rpartition("@")[2]))
+        job = _continue_schedule(job, origin, int(job.origin.rpartition("@")[2]))
     if reply is None:
         if job.spec.secure_aggregation:
             raise InvalidInputError(

@@ -5,7 +5,7 @@ import math
 from msgspec.structs import replace
 
 from fedlap.aggregation import tuning
-from fedlap.aggregation.budget import Origin, plan_guarantee
+from fedlap.aggregation.budget import plan_guarantee
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.policy import MAX_DEVIATION
 from fedlap.aggregation.range_check import compute_min_half_ring
@@ -58,7 +58,7 @@ def add_masking(
     policy: PrivacyPolicy,
     envelope_key: EnvelopeKey,
     enrolled_count: int = 0,
-    origin: Origin | None = None,
+    origin: JobDescriptor | None = None,
     operator_holds_keys: bool = False,
     costs: FleetCosts = _NO_COSTS,
 ) -> JobDescriptor:
@@ -77,7 +77,13 @@ def add_masking(
         )
     reply = PolicyReply(policy, (), enrolled_count, costs=costs)
     guarantee, noise = plan_guarantee(job, epsilon, reply, origin) if epsilon < math.inf else (None, 0.0)
-    if guarantee and origin and origin.has_operator_held_keys() and not operator_holds_keys:
+    if (
+        guarantee
+        and origin
+        and origin.masking
+        and origin.masking.operator_holds_keys
+        and not operator_holds_keys
+    ):
         # The statement would otherwise lose the warning that limits the earlier rounds' guarantee.
         guarantee = replace(guarantee, covers_origin=False)
     if guarantee and noise < policy.min_noise:

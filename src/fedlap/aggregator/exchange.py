@@ -78,6 +78,8 @@ class ExchangeService:
                     open_round.drop_duplicates(merge.duplicate_ids)
                     open_round.request_merge(merge.client_ids)
             job_reports, first_contacts, idle_count = self._check_ins.exchange_reports(message, received_at)
+            sample = self._check_ins.fleet_sample
+            snapshot = sample.create_snapshot(time.monotonic()) if message.needs_fleet_snapshot else None
             status = replace(
                 self._state.get_status(message.cursors),
                 disk_problem=self._disk.problem or self._state.spool.find_damage_problem(),
@@ -86,4 +88,6 @@ class ExchangeService:
                 key_holder_problem=self._key_holders.problem,
                 unix_seconds=time.time(),
             )
-            return create_response(ExchangeReply(status, job_reports, first_contacts, idle_count))
+            return create_response(
+                ExchangeReply(status, job_reports, first_contacts, idle_count, fleet_snapshot=snapshot)
+            )

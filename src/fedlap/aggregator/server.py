@@ -7,6 +7,7 @@ import logging
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from fedlap.aggregator.check_in.sample_file import SampleFile
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.disk import limit_disk_continuously
@@ -59,7 +60,8 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         stack.callback(cache.close)
         metrics = AggregatorMetrics(node.metrics, state, cache)
         downloads = DownloadService(state, cache, RevisionBuilder(cache, coordinators), metrics)
-        check_ins = CheckInService(state)
+        sample_file = await asyncio.to_thread(SampleFile, node.config.data_directory)
+        check_ins = CheckInService(state, sample_file.sample)
         disk_probe = DiskProbe(node.config.data_directory)
         key_holder_probe = KeyHolderProbe(node.key_holders)
         exchanges = ExchangeService(state, check_ins, coordinators, disk_probe, key_holder_probe)
@@ -90,6 +92,7 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
                 coordinators.register_continuously(address),
                 state.watch_round_tasks(),
                 disk_probe.run(),
+                sample_file.save_continuously(),
                 key_holder_probe.run(),
                 revocations.store.save_continuously(),
                 limit_disk_continuously(

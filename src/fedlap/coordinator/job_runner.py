@@ -7,7 +7,6 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from fedlap import failpoints
-from fedlap.aggregation.fleet_costs import select_highest_costs
 from fedlap.aggregation.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool
@@ -18,7 +17,6 @@ from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.quality import add_statistics, assess_quality
-from fedlap.coordinator.scheduling.client_charges import ClientCharges, ReportedCosts
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -57,14 +55,10 @@ class JobRunner:
         self._sealer = sealer
         self._find_outage = find_outage
         self._progress_count = -1
-        self._revocation_count = 0
         self._last_step_seconds: dict[str, float] = {}
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
-        self._charges = ClientCharges(chain.descriptor)
-        self._inherited_costs = ReportedCosts(self.job.reported_costs, self.job.reported_total_costs)
-        """Stored before `_charges` existed. A merge with each later record would accumulate quantiles."""
         self.feedback = FeedbackCollector(chain.descriptor)
-        self.scheduler = Scheduler(chain.descriptor, self.job, get_time())
+        self.scheduler = Scheduler(chain.descriptor, self.job, get_time(), pool.get_fleet_sample())
         self.change_count = 0
         self._update_timeouts()
         self._announce_record()
@@ -97,7 +91,6 @@ class JobRunner:
             self._pool.incomplete_round = None
             self._announce_record()
         if self.job.phase == "finished":
-            await self.store_reported_costs()
             summaries = self._list_recent_summaries()
             await self._store.update_job(
                 self.job_id, lambda job: transitions.record_summaries(job, summaries)
@@ -105,38 +98,16 @@ class JobRunner:
 
     def inherit_reports(self, previous: "JobRunner") -> None:
         """Keep what clients reported before the job's pause, because they may not report it again."""
-        self._charges, self._inherited_costs = previous._charges, previous._inherited_costs
-
-    async def compute_reported_costs(self, job: JobRecord) -> ReportedCosts:
-        """Inherited costs include a pause's open rounds, which a plan also reserves until the job ends."""
-        costs = await self._charges.compute_costs(job)
-        return ReportedCosts(
-            select_highest_costs([self._inherited_costs.account, costs.account]),
-            select_highest_costs([self._inherited_costs.total, costs.total]),
-        )
-
-    async def store_reported_costs(self) -> None:
-        """Keep them for the plan of a later job. Those of a paused job are those of its cancellation."""
-        costs = await self.compute_reported_costs(replace(self.job, phase="cancelled"))
-        if costs != (self.job.reported_costs, self.job.reported_total_costs):
-            await self._store.update_job(
-                self.job_id,
-                lambda job: replace(job, reported_costs=costs.account, reported_total_costs=costs.total),
-            )
 
     def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
         """Return the clients that are invited and await that answer."""
-        # A report can be older than the revocation of its token.
-        tokenless_ids = self._pool.census.get_tokenless_ids(self._store.state)
-        reports = [
-            report
-            for report in reports
-            if report.check_in.job_id in (None, self.job_id) and report.client_id not in tokenless_ids
-        ]
+        reports = [report for report in reports if report.check_in.job_id in (None, self.job_id)]
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
-        self._charges.record_reports(reports)
-        self._update_supply()
+        if invitations.apply_revocations():
+            # The readiness still lists the revoked clients, and the next cohort is selected from it.
+            self.scheduler.refresh_plans(get_time(), is_forced=True)
+            self._announce_change()
         invited_ids = invitations.record_reports(reports, get_time())
         # A new leader's first announcement must have deadlines, or clients would plan without them.
         is_takeover = self.scheduler.plan is None and any(report.is_inherited for report in reports)
@@ -166,18 +137,6 @@ class JobRunner:
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
         )
-
-    def _update_supply(self) -> None:
-        census, state, invitations = self._pool.census, self._store.state, self.scheduler.invitations
-        if not self.scheduler.open_rounds:
-            invitations.supply.present_count = census.count_valid_clients(state, get_time())
-        if self._revocation_count != len(state.revocations):
-            self._revocation_count = len(state.revocations)
-            invitations.record_revocations(census.get_revoked_ids(state) - invitations.supply.revoked_ids)
-            invitations.record_token_revocations(census.get_tokenless_ids(state))
-            # The readiness still lists the revoked clients, and the next cohort is selected from it.
-            self.scheduler.refresh_plans(get_time(), is_forced=True)
-            self._announce_change()
 
     def _limit_stripes(self, open_round: RoundMachine) -> int | None:
         job, member_count = self.chain.descriptor, len(open_round.client_ids)
@@ -281,8 +240,6 @@ class JobRunner:
 
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
-        contributor_ids = {item.client_id for item in version.contributions}
-        self._charges.record_contributors(open_round.number, contributor_ids)
         summaries = (*self._list_recent_summaries(), summary)
         timing = TimingHints(
             block_seconds=dict(scheduler.estimator.block_seconds),
@@ -291,7 +248,7 @@ class JobRunner:
         )
 
         def record_commit(job: JobRecord) -> JobRecord:
-            job = self._pool.census.update_stored_count(replace(job, timing=timing), self._store.state)
+            job = replace(job, timing=timing)
             job = transitions.record_cohorts(job, change.cohorts)
             job = transitions.record_version(job, version.manifest_digest, version.change, summaries)
             quality = assess_quality(job.history, job.spec.divergence_factor, job.get_accepted_version())

@@ -21,7 +21,6 @@ MAX_ATTEMPTS = 3
 """A job pauses after this many errors without a new version."""
 _RETRY_SECONDS = 1.0
 # Clients report their last charges only after a pause, so its costs are stored again at this interval.
-_COST_INTERVAL_SECONDS = 5.0
 _MAX_MESSAGE_LENGTH = 300
 
 logger = logging.getLogger(__name__)
@@ -95,14 +94,6 @@ class JobSupervisor:
             # A pause or a cancellation makes the runner's next transition fail.
             with contextlib.suppress(ConflictError):
                 await self.runner.run()
-        if (runner := self.runner) is not None:
-            while runner.job.phase == "paused":
-                await runner.store_reported_costs()
-                await self._store.changed.wait_until(
-                    lambda: runner.job.phase != "paused", _COST_INTERVAL_SECONDS
-                )
-            await self._store.changed.wait_until(lambda: runner.job.has_ended or self._has_job_to_run())
-            await runner.store_reported_costs()
         await self._store.changed.wait_until(self._has_job_to_run)
 
     async def _raise_interruption(self) -> None:

@@ -42,7 +42,7 @@ class Leader:
         self.blobs = blobs
         self.store = store
         self.key_holders = node.key_holders
-        self.pool = AggregatorPool(registry, store)
+        self.pool = AggregatorPool(registry, store, receiver.store)
         self._supervisor = JobSupervisor(store, blobs, self._create_runner)
         self.revocations = ClusterRevocations(receiver, self.pool, store)
         self._channels = AggregatorChannels(node, self.pool, store, self._supervisor)
@@ -128,7 +128,6 @@ class Leader:
             plan_reasons=runner.scheduler.list_reasons() if runner else (),
             client_refusals=refusals,
             expired_job_ids=job.expired_job_ids,
-            is_cancelled_unassigned=job.is_cancelled_unassigned,
         )
 
     def _find_outage(self) -> Reason | None:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import msgspec
 
 from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost, merge_ranges
-from fedlap.aggregation.fleet_costs import summarise_costs
+from fedlap.aggregation.cost_quantiles import summarise_costs
 from fedlap.key_holder.charge_runs import Charges
 from fedlap.key_holder.cost_ledger import BlobReader, LedgerReader
 from fedlap.key_holder.ledger_entries import RoundKey, Spending, sum_costs
@@ -22,7 +22,7 @@ from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, RoundRecord
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import CostQuantile, RecordedCosts
+from fedlap.protocol.key_holder_messages import RecordedCosts
 from fedlap.protocol.ledger_messages import (
     COST_TOLERANCE,
     Coverage,
@@ -157,8 +157,9 @@ class Budgets:
                         spending.setdefault(key, compute_charge(descriptor, key, spending))
             revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
             totals = [sum(item.values()) for key, item in spendings.items() if key not in revoked_hashes]
-            quantiles = (CostQuantile(rank << sample_bits, cost) for rank, cost in summarise_costs(totals))
-            return RecordedCosts(tuple(quantiles), len(revoked_hashes) << sample_bits)
+            return RecordedCosts(
+                summarise_costs(totals, 1 << sample_bits), len(revoked_hashes) << sample_bits
+            )
 
         return await asyncio.to_thread(summarise_sample)
 

@@ -8,8 +8,6 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from fedlap.aggregation.budget import create_origin
-from fedlap.aggregation.fleet_costs import JobRun
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
@@ -99,23 +97,14 @@ async def get_cluster_policy(
 async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
     """Return the job in `path` as it would run if it were submitted with `origin`."""
     status, version = await _resolve_version(client, origin)
-    jobs = []
     with open_scratch_directory() as directory:
         store = BlobStore(directory, is_durable=False)
-        for item in (await client.list_jobs()).jobs:
-            try:
-                await client.download_blob(item.descriptor_digest, store)
-                descriptor = decode_message(store.read_blob(item.descriptor_digest), JobDescriptor)
-            except (InvalidInputError, NotFoundError):
-                # Like a submission, which is not blocked by another job's invalid or lost descriptor.
-                if item.job_id == status.job_id:
-                    raise
-            else:
-                jobs.append(JobRun(descriptor, item.phase, item.latest_version, item.is_cancelled_unassigned))
-    earlier = create_origin(status.job_id, jobs)
+        await client.download_blob(status.descriptor_digest, store)
+        earlier = decode_message(store.read_blob(status.descriptor_digest), JobDescriptor)
+    account = earlier.guarantee.account if earlier.guarantee else None
     spec, _ = load_job_file(path)
-    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.job.layout, f"{status.job_id}@{version}")
-    return plan_job(job, await get_cluster_policy(client, earlier.account, status.job_id), earlier)
+    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.layout, f"{status.job_id}@{version}")
+    return plan_job(job, await get_cluster_policy(client, account, status.job_id), earlier)
 
 
 async def submit_job_file(

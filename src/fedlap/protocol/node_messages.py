@@ -8,6 +8,7 @@ import msgspec
 from fedlap.protocol.announcements import Announcement, ClientReport
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import Digest, Identifier, Message
+from fedlap.protocol.fleet_messages import FleetSnapshot
 from fedlap.protocol.log import LogReference
 
 # Served by every coordinator.
@@ -134,6 +135,7 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     announcement: Announcement | None = None
     is_takeover: bool = False
     """Report the clients that a former leader invited."""
+    needs_fleet_snapshot: bool = False
     invited_ids: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
     """The clients of the previous reply that are invited, of those that awaited a decision."""
     idle_check_ins_per_second: float = 100.0
@@ -151,3 +153,4 @@ class ExchangeReply(Message, frozen=True):
     """Of the other clients, which any job may invite."""
     idle_count: int = 0
     """Uninvited clients that are due to return to this aggregator."""
+    fleet_snapshot: FleetSnapshot | None = None

@@ -221,8 +221,6 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The last round that was open when the job was resumed after a divergence."""
     expired_job_ids: tuple[str, ...] = ()
     """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
-    is_cancelled_unassigned: bool = False
-    """It was cancelled before any client had a round, so it has cost no privacy budget."""
 
 
 class JobList(Message, frozen=True):

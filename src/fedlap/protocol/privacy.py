@@ -16,9 +16,7 @@ DEFAULT_EPSILON = 8.0
 MAX_EPSILON = 100.0
 DEMO_MIN_SUM_SIZE = 2
 DEFAULT_MIN_SUM_SIZE = 100
-MAX_REPORTED_COST = 1e4
-_ReportedCost = Annotated[float, msgspec.Meta(ge=0, le=MAX_REPORTED_COST)]
-MAX_REPORTED_RANGES = 32
+REPORTED_ROUND_COUNT = 5
 PLAIN_PRIVACY = "Plain updates: aggregators can read each client's update. No noise, and no formal guarantee."
 OPERATOR_KEYS_WARNING = (
     "The operator holds the key holders' keys, so it can read every update: "
@@ -37,6 +35,7 @@ EpsilonSetting = Annotated[float, msgspec.Meta(ge=0.01)] | Literal["inf"] | None
 RoundRanges = tuple[tuple[Count, Count], ...]
 """A set of rounds, as sorted and disjoint ranges (first, last)."""
 _StripeCount = Annotated[int, msgspec.Meta(ge=1, le=STRIPE_COUNT)]
+_Cost = Annotated[float, msgspec.Meta(ge=0, le=1e4)]
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
 
 
@@ -115,13 +114,12 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
 class BudgetReport(Message, frozen=True):
     """What a client tells the planner. It follows from its participation alone."""
 
-    remaining_cost: _ReportedCost
-    charged_rounds: Annotated[RoundRanges, msgspec.Meta(max_length=MAX_REPORTED_RANGES)] = ()
-    """The latest ranges of rounds that it has paid for in this job."""
-    earlier_account_cost: _ReportedCost = 0.0
-    """What it has paid for the other jobs of this job's account."""
-    earlier_total_cost: _ReportedCost = 0.0
-    """What it has paid for all other jobs of this cluster."""
+    remaining_cost: _Cost
+    charged_count: Count = 0
+    last_charged_round: Count = 0
+    """Of the rounds that it has paid for in this job."""
+    next_costs: Annotated[tuple[_Cost, ...], msgspec.Meta(max_length=REPORTED_ROUND_COUNT)] = ()
+    """What each of the rounds after its manifest_version would cost by itself. A paid one costs 0."""
 
 
 class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):

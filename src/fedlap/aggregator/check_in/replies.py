@@ -68,7 +68,7 @@ class ReplyBuilder:
             and refusal is not None
             and refusal.reason == "policy"
             and budget is not None
-            and any(last > self.job.latest_version for _, last in budget.charged_rounds)
+            and budget.last_charged_round > self.job.latest_version
         )
 
     def has_round(self, job_id: str, round_number: int) -> bool:

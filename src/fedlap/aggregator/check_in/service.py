@@ -7,6 +7,7 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
+from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.aggregator.catalog import get_only_job
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
@@ -40,8 +41,9 @@ _RESUMPTIONS_PER_ITERATION = 256
 
 
 class CheckInService:
-    def __init__(self, state: AggregatorState) -> None:
+    def __init__(self, state: AggregatorState, fleet_sample: FleetSample) -> None:
         self._state = state
+        self.fleet_sample = fleet_sample
         self._admission = RequestAdmission(state.load)
         self._replies: ReplyBuilder | None = None
         self._idle_rate = 1.0
@@ -233,6 +235,8 @@ class CheckInService:
         return self._state.has_job_ended(ticket.job_id)
 
     def _record_report(self, client_id: str, token_id: str, check_in: CheckIn, is_invited: bool) -> None:
+        replies, report = self._require_replies(), ClientReport(client_id, check_in, token_id=token_id)
+        self.fleet_sample.record_report(report, replies.job_id, replies.job.latest_version, time.monotonic())
         if not is_invited and client_id not in self._new_reports:
             if self._candidate_count >= _MAX_CANDIDATE_COUNT:
                 return

@@ -4,13 +4,18 @@ import math
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import (
+    add_round,
+    compute_max_cost,
+    compute_round_cost,
+    create_budget_report,
+)
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.privacy import MAX_REPORTED_COST, MAX_REPORTED_RANGES, BudgetReport, Enrolment
+from fedlap.protocol.privacy import BudgetReport, Enrolment
 from fedlap.security.tokens import read_unverified_claims
 
 
@@ -45,7 +50,6 @@ class PrivacyAccount:
         self._charges: JobCharges | None = None
         """None unless the job has a budget."""
         self._remaining_cost = math.inf
-        self._earlier_account_cost = self._earlier_total_cost = 0.0
         self._limit_name = ""
         self._refused_rounds: set[int] = set()
         if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
@@ -56,11 +60,8 @@ class PrivacyAccount:
             for key, item in ledger.jobs.items()
             if key != digest and len({item.cluster_id, cluster_id} - {""}) <= 1
         ]
-        self._earlier_account_cost = sum(
-            item.cost for item in other_jobs if item.account == guarantee.account
-        )
-        self._earlier_total_cost = sum(item.cost for item in other_jobs)
-        account_cost = self._earlier_account_cost + self._charges.cost
+        earlier_cost = sum(item.cost for item in other_jobs if item.account == guarantee.account)
+        account_cost = earlier_cost + self._charges.cost
         self._remaining_cost, self._limit_name = min(
             (compute_max_cost(guarantee.epsilon) - account_cost, "the job's privacy_epsilon"),
             (compute_max_cost(enrolment.total_epsilon) - ledger.spent_cost, "the policy's max_total_epsilon"),
@@ -99,14 +100,9 @@ class PrivacyAccount:
         self._remaining_cost, self._limit_name = 0.0, "the privacy budget, by the key holders' count"
         self._refused_rounds.add(round_number)
 
-    def create_report(self) -> BudgetReport | None:
+    def create_report(self, manifest_version: int) -> BudgetReport | None:
         if self._charges is None:
             return None
         # The planner takes a charged round for one that the client can deliver.
-        rounds = () if self._refused_rounds else self._charges.rounds[-MAX_REPORTED_RANGES:]
-        return BudgetReport(
-            max(self._remaining_cost, 0.0),
-            rounds,
-            min(self._earlier_account_cost, MAX_REPORTED_COST),
-            min(self._earlier_total_cost, MAX_REPORTED_COST),
-        )
+        rounds = () if self._refused_rounds else self._charges.rounds
+        return create_budget_report(self._job, rounds, self._remaining_cost, manifest_version)

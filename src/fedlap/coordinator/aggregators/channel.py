@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.address_notices import send_address_notices
 from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.links.verdict import is_aggregator_lost
 from fedlap.coordinator.state.service_state import ServiceState
@@ -173,6 +174,7 @@ class AggregatorChannels:
             blobs=(runner.chain.get_manifest_bytes(-1),) if runner and view != session.view else (),
             announcement=None if number in (0, session.announcement_number) else self._create_announcement(),
             is_takeover=not session.has_reported,
+            needs_fleet_snapshot=session.view is None,
             invited_ids=session.invited_ids,
             idle_check_ins_per_second=self._compute_idle_rate(),
             cursors=pool.get_cursors(address.node_id),
@@ -195,8 +197,12 @@ class AggregatorChannels:
             return 0.0
         pool.record_status(address, reply.status)
         reports = list(itertools.chain(reply.first_contacts, *reply.job_reports.values()))
-        pool.census.record_reports(reports, time.monotonic())
-        runner = self._supervisor.runner
+        runner, sample = self._supervisor.runner, pool.get_fleet_sample()
+        if reply.fleet_snapshot is not None:
+            sample.merge_snapshot(reply.fleet_snapshot, get_time())
+        for report in reports if runner is None else ():
+            if not sample.is_revoked(report.client_id, report.token_id):
+                sample.record_report(report, None, 0, get_time())
         session.view, session.idle_count = view, reply.idle_count
         session.announcement_number = number or session.announcement_number
         session.invited_ids = {}

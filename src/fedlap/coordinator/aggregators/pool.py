@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
-from fedlap.coordinator.aggregators.census import ClientCensus
+from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.coordinator.aggregators.latency import ExchangeLatencies
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
@@ -19,6 +19,7 @@ from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.node_messages import AggregatorStatus, JobProgress, MergeRequest, RoundProgress
 from fedlap.protocol.operator_messages import AggregatorHealth
+from fedlap.runtime.revocations.store import RevocationStore
 from fedlap.runtime.signals import ChangeSignal
 
 logger = logging.getLogger(__name__)
@@ -60,7 +61,7 @@ class Eviction:
 
 
 class AggregatorPool:
-    def __init__(self, registry: AggregatorRegistry, store: StateStore) -> None:
+    def __init__(self, registry: AggregatorRegistry, store: StateStore, revocations: RevocationStore) -> None:
         self.registry = registry
         self._store = store
         self.connected: dict[str, LiveAggregator] = {}
@@ -68,7 +69,7 @@ class AggregatorPool:
         self.evictions: dict[str, Eviction] = {}
         self.other_history_ids: set[str] = set()
         """The aggregators that refuse this leader for a later one, although a majority confirms it."""
-        self.census = ClientCensus()
+        self._fleet_sample, self._revocations = FleetSample(), revocations
         self._loss_count = 0
         self._loss_times: dict[str, float] = {}
         """When each aggregator that is not connected was dropped."""
@@ -84,6 +85,11 @@ class AggregatorPool:
         """Increases whenever the deliveries or the live aggregators may have changed."""
         self.changed = ChangeSignal()
         """Notified when the aggregators must be told of a change."""
+
+    def get_fleet_sample(self) -> FleetSample:
+        """Return it without the clients that are revoked by now."""
+        self._fleet_sample.apply_revocations(self._revocations, self._revocations.version)
+        return self._fleet_sample
 
     @property
     def live(self) -> dict[str, LiveAggregator]:

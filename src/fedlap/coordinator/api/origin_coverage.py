@@ -19,6 +19,9 @@ from fedlap.protocol.manifest import Contribution, ContributorList, Manifest
 from fedlap.protocol.privacy import FormalGuarantee, RoundRanges
 from fedlap.runtime.key_holders import KeyHolderClient
 
+_JobChain = list[tuple[JobRecord, JobDescriptor]]
+"""A job, followed by those that it continues."""
+
 
 async def find_ledger_entries(
     job_id: str, state: ServiceState, blobs: LocalBlobs, key_holders: KeyHolderClient
@@ -31,7 +34,7 @@ async def find_ledger_entries(
     digests = job.origin_entry_digests
     try:
         if descriptor.is_retired:
-            return await _find_totals(await _sum_client_costs(job, state, blobs), guarantee, key_holders)
+            return await _find_totals(await _load_chain(job, state, blobs), guarantee, blobs, key_holders)
         if job.latest_version:
             contributions = await _read_contributions(job.manifest_digests[-1], blobs)
             digests += (api.compute_selection_digest(contributions),)
@@ -42,9 +45,13 @@ async def find_ledger_entries(
 
 
 async def _find_totals(
-    costs: dict[str, float], guarantee: FormalGuarantee, key_holders: KeyHolderClient
+    chain: _JobChain, guarantee: FormalGuarantee, blobs: LocalBlobs, key_holders: KeyHolderClient
 ) -> tuple[str, ...] | None:
-    """The ledger has only each client's total for a retired job, so the totals must cover all `costs`."""
+    """The ledger has only each client's total for a retired job, so the totals must cover its updates."""
+    held_keys = [descriptor.get_masking().operator_holds_keys for _, descriptor in chain]
+    if any(held_keys) and not held_keys[0]:  # Format 3 did not clear covers_origin for that.
+        return None
+    costs = await _sum_client_costs(chain, blobs)
     max_cost, items = compute_max_cost(guarantee.epsilon) * (1 + api.COST_TOLERANCE), iter(costs.items())
     digests = set[str]()
     while part := dict(itertools.islice(items, api.MAX_COVERAGE_CLIENT_COUNT)):
@@ -55,18 +62,23 @@ async def _find_totals(
     return tuple(sorted(digests))
 
 
-async def _sum_client_costs(job: JobRecord, state: ServiceState, blobs: LocalBlobs) -> dict[str, float]:
-    """Return each client's cost for its counted updates in `job`, and in the jobs that it continues."""
+async def _load_chain(job: JobRecord, state: ServiceState, blobs: LocalBlobs) -> _JobChain:
+    chain = [(job, await blobs.load_descriptor(job))]
+    while origin := chain[-1][1].origin:
+        job = state.get_job(origin.partition("@")[0])
+        chain.append((job, await blobs.load_descriptor(job)))
+    return chain
+
+
+async def _sum_client_costs(chain: _JobChain, blobs: LocalBlobs) -> dict[str, float]:
+    """Return each client's cost for its counted updates."""
     costs = defaultdict[str, float](float)
-    while True:
-        descriptor = await blobs.load_descriptor(job)
+    for job, descriptor in chain:
         rounds = defaultdict[str, RoundRanges](tuple)
         for number, digest in enumerate(job.manifest_digests[1:], start=1):
             await asyncio.to_thread(_add_round, rounds, number, await _read_contributions(digest, blobs))
         await asyncio.to_thread(_add_costs, costs, descriptor, rounds)
-        if descriptor.origin is None:
-            return costs
-        job = state.get_job(descriptor.origin.partition("@")[0])
+    return costs
 
 
 def _add_round(rounds: dict[str, RoundRanges], number: int, contributions: tuple[Contribution, ...]) -> None:

@@ -9,12 +9,11 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.budget import Origin, create_origin
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
-from fedlap.coordinator.api.planning_inputs import fetch_policy, list_runs
+from fedlap.coordinator.api.planning_inputs import fetch_policy
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
@@ -127,16 +126,15 @@ class Submission:
         origin, policy = await self._load_origin(), None
         if self._leader.key_holders.is_configured:
             # The key holders keep the account of a job that a restore has dropped, under the job's id.
-            account = (origin and origin.account) or descriptor.job_id
-            policy = await fetch_policy(self._leader, account, origin.job.job_id if origin else None)
+            account = origin.guarantee.account if origin and origin.guarantee else descriptor.job_id
+            policy = await fetch_policy(self._leader, account, origin.job_id if origin else None)
         entry_digests = policy.costs.origin_entry_digests if policy else None
         return await asyncio.to_thread(plan_job, descriptor, policy, origin), entry_digests or ()
 
-    async def _load_origin(self) -> Origin | None:
+    async def _load_origin(self) -> JobDescriptor | None:
         if (origin := self._message.origin) is None:
             return None
-        await self._blobs.load_descriptor(self._store.state.get_job(origin.job_id))
-        return create_origin(origin.job_id, await list_runs(self._leader))
+        return await self._blobs.load_descriptor(self._store.state.get_job(origin.job_id))
 
     async def _store_model(self, job: _CheckedJob) -> None:
         """Verify each blob. An origin's blocks keep their digests, so clients reuse them."""
@@ -191,8 +189,6 @@ class Submission:
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
                 permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model))]),
             )
-            # The plan relies on these clients, so a later leader must count them too.
-            job = self._leader.pool.census.update_stored_count(job, store.state)
             await store.update_state(lambda state: add_job(state, job, retained_job_count), actor)
 
 

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Sequence
 from statistics import median
 
+from fedlap.aggregation.hash_sample import ClientCounter
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RefusalSummary
@@ -15,7 +16,7 @@ _SHOWN_MESSAGES_PER_REASON = 5
 class FeedbackCollector:
     def __init__(self, job: JobDescriptor) -> None:
         self._job = job
-        self._refusing_ids: defaultdict[str, set[str]] = defaultdict(set)
+        self._refusing_ids: defaultdict[str, ClientCounter] = defaultdict(ClientCounter)
         """By reason."""
         self._messages: defaultdict[str, dict[str, str]] = defaultdict(dict)
         """By reason and client."""
@@ -29,7 +30,7 @@ class FeedbackCollector:
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
             for reason, client_ids in self._refusing_ids.items():
-                client_ids.discard(client_id)
+                client_ids.record_client(client_id, False)
                 self._messages[reason].pop(client_id, None)
             if check_in.refusal is not None:
                 self._record_refusal(client_id, check_in.refusal.reason, check_in.refusal.message)
@@ -51,16 +52,18 @@ class FeedbackCollector:
         """Return the most common messages of each reason, and the count of its other clients."""
         summaries = []
         for reason, client_ids in self._refusing_ids.items():
-            messages, other_count = self._messages[reason].values(), len(client_ids)
+            messages, other_count = self._messages[reason].values(), client_ids.estimate_count()
             for message, count in Counter(messages).most_common(_SHOWN_MESSAGES_PER_REASON):
                 # Beyond _MAX_MESSAGES_PER_REASON clients, the messages are a sample.
-                summaries.append(RefusalSummary(reason, count * len(client_ids) // len(messages), message))
+                summaries.append(
+                    RefusalSummary(reason, count * client_ids.estimate_count() // len(messages), message)
+                )
                 other_count -= summaries[-1].client_count
             if other_count:
                 summaries.append(RefusalSummary(reason, other_count, "other causes"))
         return tuple(sorted(summaries, key=lambda summary: -summary.client_count))
 
     def _record_refusal(self, client_id: str, reason: str, message: str) -> None:
-        self._refusing_ids[reason].add(client_id)
+        self._refusing_ids[reason].record_client(client_id, True)
         if len(self._messages[reason]) < _MAX_MESSAGES_PER_REASON:
             self._messages[reason][client_id] = message

@@ -20,6 +20,7 @@ class InvitedClient:
     progress_at: float
     """When it last had fewer bytes to download than before, was ready and unassigned, or delivered."""
     invited_at: float
+    token_id: str = ""
     failure_count: int = 0
     """Its recent invitations that ended without an update. Clients with fewer have priority."""
     load_seconds: float | None = None

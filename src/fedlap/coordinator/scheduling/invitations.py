@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Sequence, Set
 from statistics import median
 
+from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.aggregation.hash_sample import ClientCounter
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
 from fedlap.coordinator.scheduling.planner import (
@@ -20,7 +22,7 @@ from fedlap.coordinator.scheduling.selection import (
 )
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.announcements import ClientReport
-from fedlap.protocol.device_messages import MAX_WAIT_SECONDS
+from fedlap.protocol.device_messages import MAX_WAIT_SECONDS, CheckIn
 from fedlap.protocol.job import JobDescriptor
 
 # Clients report this often, as a share of the period. The second report after a commit is then recent
@@ -45,13 +47,15 @@ _EXCLUSION_ROUNDS = 50
 
 
 class Invitations:
-    def __init__(self, job: JobDescriptor, record: JobRecord, now: float) -> None:
+    def __init__(self, job: JobDescriptor, record: JobRecord, now: float, fleet: FleetSample) -> None:
         self._job = job
+        self._fleet = fleet
+        self._revocation_change_count = 0
         self._member_ids: set[str] = set()
         self._oldest_member_ids: set[str] = set()
-        self._exhausted_ids: set[str] = set()
+        self._exhausted = ClientCounter()
         """Clients that have reported too little privacy budget for the oldest open round."""
-        self.refused_ids: set[str] = set()
+        self._refused = ClientCounter()
         """Clients that have reported that the key holders refuse their credential."""
         self._excluded_until: dict[str, int] = {}
         self._interrupted_ids: set[str] = set()
@@ -72,7 +76,7 @@ class Invitations:
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
         self.budget = CatchUpBudget(job)
-        self.supply = BudgetSupply(job, record.present_count if record.history else 0)
+        self.supply = BudgetSupply(job, fleet)
         self._sample_count = 0
         """Further invitations that only measure the supply."""
         self.is_budget_limited = False
@@ -107,8 +111,13 @@ class Invitations:
     @property
     def lacks_privacy_budget(self) -> bool:
         """Whether some clients cannot pay for the oldest open round, and too few of the invited ones can."""
-        paying_ids = self.clients.keys() - self._exhausted_ids - self.refused_ids
-        return bool(self._exhausted_ids) and len(paying_ids) < self._job.min_updates
+        reports = (client.report for client in self.clients.values())
+        paying_reports = (item for item in reports if self._can_pay(item) and not item.is_credential_refused)
+        return bool(self._exhausted.values) and len(list(paying_reports)) < self._job.min_updates
+
+    def list_refused_ids(self) -> set[str]:
+        """Return the invited clients whose credential the key holders refuse."""
+        return {key for key, client in self.clients.items() if client.report.is_credential_refused}
 
     def list_unassigned_ids(self) -> tuple[str, ...]:
         return tuple(self.clients.keys() - self._member_ids)
@@ -119,10 +128,10 @@ class Invitations:
             f"{len(readiness.ready)} invited clients are ready, {len(readiness.catching_up)} are loading the "
             f"model, {len(readiness.stalled)} make no progress and {len(readiness.absent)} are absent"
         ]
-        if self._exhausted_ids:
-            parts.append(f"{len(self._exhausted_ids)} clients have too little privacy budget left")
-        if self.refused_ids:
-            parts.append(f"the key holders refuse the credentials of {len(self.refused_ids)} clients")
+        if exhausted_count := self._exhausted.estimate_count():
+            parts.append(f"{exhausted_count} clients have too little privacy budget left")
+        if refused_count := self._refused.estimate_count():
+            parts.append(f"the key holders refuse the credentials of {refused_count} clients")
         if self.budget.saturation:
             parts.append("busy aggregators limit the catch-up traffic")
         return "; ".join(parts)
@@ -132,7 +141,7 @@ class Invitations:
         if self._member_ids or len(self.readiness.ready) < self._job.min_updates:
             return None
         loading_ids = {client.client_id for client in self.readiness.catching_up}
-        return self.supply.describe_shortage(len(loading_ids & self.supply.unmeasured_ids))
+        return self.supply.describe_shortage(sum(map(self.supply.is_unmeasured, loading_ids)))
 
     def record_reports(self, reports: Sequence[ClientReport], now: float) -> list[str]:
         """Return the invited clients among those whose aggregator did not know of an invitation."""
@@ -141,18 +150,13 @@ class Invitations:
         invited_ids = []
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
-            if client_id in self.supply.revoked_ids:
+            # A report can be older than the revocation of its token.
+            if self._fleet.is_revoked(client_id, report.token_id):
                 continue
             client = self.clients.get(client_id)
-            self.supply.record_report(client_id, check_in)
-            if can_afford(self._job, check_in, [min(self.latest_version + 1, self._job.spec.rounds)]):
-                self._exhausted_ids.discard(client_id)
-            else:
-                self._exhausted_ids.add(client_id)
-            if check_in.is_credential_refused:
-                self.refused_ids.add(client_id)
-            else:
-                self.refused_ids.discard(client_id)
+            self._fleet.record_report(report, self._job.job_id, self.latest_version, now)
+            self._exhausted.record_client(client_id, not self._can_pay(check_in))
+            self._refused.record_client(client_id, check_in.is_credential_refused)
             if not check_in.is_available:
                 if client is not None and not client.has_delivered:
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
@@ -169,25 +173,30 @@ class Invitations:
                 self._invitation_counts[client_id] += 1
                 self._supply_counts[client.failure_count] += 1
             if client is not None:
+                client.token_id = report.token_id
                 client.record_report(check_in, now - report.age_seconds, timeout_seconds)
             if (report.is_inherited or not report.is_invited) and (client or client_id in self._member_ids):
                 invited_ids.append(client_id)
         return invited_ids
 
-    def record_revocations(self, client_ids: Set[str]) -> None:
-        """A revoked client is treated as one that has withdrawn permanently."""
-        self.supply.record_revocations(client_ids)
-        self.withdrawn_ids |= self._member_ids & client_ids
-        self._exhausted_ids.difference_update(client_ids)
-        self.refused_ids.difference_update(client_ids)
-        for client_id in client_ids:
-            self.clients.pop(client_id, None)
-
-    def record_token_revocations(self, client_ids: Set[str]) -> None:
-        """They count again with another token. A member stays invited, since it may be about to get one."""
-        self.supply.remove_clients(client_ids)
-        for client_id in (self.clients.keys() - self._member_ids) & client_ids:
-            del self.clients[client_id]
+    def apply_revocations(self) -> bool:
+        """Treat the revoked clients as withdrawn. Return whether the fleet's revocations have changed."""
+        fleet = self._fleet
+        if self._revocation_change_count == fleet.revocation_change_count:
+            return False
+        self._revocation_change_count = fleet.revocation_change_count
+        for client_id in {*self.clients, *self._member_ids, *self._exhausted.values, *self._refused.values}:
+            client = self.clients.get(client_id)
+            if f"subject:{client_id}" in fleet.revocations:
+                self.withdrawn_ids |= {client_id} & self._member_ids
+                for table in (self.clients, self._exhausted.values, self._refused.values):
+                    table.pop(client_id, None)
+            # A member whose token is revoked stays invited, since it may be about to get another.
+            elif (
+                client and client_id not in self._member_ids and fleet.is_revoked(client_id, client.token_id)
+            ):
+                del self.clients[client_id]
+        return True
 
     def classify_clients(self, patch_size_bytes: float, now: float) -> ClientReadiness:
         readiness = ClientReadiness()
@@ -217,12 +226,13 @@ class Invitations:
                 client.progress_at = now
         for client in readiness.stalled:
             if client.load_seconds is None and not client.was_assigned:
-                self.supply.record_load_failure(client.client_id)
+                self._fleet.record_load_failure(client.client_id, client.token_id, self._job.job_id, now)
             # Only the oldest round is extended, so a client outside it gets another attempt, after others.
             is_former_member = client.was_assigned and client.client_id not in self._oldest_member_ids
             is_short = len(readiness.ready) < self._job.min_updates
             if is_short and is_former_member and client.is_ready(self.latest_version, patch_size_bytes, now):
                 client.progress_at, client.failure_count = now, client.failure_count + 1
+        self.supply.read_sample()
         is_blocked = self.describe_budget_shortage() is not None
         self._sample_count = self.cohort_size - len(readiness.catching_up) if is_blocked else 0
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
@@ -267,8 +277,7 @@ class Invitations:
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
         if has_new_round:
-            self.supply.record_new_round()
-            self._exhausted_ids.clear()
+            self._exhausted = ClientCounter()
             self._invitation_counts.clear()
             members = [self.clients[key] for key in job.cohorts[-1].client_ids if key in self.clients]
             # A client that is invited now would be ready too late for the last cohort.
@@ -285,7 +294,8 @@ class Invitations:
 
     def limit_cohort_size(self, cohort_size: int, is_budget_limited: bool) -> None:
         self.cohort_size, self.is_budget_limited = cohort_size, is_budget_limited
-        counts = sorted(map(self.supply.get_affordable_count, self._member_ids & self.clients.keys()))
+        reports = (self.clients[key].report for key in self._member_ids & self.clients.keys())
+        counts = sorted(map(self.supply.get_affordable_count, reports))
         self._replaceable_counts = counts[::-1] if self.is_budget_limited else []
         if is_budget_limited:
             self._reinstate_interrupted_clients()
@@ -309,6 +319,10 @@ class Invitations:
         excluded_count = math.ceil(math.sqrt(self.cohort_size) / 2 * median(ages or [0.0]) / load_seconds)
         return sorted(loading, key=lambda client: client.invited_at)[min(excluded_count, len(ages)) :]
 
+    def _can_pay(self, check_in: CheckIn) -> bool:
+        """Return whether the client can afford the oldest open round."""
+        return can_afford(self._job, check_in, [min(self.latest_version + 1, self._job.spec.rounds)])
+
     def _count_failures(self, client_id: str) -> int:
         """Of an uninvited client: its invitations since the latest version, or its earlier exclusion."""
         return max(self._invitation_counts[client_id], client_id in self._excluded_until)
@@ -327,12 +341,12 @@ class Invitations:
         if report.is_invited or report.client_id in self._excluded_until:
             return False
         # The clients that were invited first may have less budget than the others.
-        if self._sample_count > 0 and report.client_id in self.supply.unmeasured_ids:
+        if self._sample_count > 0 and self.supply.is_unmeasured(report.client_id):
             self._sample_count -= 1
             return True
         counts = self._replaceable_counts
         lead_rounds = compute_budget_lead(self._job, self.latest_version + self._job.open_round_count + 1)
-        if counts and self.supply.get_affordable_count(report.client_id) >= counts[-1] + lead_rounds:
+        if counts and self.supply.get_affordable_count(report.check_in) >= counts[-1] + lead_rounds:
             counts.pop()
             return True
         return self.budget.try_spend(report.check_in, self.latest_version)

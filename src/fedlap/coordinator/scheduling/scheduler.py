@@ -8,6 +8,7 @@ import math
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.invitations import Invitations
@@ -37,10 +38,12 @@ class CohortChange(NamedTuple):
 
 
 class Scheduler:
-    def __init__(self, descriptor: JobDescriptor, job: JobRecord, now: float) -> None:
+    def __init__(
+        self, descriptor: JobDescriptor, job: JobRecord, now: float, fleet: FleetSample | None = None
+    ) -> None:
         self.descriptor = descriptor
         self.estimator = FleetEstimator(descriptor, job.timing.block_seconds)
-        self.invitations = Invitations(descriptor, job, now)
+        self.invitations = Invitations(descriptor, job, now, fleet or FleetSample())
         self.open_rounds: list[RoundMachine] = []
         self.plan: PeriodPlan | None = None
         """The plan of the newest open round that has one."""
@@ -143,7 +146,7 @@ class Scheduler:
         # A new scheduler has no reports at first.
         if self.open_rounds and now > self._started_at + invitations.stall_timeout_seconds:
             oldest = self.open_rounds[0]
-            present_ids = (active_ids | idle_ids) - invitations.refused_ids
+            present_ids = (active_ids | idle_ids) - invitations.list_refused_ids()
             member_ids = present_ids.intersection(oldest.client_ids).union(oldest.progress.delivered_ids)
             self._lacks_members = len(member_ids) < self.descriptor.min_updates
         return has_changed

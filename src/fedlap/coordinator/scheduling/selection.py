@@ -64,11 +64,17 @@ class CatchUpBudget:
 
 
 def can_afford(job: JobDescriptor, check_in: CheckIn, rounds: Iterable[int]) -> bool:
-    """Return whether the privacy budget that a client has reported pays for `rounds`."""
+    """Return whether the privacy budget that a client has reported pays for `rounds`.
+
+    A round whose cost it has not reported counts with the lowest possible one.
+    """
     if (budget := check_in.budget) is None or job.guarantee is None:
         return True
-    costs = (compute_round_cost(job, budget.charged_rounds, number) for number in rounds)
-    return sum(costs) <= budget.remaining_cost
+    costs, min_cost = (
+        dict(enumerate(budget.next_costs, check_in.manifest_version + 1)),
+        compute_round_cost(job, (), 1),
+    )
+    return sum(costs.get(number, min_cost) for number in rounds) <= budget.remaining_cost
 
 
 def compute_budget_lead(job: JobDescriptor, number: int) -> int:
@@ -101,7 +107,7 @@ def select_cohort(
     def rank_client(client: InvitedClient) -> tuple[bool, float]:
         if supply is not None:
             lead_rounds = (compute_budget_lead(job, number) - 1) * (client.client_id in member_ids)
-            return False, -supply.get_affordable_count(client.client_id) - lead_rounds
+            return False, -supply.get_affordable_count(client.report) - lead_rounds
         slowness = 0.0 if client.offset is None else max(client.offset - median_offset, 0.0)
         penalty = min(math.exp(_SLOWNESS_EXPONENT * slowness), _MAX_SLOWNESS_PENALTY)
         return client.was_assigned, client.report.contributed_rounds * penalty

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from fedlap.protocol.accountability import AuditEntry
 from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.key_holder_messages import CostQuantiles
 from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.manifest import Change
 from fedlap.protocol.operator_messages import JobPhase, RoundSummary
@@ -77,8 +76,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     divergence_reason: str | None = None
     controller: str | None = None
     """The subject that last paused, resumed or cancelled the job. Format 2 did not record it."""
-    is_cancelled_unassigned: bool = False
-    """It was cancelled before any client had a round. Releases before 0.4.0 did not record it."""
     is_key_lost: bool = False
     """The job is paused because the key holders no longer have its key, or are past its open round."""
     failure: str | None = None
@@ -94,14 +91,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     sealed_round: SealedRound | None = None
     history: Log[RoundSummary] = msgspec.field(default_factory=Log)
     timing: TimingHints = TimingHints()
-    present_count: int = 0
-    """The most clients that had checked in with one leader at a commit, else at the submission. Or 0."""
-    uncounted_revoked_count: int = 0
-    """The revocations at that time, less the revoked clients that present_count includes."""
-    reported_costs: CostQuantiles = ()
-    """What the clients had paid in its account at its end or pause. Releases before 0.4.0 lack it."""
-    reported_total_costs: CostQuantiles = ()
-    """The same for all accounts."""
 
     @property
     def latest_version(self) -> int:
@@ -228,7 +217,6 @@ def control_job(
         raise ConflictError(f"cannot {action} job {job.job_id}: it is {job.phase}")
     if action == "cancel":
         divergence_reason = job.divergence_reason
-        job = replace(job, is_cancelled_unassigned=not job.latest_version and not job.cohorts)
     if action == "resume":
         version = job.latest_version + len(job.cohorts)
         accepted_version = version if job.divergence_reason else job.get_accepted_version()

@@ -53,7 +53,7 @@ class RevocationStore:
         self.unread_paths: list[Path] = [directory]
         """They may hold entries that no other node has."""
         self._saved_paths: set[Path] = set()
-        self._version = self._saved_version = 0
+        self.version = self._saved_version = 0
         self._changed = ChangeSignal()
 
     def __contains__(self, entry: object) -> bool:
@@ -106,18 +106,18 @@ class RevocationStore:
         self.unread_paths = failed_paths
 
     async def wait_until_saved(self, timeout_seconds: float) -> None:
-        version = self._version
+        version = self.version
         await self._changed.wait_until(lambda: self._saved_version >= version, timeout_seconds)
 
     async def save_continuously(self) -> None:
         while True:
             timeout_seconds = _RETRY_SECONDS if self.unread_paths else None
             if not await self._changed.wait_until(
-                lambda: self._saved_version < self._version, timeout_seconds
+                lambda: self._saved_version < self.version, timeout_seconds
             ):
                 await self.load_files(logging.DEBUG)
                 continue
-            version = self._version
+            version = self.version
             try:
                 await asyncio.to_thread(self._write_files, list(self.chunks.values()))
             except OSError as error:
@@ -128,7 +128,7 @@ class RevocationStore:
                 self._changed.notify()
 
     def _request_save(self) -> None:
-        self._version += 1
+        self.version += 1
         self._changed.notify()
 
     def _list_files(self) -> list[Path]:
