@@ -12,7 +12,7 @@ import pytest
 from benchmarks.replication.process_cluster import run_replicas
 from benchmarks.replication.replica_process import Append
 from fedlap.replication import state_files
-from fedlap.replication.leadership import EXCLUSION_HEARTBEATS, HEARTBEAT_SECONDS
+from fedlap.replication.presence import EXCLUSION_HEARTBEATS, HEARTBEAT_SECONDS
 from fedlap.storage.blobs import BlobStore
 from tests.support.cluster import reserve_base_port
 

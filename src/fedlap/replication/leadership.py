@@ -26,6 +26,7 @@ from fedlap.replication.messages import (
     Request,
     Term,
 )
+from fedlap.replication.presence import HEARTBEAT_SECONDS, MAX_REPLY_HEARTBEATS, PeerPresence
 from fedlap.replication.quorum import (
     REQUEST_TIMEOUT_SECONDS,
     Broadcaster,
@@ -37,11 +38,6 @@ from fedlap.replication.replica import Replica
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_all, run_until_first_exit
 
-HEARTBEAT_SECONDS = 0.2
-MAX_SILENT_HEARTBEATS = 15
-"""Intervals, not seconds, so that a stall of the leader's own process does not count against its peers."""
-_MAX_REPLY_HEARTBEATS = 5
-"""A reply after more intervals is late."""
 MIN_DISK_STALL_SECONDS = 2.0
 """A leader resigns if its disk stalls for this long, and for DISK_STALL_TIMEOUTS of its `timeout_seconds`."""
 DISK_STALL_TIMEOUTS = 4
@@ -54,10 +50,6 @@ MAX_FAILED_PROBE_HEARTBEATS = 10
 """Intervals for which only the leader's disk may refuse writes. An idle leader writes nothing but probes."""
 MAX_SKEWED_HEARTBEATS = 15
 """Intervals for which the leader's clock may be far from a majority's. All clocks may be stepping."""
-EXCLUSION_HEARTBEATS = 150
-"""Silent intervals until a peer is excluded. It may only be cut off, and then cannot replace a member."""
-STOPPED_EXCLUSION_HEARTBEATS = 10
-"""The same for a peer that has stopped, and so needs every member for its recovery anyway."""
 _STOP_NOTICE_SECONDS = 2.0
 
 MIN_STAGGERED_BYTES = 32 * 2**20
@@ -105,12 +97,7 @@ class Leadership:
         self._broadcaster = broadcaster
         self._observe_commit = observe_commit
         self._required_peer_count = replica.membership.majority_count - 1
-        self._silent_counts = dict.fromkeys(replica.membership.peer_ids, 0)
-        replica.absence_counts = self._absence_counts = {
-            peer_id: replica.absence_counts.get(peer_id, 0) for peer_id in replica.membership.peer_ids
-        }
-        self._stopped_ids: set[str] = set()
-        """Peers that refused a connection or were recovering, and have not answered as recovered since."""
+        self._presence = PeerPresence(replica)
         self._record = replica.record
         """The latest one that this leader has stored. Its exclusion decides whose replies count."""
         self._heartbeat_replies: Replies = {}
@@ -235,7 +222,7 @@ class Leadership:
                 self._watch_majority(),
                 self._watch_progress(),
                 self.wait_until_lost(),
-                *(self._send_heartbeats(peer_id) for peer_id in self._silent_counts),
+                *(self._send_heartbeats(peer_id) for peer_id in self._presence.silent_counts),
             )
         except (UnavailableError, OSError) as error:
             self._end_epoch(f"the takeover failed: {error}")
@@ -243,8 +230,7 @@ class Leadership:
             self._end_epoch("the replica stopped")
 
     def list_unresponsive_peers(self) -> tuple[str, ...]:
-        max_count = MAX_SILENT_HEARTBEATS * self._replica.lateness.timeout_factor
-        return tuple(peer_id for peer_id, count in self._silent_counts.items() if count > max_count)
+        return self._presence.list_unresponsive_peers()
 
     async def _take_over(self) -> None:
         request = Prepare(self.epoch, self.lineage.id)
@@ -278,19 +264,16 @@ class Leadership:
                 logger.info("the exclusion of %s is at stage %d", node_ids, exclusion.stage)
 
     def _plan_exclusion(self) -> Exclusion:
-        replica, factor = self._replica, self._replica.lateness.timeout_factor
-        is_urgent = asyncio.get_running_loop().time() < replica.stop_notice_time + _STOP_NOTICE_SECONDS
-        working_ids, absent_ids = [], []
-        for peer_id, silent_count in self._silent_counts.items():
-            if peer_id in self._stopped_ids:
-                if is_urgent or self._absence_counts[peer_id] > STOPPED_EXCLUSION_HEARTBEATS:
-                    absent_ids.append(peer_id)
-            elif silent_count > factor * _MAX_REPLY_HEARTBEATS:
-                if is_urgent or self._absence_counts[peer_id] > EXCLUSION_HEARTBEATS:
-                    absent_ids.append(peer_id)
-            elif (reply := self._heartbeat_replies.get(peer_id)) and not reply.has_disk_error:
-                working_ids.append(peer_id)
-        return plan_next_stage(replica.membership, self._record.exclusion, working_ids, absent_ids)
+        is_urgent = asyncio.get_running_loop().time() < self._replica.stop_notice_time + _STOP_NOTICE_SECONDS
+        membership = self._replica.membership
+        states = {key: self._presence.classify_peer(key, is_urgent=is_urgent) for key in membership.peer_ids}
+        working_ids = [
+            peer_id
+            for peer_id, reply in self._heartbeat_replies.items()
+            if states[peer_id] == "present" and not reply.has_disk_error
+        ]
+        absent_ids = [peer_id for peer_id, state in states.items() if state == "absent"]
+        return plan_next_stage(membership, self._record.exclusion, working_ids, absent_ids)
 
     @asynccontextmanager
     async def _end_epoch_on_failure(self, record: Record) -> AsyncIterator[None]:
@@ -321,7 +304,7 @@ class Leadership:
         end_time = loop.time() + min(added_bytes / STAGGERED_BYTES_PER_SECOND, MAX_STAGGER_SECONDS)
 
         def is_deferred(peer_id: str) -> bool:
-            silent_count = max((self._silent_counts[each] for each in preferred_ids), default=0)
+            silent_count = max((self._presence.silent_counts[each] for each in preferred_ids), default=0)
             return (
                 peer_id not in preferred_ids
                 and loop.time() < end_time
@@ -386,20 +369,20 @@ class Leadership:
             return self._confirmation_count > sent_count
 
         while True:
-            sent_count, silent_count = self._confirmation_count, self._silent_counts[peer_id]
+            sent_count, silent_count = self._confirmation_count, self._presence.silent_counts[peer_id]
             heartbeat = Heartbeat(
                 self.epoch,
                 self.lineage.id,
                 self.timeout_seconds,
                 self._committed_index,
                 self._has_progress,
-                {key: count for key, count in self._absence_counts.items() if count > _MAX_REPLY_HEARTBEATS},
-                tuple(sorted(self._stopped_ids.union(self._record.exclusion.node_ids))),
+                self._presence.get_absence_counts(),
+                tuple(sorted(self._presence.stopped_ids.union(self._record.exclusion.node_ids))),
             )
             if (reply := await self._send_heartbeat(peer_id, heartbeat)) is not None:
-                if self._silent_counts[peer_id] - silent_count > _MAX_REPLY_HEARTBEATS:
+                if self._presence.silent_counts[peer_id] - silent_count > MAX_REPLY_HEARTBEATS:
                     self._replica.lateness.record_late_heartbeat()
-                self._silent_counts[peer_id] = self._absence_counts[peer_id] = 0
+                self._presence.record_reply(peer_id)
                 self._heartbeat_replies[peer_id] = reply
                 self.followers.record_reply(peer_id, reply, (self.epoch, heartbeat.committed_index))
                 self._observe_promise(reply.promised_epoch)
@@ -417,9 +400,8 @@ class Leadership:
         except (UnavailableError, TimeoutError):
             return None
         if reply is None or not reply.is_recovered:
-            self._stopped_ids.add(peer_id)
+            self._presence.stopped_ids.add(peer_id)
             return None
-        self._stopped_ids.discard(peer_id)
         return reply
 
     async def _watch_progress(self) -> None:
@@ -475,7 +457,7 @@ class Leadership:
     async def _watch_majority(self) -> None:
         def count_voters() -> int:
             return len(
-                self._silent_counts.keys()
+                self._presence.silent_counts.keys()
                 - self.list_unresponsive_peers()
                 - {*self._record.exclusion.node_ids}
             )
@@ -483,9 +465,7 @@ class Leadership:
         while count_voters() >= self._required_peer_count:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             self._observe_promise(self._replica.promised_epoch)
-            for peer_id in self._silent_counts:
-                self._silent_counts[peer_id] += 1
-                self._absence_counts[peer_id] += 1
+            self._presence.record_interval()
         self._end_epoch(f"no majority: {', '.join(self.list_unresponsive_peers())} did not answer")
 
     def _observe_promise(self, promised_epoch: int) -> None:

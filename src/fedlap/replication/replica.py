@@ -77,8 +77,8 @@ class Replica:
         """The epoch whose leader did not answer this replica's latest request."""
         self.stop_notice_time = -math.inf
         """The loop's time at which a replica last said that it is about to stop."""
-        self.absence_counts: dict[str, int] = {}
-        """From the latest leader, so that a failover does not postpone an exclusion."""
+        self.absence_report: tuple[dict[str, int], float] = {}, 0.0
+        """A leader's latest `absence_counts` and their time, so that a failover postpones no exclusion."""
         self.nonvoter_epoch: int | None = None
         """The epoch whose latest heartbeat had this replica in `nonvoter_ids`."""
         self.heartbeat_count = 0
@@ -185,7 +185,8 @@ class Replica:
                         self.has_followed_leader |= committed_index > 0 and epoch >= self.promised_epoch
                     self.observe_commit(lineage_id, (epoch, committed_index))
                     self._observe_leader(epoch)
-                    self.leader_timeout_seconds, self.absence_counts = timeout_seconds, request.absence_counts
+                    self.leader_timeout_seconds = timeout_seconds
+                    self.absence_report = request.absence_counts, asyncio.get_running_loop().time()
                     self.nonvoter_epoch = epoch if self.membership.own_id in request.nonvoter_ids else None
                     self.has_leader_progress = has_progress and epoch == self.leader_epoch
                 case Resign(epoch, successor_id):

@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 from unittest import mock
 
-from fedlap.replication import leadership
+from fedlap.replication import presence
 from fedlap.replication.messages import EMPTY_RECORD, Accept, Prepare
 from tests.replication.simulation.cluster import Conditions
 from tests.replication.simulation.environment import DiskImage, list_live_blobs
@@ -134,7 +134,7 @@ class ExclusionFaultInjector(FaultInjector):
         self._damage_fraction /= 5
         self._cluster.observe_stage_change = self._observe_stage_change
         with mock.patch.multiple(
-            leadership,
+            presence,
             EXCLUSION_HEARTBEATS=self._random.choice([0, 10]),
             STOPPED_EXCLUSION_HEARTBEATS=self._random.choice([0, 10]),
         ):
