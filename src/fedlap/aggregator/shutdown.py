@@ -11,7 +11,7 @@ from fedlap.aggregator.state import AggregatorState
 MAX_STOP_SECONDS = 600.0
 """The files in deploy/ allow slightly more."""
 # For the grace after a deadline, and the commit.
-_COMMIT_STALL_TIMEOUTS = 5
+_COMMIT_STALL_TIMEOUTS = 4
 _POLL_SECONDS = 0.2
 
 logger = logging.getLogger(__name__)

@@ -20,6 +20,8 @@ from fedlap.protocol.job import JobDescriptor
 
 # Masks per pass of the background work, which a release may have to wait for.
 _MAX_PASS_MASKS = 64
+# More threads would delay the envelope checks, with which they share the interpreter lock.
+_BACKGROUND_THREAD_COUNT = 2
 
 
 @dataclass
@@ -49,6 +51,9 @@ class RoundCache:
         self._descriptors: dict[str, JobDescriptor] = {}
         self._rounds: dict[bytes, _RoundSums] = {}
         """By tag key."""
+        self._has_started = False
+        self._inherited_keys: set[bytes] = set()
+        """The rounds that still lack masks of an earlier leader's term. Their passes use every thread."""
 
     async def load_descriptor(self, job: JobKeyRecord) -> JobDescriptor:
         digest = job.descriptor_digest or ""
@@ -70,6 +75,8 @@ class RoundCache:
         """Follow `state` by one pass over the oldest round that lacks masks. Return whether there was one."""
         digests = {job.descriptor_digest for job in state.jobs.values()}
         tag_keys = state.list_tag_keys()
+        if not self._has_started:
+            self._has_started, self._inherited_keys = True, tag_keys.copy()
         self._descriptors = {digest: item for digest, item in self._descriptors.items() if digest in digests}
         self._rounds = {tag_key: sums for tag_key, sums in self._rounds.items() if tag_key in tag_keys}
         for job in state.jobs.values():
@@ -87,11 +94,20 @@ class RoundCache:
                 sums.read_batches.add(digest)
             if masks := frozenset(sums.pending_masks[-_MAX_PASS_MASKS:]):
                 del sums.pending_masks[-_MAX_PASS_MASKS:]
-                run = asyncio.get_running_loop().run_in_executor
-                segments = (sums.check_segment, *sums.segments)
-                await asyncio.gather(*(run(self._executor, item.add_masks, masks) for item in segments))
+                await self._add_masks(sums, masks, job.rounds[number].tag_key in self._inherited_keys)
                 return True
+            self._inherited_keys.discard(job.rounds[number].tag_key)
         return False
+
+    async def _add_masks(self, sums: _RoundSums, masks: frozenset[Mask], is_urgent: bool) -> None:
+        segments = (sums.check_segment, *sums.segments)
+        slots = asyncio.Semaphore(len(segments) if is_urgent else _BACKGROUND_THREAD_COUNT)
+
+        async def add_to_segment(segment: MaskSegment) -> None:
+            async with slots:
+                await asyncio.get_running_loop().run_in_executor(self._executor, segment.add_masks, masks)
+
+        await asyncio.gather(*map(add_to_segment, segments))
 
     async def compute_check_digest(self, job: JobKeyRecord, round_number: int, masks: frozenset[Mask]) -> str:
         """It skips the executor's queue: only the masks that were not summed ahead cost anything."""

@@ -41,8 +41,6 @@ from fedlap.security.signed_revocations import verify_chunk
 from fedlap.security.signing_keys import encode_raw_public_key, load_signing_key
 from fedlap.transport.server import create_response, get_identity, read_message
 
-# More threads would delay the envelope checks, with which they share the interpreter lock.
-_MAX_SUM_THREADS = 2
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**20
 
 logger = logging.getLogger(__name__)
@@ -69,7 +67,7 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
 async def run_key_holder(directory: Path) -> None:
     async with open_node(directory) as node:
         await asyncio.to_thread(compile_kernels)
-        with ThreadPoolExecutor(min(node.config.thread_count, _MAX_SUM_THREADS), "masks") as executor:
+        with ThreadPoolExecutor(node.config.thread_count, "masks") as executor:
             await KeyHolder(node, executor).run()
 
 

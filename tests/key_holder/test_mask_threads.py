@@ -1,0 +1,46 @@
+"""How many threads sum a round's masks ahead of its release."""
+
+import asyncio
+from concurrent.futures import Executor, Future
+
+import pytest
+
+from tests.key_holder.service import run_key_holders
+from tests.support.cluster import wait_until
+
+
+class CountingExecutor(Executor):
+    """Runs each call on the event loop after a delay, so that all calls that may overlap do."""
+
+    def __init__(self):
+        self.pending_count = self.max_pending_count = self.call_count = 0
+
+    def submit(self, function, *arguments):
+        def run_call():
+            self.pending_count, self.call_count = self.pending_count - 1, self.call_count + 1
+            future.set_result(function(*arguments))
+
+        future, self.pending_count = Future(), self.pending_count + 1
+        self.max_pending_count = max(self.max_pending_count, self.pending_count)
+        asyncio.get_running_loop().call_later(0.01, run_call)
+        return future
+
+
+@pytest.fixture
+async def holders():
+    async with run_key_holders() as service:
+        yield service
+
+
+async def test_only_a_new_leader_sums_the_recorded_masks_on_more_than_two_threads(holders):
+    await holders.start_job(parameter_count=2**21, upload_bits=16)
+    segment_count = 1 + -(-holders.job.scheme.count_sums(2**21) // 2**19)
+    assert segment_count > 3
+    for expected_count in (2, segment_count):
+        holders._executor = executor = CountingExecutor()
+        await holders.restart()
+        if expected_count == 2:
+            assert not await holders.cache.add_pending_masks(holders.leader.store.state)
+            await holders.accept_updates(2)
+        await wait_until(lambda executor=executor: executor.call_count == segment_count)
+        assert executor.max_pending_count == expected_count
