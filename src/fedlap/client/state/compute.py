@@ -156,7 +156,7 @@ class ComputePath:
         match ended.operation:
             case LoadModel(block_digests=digests):
                 self.example_count, self._checksums, self._provisional_rounds = result, list(digests), {}
-            case CountExamples() if result is not None:
+            case CountExamples() if None not in (result, self.example_count):  # A reload may be due.
                 self.example_count, self._reload_at = result, math.inf
             case WriteBlock(block=block, digest=digest, version=version):
                 if result != digest:
