@@ -23,9 +23,10 @@ import transformers
 from safetensors.torch import save_file
 
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
-from fedlap.client.revision import FileValues, MergedValues, Revision
+from fedlap.client.revision import Revision
 from fedlap.codec.stripes import get_block_values
 from fedlap.model.importer import import_checkpoint
+from fedlap.model.value_sources import FileValues, MergedValues
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import PrivacyPolicy

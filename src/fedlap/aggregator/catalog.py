@@ -34,7 +34,7 @@ class JobCatalog:
         self.chain = ManifestChain(descriptor_bytes)
         self.job = self.chain.descriptor
         self.blob_sizes = {self.chain.descriptor_digest: len(descriptor_bytes)} | {
-            asset.digest: asset.size_bytes for asset in self.job.layout.assets
+            asset.digest: asset.size_bytes for asset in self.job.layout.stored_assets
         }
         """Size of every blob that a device may download. Masters and contributor lists are absent."""
         self.patch_versions: dict[str, int] = {}

@@ -38,7 +38,7 @@ def compute_disk_limits(
     if layout is None:
         return DiskLimits(usable_bytes - max_cache_bytes, max_cache_bytes)
     block_sizes = [block.size_bytes for block in layout.blocks]
-    model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.assets)
+    model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.stored_assets)
     min_cache_bytes = min(_CACHE_MIN_BLOCK_COUNT * max(block_sizes), max_cache_bytes)
     cache_bytes = min(_CACHE_MODEL_COUNT * model_bytes, max_cache_bytes, usable_bytes - spool_peak_bytes)
     return DiskLimits(usable_bytes - min_cache_bytes, max(cache_bytes, min_cache_bytes))

@@ -57,13 +57,19 @@ def run_client(
 
 @app.command("seed")
 def seed_client(
-    checkpoint: Annotated[str, typer.Argument(help="Hub name or directory of the job's checkpoint.")],
+    checkpoint: Annotated[
+        str, typer.Argument(help="The job's model: a hub name, a directory or a GGUF file.")
+    ],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     custom_trainer: Annotated[bool, typer.Option(help='For a job with trainer = "custom".')] = False,
 ) -> None:
-    """Import a local copy of the checkpoint, so that the client need not download version 0."""
-    from fedlap.client.store.seed import seed_store
+    """Use a local copy of the model instead of a download. A GGUF file is read in place."""
+    from fedlap.client.store.seed import seed_base_file, seed_store
 
+    if Path(checkpoint).is_file():
+        seed_base_file(directory, Path(checkpoint))
+        typer.echo(f"the client in {directory} will read {Path(checkpoint).absolute()} in place")
+        return
     model = seed_store(directory, checkpoint, None if custom_trainer else inspect_model)
     typer.echo(
         f"stored {format_count(len(model.block_digests), 'block')} "

@@ -48,7 +48,7 @@ def format_descriptor(job: JobDescriptor) -> str:
         [
             ("model", f"{escape_text(layout.source)} ({size_bytes / 1e6:.1f} MB)"),
             ("blocks", f"{len(layout.blocks)} of up to {block_size_bytes / 1e6:.1f} MB, {layout.dtype}"),
-            ("files for clients", ", ".join(asset.file_name for asset in layout.assets)),
+            ("files for clients", ", ".join(asset.file_name for asset in layout.client_assets)),
             ("rounds", f"{spec.rounds} ({spec.rounds / len(layout.blocks):.1f} passes over the blocks)"),
             ("learning_rate", f"{job.learning_rate:.3g}"),
             ("server rate", f"{job.server_learning_rate:.3g}"),

@@ -121,10 +121,14 @@ def _is_job_reference(model: str, profile: Path) -> bool:
 
 
 def _locate_model(model: str, profile: Path) -> Path:
-    """Return the directory of a local model or of a download from the hub, or a job reference as it is."""
+    """Return the directory of a local model or of a download from the hub, or else `model` as a path."""
     from fedlap.model.checkpoint import locate_checkpoint
 
-    return Path(model) if _is_job_reference(model, profile) else locate_checkpoint(model).directory
+    return (
+        Path(model)
+        if Path(model).is_file() or _is_job_reference(model, profile)
+        else locate_checkpoint(model).directory
+    )
 
 
 def _choose_baseline(directories: dict[str, Path]) -> str | None:
@@ -142,7 +146,8 @@ def _choose_baseline(directories: dict[str, Path]) -> str | None:
 
 def evaluate_models(
     models: Annotated[
-        list[str], typer.Argument(help="Model directories, hub names, or the cluster's JOB[@VERSION].")
+        list[str],
+        typer.Argument(help="Model directories, GGUF files, hub names, or the cluster's JOB[@VERSION]."),
     ],
     data: Annotated[Path, typer.Option(help="A chat file. It stays on this machine.", exists=True)],
     baseline: Annotated[
@@ -159,6 +164,7 @@ def evaluate_models(
 ) -> None:
     """Compare models by their loss on local chats and their drift on general prompts, with sample replies."""
     from fedlap.cli.display import open_progress_display
+    from fedlap.model.gguf.checkpoint import convert_to_directory
     from fedlap.operations.jobs import fetch_models
     from fedlap.storage.scratch import open_scratch_directory
 
@@ -169,8 +175,12 @@ def evaluate_models(
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
     directories = {model: _locate_model(model, profile) for model in (*models, baseline) if model is not None}
-    baseline = baseline or _choose_baseline(directories)
     with open_scratch_directory() as scratch, open_progress_display() as display:
+        for index, (model, path) in enumerate(directories.items()):
+            if path.is_file():
+                display.show_stage(f"Dequantising {model}")
+                directories[model] = convert_to_directory(path, scratch / f"file-{index}")
+        baseline = baseline or _choose_baseline(directories)
         if baseline is not None:
             directories.setdefault(baseline, Path(baseline))
         if references := [model for model, directory in directories.items() if not directory.is_dir()]:

@@ -65,7 +65,9 @@ class Trainer(Protocol):
     examples it calls that before each check-in, instead of loading the model again at growing intervals.
 
     A trainer that keeps the arrays of `read_block` should have `unload_model(self)`, which drops them before
-    another job is downloaded. They map files, whose disk space is not freed until then.
+    another job is downloaded. An array maps a file if the store holds that block whole, and is otherwise a
+    copy. With the attribute `reads_revisions = True`, load_model and write_block get a Revision in place of
+    each array, which reads any range of the block from the store.
 
     A trainer that needs the round's number may have `set_round_number(self, round_number: int)`, which
     precedes the round's evaluation and start_round.

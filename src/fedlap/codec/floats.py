@@ -21,7 +21,7 @@ def widen_bfloat16(bits: Any) -> Any:
 
 
 @compile_inline
-def _narrow_to_bfloat16(word: Any) -> Any:
+def narrow_to_bfloat16(word: Any) -> Any:
     magnitude = np.int32(word & 0x7FFFFFFF)
     rounded = np.uint32(magnitude + 0x7FFF + ((magnitude >> 16) & 1)) >> 16
     saturated = min(np.int32(rounded), np.int32(_BFLOAT16_MAX)) | ((word >> 16) & 0x8000)
@@ -31,14 +31,14 @@ def _narrow_to_bfloat16(word: Any) -> Any:
 @compile_kernel
 def _round_to_bfloat16(words: Any, output: Bits) -> None:
     for index in range(words.size):
-        output[index] = _narrow_to_bfloat16(words[index])
+        output[index] = narrow_to_bfloat16(words[index])
 
 
 @compile_kernel
 def _add_to_bfloat16(bits: Bits, delta: Floats, scale: Any, output: Bits) -> None:
     for index in range(bits.size):
         value = np.float32(widen_bfloat16(bits[index]) + scale * delta[index])
-        output[index] = _narrow_to_bfloat16(value.view(np.uint32))
+        output[index] = narrow_to_bfloat16(value.view(np.uint32))
 
 
 def convert_to_float32(bits: Bits, dtype: BlockDtype) -> Floats:

@@ -7,6 +7,7 @@ import numpy as np
 
 from fedlap.codec.floats import add_scaled_delta, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
+from fedlap.codec.ggml import KERNEL_TYPES, dequantise_to_bfloat16
 from fedlap.codec.grid import Segment
 from fedlap.codec.kernels import KERNELS, view_bytes, view_read_only
 from fedlap.codec.patch import apply_patch, encode_patch
@@ -39,6 +40,8 @@ def compile_kernels() -> None:
     )
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
     add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
+    for tensor_type in KERNEL_TYPES:
+        dequantise_to_bfloat16(np.empty(0, np.uint8), tensor_type, np.empty(0, np.uint16))
     for grid in ((), (Segment(0, block.size, quantum=1.0),)):
         apply_patch(block, encode_patch(block, block, "bfloat16", grid), block.size, "bfloat16")
 

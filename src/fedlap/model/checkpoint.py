@@ -14,11 +14,10 @@ from fedlap.model.assets import CONFIG_FILE_NAME, DOWNLOAD_PATTERNS, ESSENTIAL_P
 from fedlap.model.tensor_file import StoredTensor, list_tensors
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
+from fedlap.protocol.layout import FROZEN_FILE_NAME as FROZEN_FILE_NAME
 
 WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
-FROZEN_FILE_NAME = "frozen.safetensors"
-"""The asset that holds every tensor outside the blocks."""
 PROVENANCE_FILE_NAME = "fedlap_provenance.json"
 """Only an export has it."""
 
@@ -75,6 +74,8 @@ def locate_checkpoint(name_or_directory: str | Path) -> Checkpoint:
     directory, name = Path(name_or_directory), str(name_or_directory)
     if directory.is_dir():
         return Checkpoint(directory, directory.resolve().name)
+    if directory.suffix.lower() == ".gguf":
+        raise NotFoundError(f"the model file {name} does not exist")
     if directory.exists() or not (reference := _HUB_REFERENCE.fullmatch(name)):
         raise NotFoundError(f"model {name!r} is neither a directory nor a hub name")
     patterns = [WEIGHTS_FILE_NAME, INDEX_FILE_NAME, PROVENANCE_FILE_NAME, *DOWNLOAD_PATTERNS]

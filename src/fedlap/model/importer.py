@@ -14,9 +14,12 @@ from numpy.typing import NDArray
 
 from fedlap.model.assets import CONFIG_FILE_NAME, read_asset_files
 from fedlap.model.checkpoint import FROZEN_FILE_NAME, list_checkpoint_tensors, locate_checkpoint
+from fedlap.model.gguf.checkpoint import BASE_FILE_NAME, read_gguf_checkpoint
+from fedlap.model.gguf.values import open_tensor
 from fedlap.model.partition import partition_tensors
 from fedlap.model.provenance import read_origin
-from fedlap.model.tensor_file import Chunk, StoredTensor, serialise_tensors
+from fedlap.model.tensor_file import Chunk, StoredTensor, read_file_chunks, serialise_tensors
+from fedlap.model.value_sources import FileValues
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import (
@@ -25,10 +28,12 @@ from fedlap.protocol.layout import (
     Asset,
     BlockDtype,
     BlockLayout,
+    ModelBase,
     ModelLayout,
     TensorLayout,
 )
 from fedlap.protocol.operator_messages import MAX_BLOB_SIZE_BYTES, MAX_SUBMISSION_SIZE_BYTES, ImportedModel
+from fedlap.storage.blobs import get_fingerprint
 
 logger = logging.getLogger(__name__)
 
@@ -99,20 +104,28 @@ def _check_limits(layout: ModelLayout) -> None:
 def import_checkpoint(
     name_or_directory: str | Path, write_blob: WriteBlob, inspect_model: InspectModel | None = None
 ) -> ImportedModel:
-    """Pass every blob of the checkpoint to `write_blob`. Equal checkpoints give equal digests.
+    """Pass every blob of a checkpoint or a GGUF file to `write_blob`. Equal models give equal digests.
 
     Without `inspect_model`, or without config.json, the model is for a custom Trainer.
     """
-    directory, source = locate_checkpoint(name_or_directory)
-    tensors = list_checkpoint_tensors(directory)
-    inspection = Inspection(None, read_asset_files(directory))
+    base = None
+    if (path := Path(name_or_directory)).is_file():
+        file, fingerprint = FileValues(path), get_fingerprint(path.stat())
+        checkpoint, source = read_gguf_checkpoint(path), path.name
+        tensors = [open_tensor(file, tensor) for tensor in checkpoint.tensors]
+        inspection = Inspection(None, checkpoint.assets)
+        base = ModelBase((), 0, Asset(BASE_FILE_NAME, "0" * 64, path.stat().st_size), checkpoint.tensors)
+    else:
+        path, source = locate_checkpoint(name_or_directory)
+        tensors = list_checkpoint_tensors(path)
+        inspection = Inspection(None, read_asset_files(path))
     if inspect_model is not None and CONFIG_FILE_NAME in inspection.assets:
         inspection = inspect_model(inspection.assets, tensors)
     partition = partition_tensors(tensors, inspection.trainable_names)
     if inspection.trainable_names is None and partition.frozen_tensors:
         logger.warning(
             "no round trains these tensors, which a Trainer must load from the asset %s: %s",
-            FROZEN_FILE_NAME,
+            BASE_FILE_NAME if base else FROZEN_FILE_NAME,
             ", ".join(sorted(ascii(tensor.name)[1:-1] for tensor in partition.frozen_tensors)),
         )
     blocks = tuple(
@@ -132,7 +145,7 @@ def import_checkpoint(
         item.size_bytes for item in partition.frozen_tensors
     )
     assets = tuple(Asset(name, "0" * 64, size_bytes) for name, size_bytes in asset_sizes.items())
-    _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets, read_origin(directory)))
+    _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets, read_origin(path)))
 
     layout = replace(layout, noise_sensitivity=inspection.noise_sensitivity)
     reader = _BlockReader(partition.dtype)
@@ -140,6 +153,11 @@ def import_checkpoint(
     contents: dict[str, Iterable[Chunk]] = {name: [data] for name, data in inspection.assets.items()}
     contents[FROZEN_FILE_NAME] = serialise_tensors(partition.frozen_tensors)
     assets = tuple(replace(asset, digest=write_blob(contents[asset.file_name])) for asset in assets)
+    if base is not None and base.file is not None:
+        asset = replace(base.file, digest=write_blob(read_file_chunks(path)))
+        if get_fingerprint(path.stat()) != fingerprint:
+            raise InvalidInputError(f"{path} changed while it was read")
+        base = replace(base, blocks=block_digests, file=asset)
     return ImportedModel(
-        replace(layout, weight_rms=reader.compute_weight_rms(), assets=assets), block_digests
+        replace(layout, weight_rms=reader.compute_weight_rms(), assets=assets, base=base), block_digests
     )

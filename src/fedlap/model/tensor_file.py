@@ -14,6 +14,7 @@ from pathlib import Path
 
 import safetensors
 
+from fedlap.model.value_sources import ValueSource
 from fedlap.protocol.errors import InvalidInputError
 
 Chunk = bytes | memoryview
@@ -32,6 +33,8 @@ class StoredTensor:
     read_chunks: Callable[[], Iterable[Chunk]]
     location: tuple[Path, int] | None = None
     """The file that holds the values, and their offset in it."""
+    source: ValueSource | None = None
+    """In place of `location`, for values that are decoded at each read."""
 
     @property
     def element_count(self) -> int:

@@ -58,7 +58,7 @@ def measure_train_seconds(
     job = create_descriptor(JOB_ID, scenario.create_job_spec(), model.layout)
     asset_directory = run.scratch_directory / "assets"
     asset_directory.mkdir()
-    for asset in model.layout.assets:
+    for asset in model.layout.client_assets:
         (asset_directory / asset.file_name).symlink_to(run.initial_blob_directory / asset.digest)
     trainer_count = min(scenario.fleet.clients_per_round, scenario.fleet.population)
     blocks = sorted(set(job.schedule))

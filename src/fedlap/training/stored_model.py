@@ -14,9 +14,10 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from fedlap.client.revision import OffsetValues, Revision, ValueSource
+from fedlap.client.revision import Revision
 from fedlap.codec.grid import list_tensor_ranges
 from fedlap.model.tensor_file import StoredTensor
+from fedlap.model.value_sources import OffsetValues, ValueSource
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BlockLayout
 from fedlap.training.causal_model import load_causal_model
@@ -97,10 +98,13 @@ def split_block(
 
 
 def map_tensors(tensors: Iterable[StoredTensor]) -> dict[str, TensorData]:
-    """Map tensors of safetensors files, without reading them."""
+    """Map tensors of safetensors or GGUF files, without reading them."""
     map_file = cache(lambda path: np.asarray(np.memmap(path, np.uint8, mode="c")))
     mapped = {}
     for tensor in tensors:
+        if tensor.source is not None:
+            mapped[tensor.name] = TensorData(tensor.source, _DTYPES[tensor.dtype], tensor.shape)
+            continue
         assert tensor.location is not None
         if tensor.dtype not in _DTYPES:
             raise InvalidInputError(f"tensor {tensor.name} is quantised to {tensor.dtype}")

@@ -16,8 +16,7 @@ import torch
 
 from fedlap.client.revision import Revision
 from fedlap.client.trainer import BlockBits, CallCancelledError, ModelLoadError, RoundResult, StepTimes
-from fedlap.model.checkpoint import FROZEN_FILE_NAME
-from fedlap.model.tensor_file import list_tensors
+from fedlap.model.gguf.checkpoint import list_frozen_tensors
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_step_tokens
@@ -160,7 +159,7 @@ class TransformersTrainer:
 
     def _build_model(self, asset_directory: Path, read_block: Callable[[int], BlockBits | Revision]) -> None:
         job = self._job
-        tensors = map_tensors(list_tensors(asset_directory / FROZEN_FILE_NAME))
+        tensors = map_tensors(list_frozen_tensors(job.layout, asset_directory))
         for block in range(len(job.layout.blocks)):
             tensors |= split_block(job.layout.blocks[block], self._block_dtype, read_block(block))
         compute_dtype = choose_compute_dtype(job.layout.dtype)

@@ -9,11 +9,12 @@ from numpy.typing import NDArray
 
 from fedlap.client.compute.tensor_check import ModelCheck, compute_checksums, compute_fingerprint
 from fedlap.client.interfaces import LossPair
-from fedlap.client.revision import ArrayValues, MergedValues, Revision, ValueSource
+from fedlap.client.revision import Revision
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import BlockBits, Trainer
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.stripes import get_block_values
+from fedlap.model.value_sources import ArrayValues, MergedValues, ValueSource
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
 
@@ -53,11 +54,11 @@ class TrainerBlocks:
         self._revisions = [self.open_revision(block, digest) for block, digest in enumerate(block_digests)]
         example_count = self._trainer.load_model(
             job,
-            self._store.link_assets(job.layout.assets),
+            self._store.link_assets(job.layout.client_assets),
             lambda block: self._convert_revision(self._revisions[block]),
         )
         # An asset that changed between its verification and the trainer's read would stay in the model.
-        self._store.verify_assets(job.layout.assets)
+        self._store.verify_assets(job.layout.client_assets)
         self._fingerprints = [b""] * len(block_digests)
         for block, digest in enumerate(block_digests):
             checksum, self._fingerprints[block] = self._compute_checksums(block)
@@ -97,10 +98,6 @@ class TrainerBlocks:
         self._write_tensors(block, self._create_provisional_revision(block, bits))
         self._provisional_blocks.add(block)
         self._fingerprints[block] = compute_fingerprint(self._trainer.read_block(block))
-
-    def evaluate_version(self) -> float | None:
-        """Return the held-out loss with the committed revisions in place of the provisional blocks."""
-        return self._evaluate_with({})
 
     def evaluate_pair(self, reference_blocks: Mapping[int, str]) -> LossPair | None:
         """See RoundPlan.reference_blocks. It writes each twice, and a provisional block four times."""

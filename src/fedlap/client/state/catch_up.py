@@ -38,7 +38,7 @@ class _History:
 
 def has_version(chain: ManifestChain, version: int, stored: Set[str]) -> bool:
     return all(digest in stored for digest in chain.manifests[version].blocks) and all(
-        asset.digest in stored for asset in chain.descriptor.layout.assets
+        asset.digest in stored for asset in chain.descriptor.layout.client_assets
     )
 
 
@@ -55,9 +55,11 @@ def plan_catch_up(
         BlockPlan(
             Download(kind="blob", digest=asset.digest, max_size_bytes=asset.size_bytes), asset.size_bytes
         )
-        for asset in job.layout.assets
+        for asset in job.layout.client_assets
         if asset.digest not in stored
     ]
+    if (base := job.layout.base) and base.file and base.file.digest not in stored:
+        stored = {*stored, *base.blocks}  # The store reads these from that asset.
     histories = _trace_histories(chain, version, stored, stale)
     for block in _sort_blocks(chain, version, histories):
         if block in mismatched:
@@ -108,7 +110,7 @@ def list_required_blobs(
 
     A reference is kept too, and unless it is version 0, so are the versions after it: later references.
     """
-    required = {chain.descriptor_digest, *(asset.digest for asset in chain.descriptor.layout.assets)}
+    required = {chain.descriptor_digest, *(asset.digest for asset in chain.descriptor.layout.client_assets)}
     required.update(*list_bases(chain))
     first_version = min((max(installed_version - 1, 0), *filter(None, reference_versions)))
     for manifest in chain.manifests[first_version : installed_version + 1]:

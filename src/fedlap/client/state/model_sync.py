@@ -235,7 +235,7 @@ class ModelSync:
 
     def _is_useful(self, download: Download, target: SyncTarget, stored: Set[str]) -> bool:
         """Return whether `download` still brings the store closer to `target`."""
-        manifests, assets = self._chain.manifests, self._chain.descriptor.layout.assets
+        manifests, assets = self._chain.manifests, self._chain.descriptor.layout.client_assets
         if download.kind == "blob":
             return download.digest not in stored and any(item.digest == download.digest for item in assets)
         if download.version > target.version or download.digest not in manifests[download.version].blocks:

@@ -5,6 +5,7 @@
     record.json.unreadable-ledger  a record.json whose read failed, until its ledger is recovered
     blobs/     the base, assets, the descriptor, and revisions of a job that trains every value; by digest
     values/    the trained values of other revisions
+    .fedlap/seed  a link to the GGUF file of `client seed`
     manifests/ the verified manifests, by digest
     download/  the unfinished download
     updates/   updates whose round is open
@@ -124,7 +125,7 @@ class DiskStore:
         await self.run_in_order(self._write_record, data, record.ledger.spent_cost < UNKNOWN_COST)
 
     async def create_chain(self, descriptor_digest: str) -> ManifestChain:
-        return ManifestChain(await self.run_in_order(self.blobs.read_blob, descriptor_digest))
+        return await self.run_in_order(self._open_chain, descriptor_digest)
 
     def get_blob_digests(self) -> Set[str]:
         return self._files.digests
@@ -241,8 +242,13 @@ class DiskStore:
             if manifests[version].blocks[block] != manifests[job.installed_version].blocks[block]
         }
 
+    def _open_chain(self, descriptor_digest: str) -> ManifestChain:
+        chain = ManifestChain(self.blobs.read_blob(descriptor_digest))
+        self._files.select_layout(chain.descriptor.layout)
+        return chain
+
     def _read_chain(self, record: _JobRecord) -> ManifestChain:
-        chain = ManifestChain(self.blobs.read_blob(record.descriptor_digest))
+        chain = self._open_chain(record.descriptor_digest)
         encoded_manifests, digest = [], record.manifest_digest
         while digest != chain.descriptor_digest:
             encoded_manifests.append(self._manifests.read_blob(digest))

@@ -72,7 +72,10 @@ def clear_asset_directory(directory: Path, blobs: BlobStore) -> Path:
 
 def _is_foreign_link(path: Path, blobs: BlobStore) -> bool:
     """A Hugging Face cache also has links into a directory named `blobs`."""
-    return path.is_symlink() and Path(os.path.realpath(path)).parent != blobs.directory.resolve()
+    return (
+        path.is_symlink()
+        and Path(os.path.realpath(path.parent / path.readlink().parent)) != blobs.directory.resolve()
+    )
 
 
 def _is_asset_link(path: Path, blobs: BlobStore) -> bool:

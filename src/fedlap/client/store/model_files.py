@@ -1,4 +1,4 @@
-"""The client's blobs by digest. A revision is a whole file, or trained values on such a base."""
+"""The client's blobs. A revision is a base, in its own file or a GGUF file, or trained values on one."""
 
 import hashlib
 import logging
@@ -8,13 +8,16 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 from fedlap.client.interfaces import Download
-from fedlap.client.revision import FileValues, MergedValues, Revision
+from fedlap.client.revision import Revision
+from fedlap.client.store.seed_link import SeedLink
 from fedlap.client.store.values_file import ValuesHeader, iterate_compressed_file, open_values, read_header
 from fedlap.codec.kernels import Bits
 from fedlap.codec.patch import PATCH_CHUNK_PARAMETERS, PatchDecoder, iterate_patch
+from fedlap.model.gguf.values import open_block
+from fedlap.model.value_sources import FileValues, MergedValues, ValueSource
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import IntegrityError, NotFoundError
-from fedlap.protocol.layout import BlockLayout
+from fedlap.protocol.layout import BlockLayout, ModelBase, ModelLayout
 from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.storage.blobs import BlobStore, verify_file
 from fedlap.storage.durable import SECRET_FILE_MODE, sync_directory, sync_files
@@ -27,6 +30,7 @@ class ModelFiles:
 
     def __init__(self, directory: Path) -> None:
         self.blobs = BlobStore(directory / "blobs")
+        self.seed_link = SeedLink(directory)
         self.digests: Set[str] = frozenset()
         """Of all blobs, whichever way they are stored."""
         self.superseded_revisions: Mapping[str, BlockLayout] = {}
@@ -34,45 +38,65 @@ class ModelFiles:
         self._values = BlobStore(directory / "values")
         self._entries: dict[str, tuple[Path, ValuesHeader]] = {}
         """The files of trained values, by the digest of their revision."""
+        self._file_blocks: dict[str, tuple[str, ModelBase, BlockLayout]] = {}
+        """By digest, the blocks that the job's GGUF file holds, each with the digest of that file."""
         self._lock = threading.Lock()
 
     def load_index(self) -> None:
-        """Delete the trained values that are unreadable, lack their base, or have a second copy."""
+        """Delete the trained values that are unreadable, or have a second copy."""
         digests, entries = self.blobs.list_digests(), dict[str, tuple[Path, ValuesHeader]]()
         for path in map(self._values.get_path, sorted(self._values.list_digests())):
             try:
-                header = read_header(path)
-                if header.base_digest in digests and header.digest not in digests | entries.keys():
+                if (header := read_header(path)).digest not in digests | entries.keys():
                     entries[header.digest] = path, header
                     continue
             except IntegrityError as error:
                 logger.warning("deleted unreadable trained values: %s", error)
             path.unlink()
-        self._entries, self.digests = entries, frozenset(digests.union(entries))
+        self._entries = entries
+        self._update_digests()
+
+    def select_layout(self, layout: ModelLayout) -> None:
+        """Use the GGUF file of the job with `layout`, if any, and delete trained values without a base."""
+        self._file_blocks = {}
+        if (base := layout.base) and base.file:
+            self.seed_link.link_blob(base.file, self.blobs)
+            blocks = zip(base.blocks, layout.blocks, strict=True)
+            self._file_blocks = {digest: (base.file.digest, base, block) for digest, block in blocks}
+        self._update_digests()
+        for digest, (_, header) in list(self._entries.items()):
+            if digest not in self.digests and header.base_digest not in self._file_blocks:
+                self._replace_entry(digest, None)
 
     def open_revision(self, digest: str, parameter_count: int) -> Revision:
         with self._lock:
             if digest not in self._entries:
-                return Revision(digest, parameter_count, FileValues(self.blobs.get_path(digest)))
+                return Revision(digest, parameter_count, self._open_base(digest))
             path, header = self._entries[digest]
             if header.parameter_count != parameter_count:
                 raise IntegrityError(f"blob {digest} does not hold {parameter_count} parameters")
-            base = FileValues(self.blobs.get_path(header.base_digest))
-            return Revision(
-                digest, parameter_count, MergedValues(base, header.trained, open_values(path, header))
+            source = MergedValues(
+                self._open_base(header.base_digest), header.trained, open_values(path, header)
             )
+            return Revision(digest, parameter_count, source)
 
     def verify_blob(self, digest: str) -> bool:
         """Trained values are intact only if their whole base is too."""
-        if digest not in self._entries:
-            return self.blobs.verify_blob(digest)
-        _, header = self._entries[digest]
-        try:
-            chunks = self.open_revision(digest, header.parameter_count).iterate_chunks()
-            is_intact = compute_chunks_digest(chunk.data for chunk in chunks) == digest
-        except (IntegrityError, NotFoundError):
-            return False
-        return is_intact and self.verify_blob(header.base_digest)
+        if digest in self._entries:
+            _, header = self._entries[digest]
+            return self._verify_revision(digest, header.parameter_count) and self.verify_blob(
+                header.base_digest
+            )
+        if digest in self._file_blocks:
+            return self._verify_revision(digest, self._file_blocks[digest][2].parameter_count)
+        if (
+            not (is_intact := self.blobs.verify_blob(digest))
+            and (path := self.blobs.get_path(digest)).is_symlink()
+        ):
+            logger.warning(
+                "%s is no longer the job's model, so the client needs a copy of its own", path.readlink()
+            )
+        return is_intact
 
     def add_blob(self, chunks: Iterable[Any], expected_digest: str | None = None) -> str:
         """Store the concatenated buffers durably and return their digest."""
@@ -116,12 +140,38 @@ class ModelFiles:
     def delete_blobs(self, digests: Set[str]) -> None:
         """A base stays as long as any trained values need it."""
         digests -= {
-            header.base_digest for _, header in self._entries.values() if header.digest not in digests
+            header.base_digest
+            for _, header in self._entries.values()
+            if header.digest in self.digests - digests
         }
         self.digests = self.digests - digests
         for digest in digests:
             self._replace_entry(digest, None)
             self.blobs.delete_blob(digest)
+        for digest in digests & self._file_blocks.keys():
+            # A block that an intact file does not give is downloaded in full.
+            if not self.verify_blob(digest) and self.blobs.verify_blob(self._file_blocks[digest][0]):
+                del self._file_blocks[digest]
+        self._update_digests()
+
+    def _update_digests(self) -> None:
+        bases = self.blobs.list_digests()
+        bases |= {digest for digest, (file_digest, *_) in self._file_blocks.items() if file_digest in bases}
+        self.digests = bases | {
+            header.digest for _, header in self._entries.values() if header.base_digest in bases
+        }
+
+    def _open_base(self, digest: str) -> ValueSource:
+        if (file_block := self._file_blocks.get(digest)) is None or self.blobs.has_blob(digest):
+            return FileValues(self.blobs.get_path(digest))
+        return open_block(self.blobs.get_path(file_block[0]), *file_block[1:])
+
+    def _verify_revision(self, digest: str, parameter_count: int) -> bool:
+        try:
+            chunks = self.open_revision(digest, parameter_count).iterate_chunks()
+            return compute_chunks_digest(chunk.data for chunk in chunks) == digest
+        except (IntegrityError, NotFoundError):
+            return False
 
     def _compress_superseded_revisions(self) -> None:
         for digest, (path, header) in list(self._entries.items()):
@@ -136,7 +186,7 @@ class ModelFiles:
 
     def _publish_blob(self, digest: str, entry: tuple[Path, ValuesHeader] | None) -> None:
         self._replace_entry(digest, entry)
-        self.digests = self.digests | {digest}
+        self._update_digests()
 
     def _replace_entry(self, digest: str, entry: tuple[Path, ValuesHeader] | None) -> None:
         with self._lock:

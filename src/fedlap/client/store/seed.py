@@ -3,6 +3,8 @@
 from pathlib import Path
 
 from fedlap.client.store.disk_store import DiskStore
+from fedlap.client.store.seed_link import SeedLink
+from fedlap.model.gguf.checkpoint import read_gguf_checkpoint
 from fedlap.model.importer import InspectModel, import_checkpoint
 from fedlap.protocol.operator_messages import ImportedModel
 
@@ -17,3 +19,12 @@ def seed_store(
     """
     with DiskStore(directory) as store:
         return import_checkpoint(checkpoint, store.add_blob, inspect_model)
+
+
+def seed_base_file(directory: Path, path: Path) -> None:
+    """Make the client read the GGUF file `path` in place, in every job whose base has the same bytes."""
+    assets = read_gguf_checkpoint(path).assets
+    with DiskStore(directory) as store:
+        for content in assets.values():
+            store.add_blob([content])
+        SeedLink(directory).set_target(path)

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.client.revision import ArrayValues, FileValues, ValueSource
 from fedlap.codec.kernels import Bits
 from fedlap.codec.stripes import TrainedValues, get_trained_values
 from fedlap.codec.trained_patch import decode_trained_values, encode_trained_values, list_chunk_ranges
+from fedlap.model.value_sources import ArrayValues, FileValues, ValueSource
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.layout import BlockDtype, BlockLayout
 from fedlap.storage.blobs import convert_read_errors

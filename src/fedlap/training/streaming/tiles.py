@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from fedlap.client.revision import ValueSource
+from fedlap.model.value_sources import ValueSource
 from fedlap.protocol.errors import IntegrityError
 
 # A page fault also maps the cached pages around it, up to the size of a huge page.
