@@ -348,6 +348,7 @@ components:
         incarnation: {type: string}
         is_draining: {type: boolean, default: false}
         weight: {type: number, exclusiveMinimum: 0, default: 1.0}
+        site: {type: string, maxLength: 64, pattern: '^([a-z0-9][a-z0-9._-]*)?(?!\n)$', default: ''}
       required: [node_id, url, incarnation]
     LinkRates:
       description: Bytes per second.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.partial_sums import add_encoded_sums
+from fedlap.aggregator.seal.tree import choose_children
 from fedlap.protocol import seal_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ForbiddenError
@@ -60,11 +61,34 @@ async def test_only_the_other_holders_get_a_part_and_only_the_leader_the_total(l
             await fetch_sums(leader, node_id, path)
 
 
+@pytest.mark.parametrize("other_id", ["aggregator-1", "aggregator-2", "aggregator-3"])
+async def test_a_site_s_sum_includes_no_holder_twice_and_no_other_node(leader, other_id):
+    await leader.select_updates(leader.seal)
+    request = api.RangeRequest(leader.seal.label, 0, PARAMETER_COUNT, (other_id,))
+    async with create_node_client(leader.directory, "aggregator-2") as http:
+        with pytest.raises(ForbiddenError, match="other_ids"):
+            await http.request_json(
+                "POST", leader.urls[0] + api.PARTIAL_SUM_PATH, request, timeout_seconds=60
+            )
+
+
 async def test_the_leader_gets_no_sum_below_min_updates(leader):
     leader.seal.holders[leader.urls[1]] = []
     await leader.select_updates(leader.seal)
     with pytest.raises(ForbiddenError, match="1 updates is below min_updates = 2"):
         await leader.reduce_mean(leader.seal)
+
+
+async def test_a_site_s_sum_refuses_a_repeated_part_and_names_it(leader):
+    source_urls = {"aggregator-1": leader.urls[0], "aggregator-2": leader.urls[1], "a-copy": leader.urls[1]}
+    sites = {"aggregator-2": "remote", "a-copy": "remote"}
+    request = api.RangeRequest(leader.seal.label, 0, PARAMETER_COUNT)
+    assert choose_children("aggregator-1", sites, request.rotation) == {"aggregator-2": ("a-copy",)}
+    for url, client_ids in ((leader.urls[0], ()), (leader.urls[1], ("client-1",))):
+        selection = api.SelectRequest(leader.seal.label, client_ids, source_urls, 2, 120, sites)
+        await leader.post_message(url, api.SELECT_PATH, selection, api.SelectReply)
+    failure = await leader.post_message(leader.urls[0], api.REDUCE_PATH, request, api.PeerFailure)
+    assert failure.node_id == "a-copy"
 
 
 async def test_the_leader_cannot_repeat_one_part_to_reach_min_updates(leader):

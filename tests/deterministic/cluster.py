@@ -53,6 +53,8 @@ class Settings:
     """The first clients, which check in before the others and never finish loading the model."""
     aggregator_count: int = 3
     parameter_count: int = 8192
+    coordinator_count: int = 3
+    site_round_trip_seconds: float = 0.0
 
 
 DEFAULT_SETTINGS = Settings()
@@ -68,6 +70,7 @@ class Cluster:
         self.settings = settings
         self.random = random.Random(seed)
         self.network = Network(self.random)
+        self.network.site_round_trip_seconds = settings.site_round_trip_seconds
         self.checker = Checker(self)
         self.event_counts = Counter()
         self.step_handlers = []
@@ -94,7 +97,10 @@ class Cluster:
         return max(leaders, key=lambda host: statuses[host].promised_epoch, default=None)
 
     async def start_servers(self):
-        counts = {"coordinator": 3, "aggregator": self.settings.aggregator_count}
+        counts = {
+            "coordinator": self.settings.coordinator_count,
+            "aggregator": self.settings.aggregator_count,
+        }
         counts["key-holder"] = 3 if self.settings.is_masked else 1
         peers = {
             role: [
@@ -103,6 +109,7 @@ class Cluster:
                     name,
                     7400,
                     replication_port=0 if role == "aggregator" else 7415,
+                    site=self.network.get_site(name),
                 )
                 for name in (f"{role}-{index + 1}" for index in range(count))
             ]

@@ -32,7 +32,17 @@ class Network:
         """By (sender, receiver): a Link that only these two hosts share."""
         self.trace = hashlib.sha256()
         """Covers the time, the hosts and the bytes of every delivered segment."""
+        self.site_round_trip_seconds = 0.0
+        """If it is set, the hosts of each role are dealt to three sites."""
         self._generator = generator
+
+    def get_site(self, host_name):
+        number = host_name.rpartition("-")[2]
+        return "abc"[int(number) % 3] if self.site_round_trip_seconds and number.isdecimal() else ""
+
+    def get_round_trip_seconds(self, host, other_host):
+        sites = {self.get_site(host.name), self.get_site(other_host.name)} - {""}
+        return self.site_round_trip_seconds * (len(sites) > 1)
 
     def record_segment(self, sender, receiver, segment):
         self.trace.update(f"{asyncio.get_running_loop().time()} {sender} {receiver}".encode() + segment)
@@ -52,7 +62,7 @@ class Network:
 
     async def connect(self, protocol, host_name, port):
         client, server = get_current_host(), self.hosts[host_name]
-        await asyncio.sleep(self.draw_latency())
+        await asyncio.sleep(self.draw_latency() + 2 * self.get_round_trip_seconds(client, server))
         while (client, server) in self.cuts:
             await asyncio.sleep(RETRANSMISSION_SECONDS)
         create_protocol, process = self.listeners.get((server, port), (None, None))
@@ -164,6 +174,7 @@ class Endpoint(asyncio.Transport):
         max_size_bytes = max(MAX_SEGMENT_SECONDS * min(link.bytes_per_second for link in links), PACKET_BYTES)
         size_bytes = int(min(len(self._unsent), SEGMENT_BYTES, max_size_bytes))
         delay_seconds = max(link.reserve(size_bytes) for link in links)
+        delay_seconds += self._network.get_round_trip_seconds(sender, receiver) / 2
         self._call_later(delay_seconds + self._network.draw_latency(), self._deliver_segment, size_bytes)
 
     def _deliver_segment(self, size_bytes):

@@ -185,6 +185,27 @@ def test_no_client_is_said_to_use_other_aggregators_if_none_is_left():
     assert "cluster drain" not in format_report(report)
 
 
+@pytest.mark.parametrize("are_key_holders_up", [False, True])
+def test_an_aggregator_is_blamed_for_overdue_checks_only_while_the_key_holders_work(are_key_holders_up):
+    replica = create_status(1, "leader").replica if are_key_holders_up else None
+    leader = create_status(1, "leader", [replace(create_health(1), is_check_overdue=True)])
+    report = diagnose_statuses(
+        replace(leader, key_holders=(ReplicaReport("key-holder-1", "", replica, "x"),))
+    )
+    assert report.problems and any(x.node_id == "aggregator-1" for x in report.problems) == are_key_holders_up
+
+
+@pytest.mark.parametrize(("sites", "expected_codes"), [("abc", []), ("abb", ["site_majority"])])
+def test_status_shows_the_site_of_an_unreachable_node_and_a_site_with_a_majority(sites, expected_codes):
+    leader = create_status(1, "leader", [replace(create_health(1), site="d")])
+    labels = {f"coordinator-{number}": site for number, site in enumerate(sites, start=1)}
+    leader = replace(leader, replica=replace(leader.replica, sites=labels))
+    report = diagnose_statuses(leader, create_status(2, "follower"), UNREACHABLE)
+    assert [notice.code for notice in report.notices] == expected_codes
+    rows = [line.split()[:3] for line in format_report(report).splitlines()]
+    assert ["coordinator-3", sites[2], "unreachable"] in rows and ["aggregator-1", "d", "live"] in rows
+
+
 def test_a_single_coordinator_is_not_told_to_check_ports():
     assert "the ports" not in format_report(diagnose_statuses(create_status(1, "follower")))
 

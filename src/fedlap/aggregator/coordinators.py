@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
@@ -24,6 +25,9 @@ _MAX_REGISTRATION_TIMEOUT_SECONDS = 16.0
 _STALL_TIMEOUTS_SECONDS = (0.5, 2.0, 8.0)
 # Nothing may fetch a blob again, so a failure is reported for only this long.
 _FETCH_FAILURE_SECONDS = 15.0
+_SITE_WAIT_SECONDS = 2.0
+_SITE_POLL_SECONDS = 0.03
+_SITE_RETRY_SECONDS = 30.0
 
 ResultT = TypeVar("ResultT")
 
@@ -36,6 +40,12 @@ class CoordinatorClient:
         self._configured_urls = {peer.node_id: peer.url for peer in node.config.coordinators}
         self._urls = dict(self._configured_urls)
         """In the order in which they are asked."""
+        self._site_retry_times = {
+            peer.node_id: -math.inf
+            for peer in node.config.coordinators
+            if peer.site == node.config.site != ""
+        }
+        """By coordinator of this site: when it is preferred again after a failure."""
         self._offered_blobs: dict[str, bytes] = {}
         self._registration_errors: dict[str, str] = {}
         self._fetch_failure: tuple[str, float] | None = None
@@ -78,9 +88,19 @@ class CoordinatorClient:
         return self._offered_blobs.get(digest) or await self._fetch_blob(digest, read_from)
 
     async def download_blob(self, digest: str, store: BlobStore) -> None:
-        await self._fetch_blob(
-            digest, lambda url, timeout: self._http.download_blob(url, digest, store, timeout=timeout)
-        )
+        """Prefer a coordinator of this site, to which replication has to send the blob anyway."""
+
+        def download_from(url: str, timeout: aiohttp.ClientTimeout) -> Awaitable[None]:
+            return self._http.download_blob(url, digest, store, timeout=timeout)
+
+        for node_id, retry_time in self._site_retry_times.items():
+            if time.monotonic() >= retry_time:
+                try:
+                    return await self._await_replication(node_id, digest, download_from)
+                except FedlapError as error:
+                    logger.info("blob fetch failed", extra={"peer": node_id, "error": str(error)})
+                    self._site_retry_times[node_id] = time.monotonic() + _SITE_RETRY_SECONDS
+        await self._fetch_blob(digest, download_from)
 
     async def fetch_ended_job(self, job_id: str) -> JobView | None:
         """Return None if the job has expired. Only the leader answers."""
@@ -95,6 +115,20 @@ class CoordinatorClient:
             except FedlapError as error:
                 logger.debug("job lookup at %s failed: %s", url, error)
         raise UnavailableError(f"no leader described job {job_id}")
+
+    async def _await_replication(
+        self, node_id: str, digest: str, fetch: Callable[[str, aiohttp.ClientTimeout], Awaitable[ResultT]]
+    ) -> ResultT:
+        """A version is announced once a majority has it, which `node_id` may not belong to."""
+        timeout = aiohttp.ClientTimeout(connect=_SITE_WAIT_SECONDS / 2, sock_read=_SITE_WAIT_SECONDS / 2)
+        end_time = time.monotonic() + _SITE_WAIT_SECONDS
+        while True:
+            try:
+                return await fetch(self._urls[node_id] + NODE_BLOB_PATH.format(digest=digest), timeout)
+            except NotFoundError:
+                if time.monotonic() > end_time:
+                    raise
+            await asyncio.sleep(_SITE_POLL_SECONDS)
 
     async def _fetch_blob(
         self, digest: str, fetch: Callable[[str, aiohttp.ClientTimeout], Awaitable[ResultT]]

@@ -84,7 +84,9 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         gc.freeze()
         # The objects of thousands of held check-ins all survive the young generations.
         gc.set_threshold(_YOUNG_OBJECT_THRESHOLD)
-        address = AggregatorAddress(node.config.node_id, node.config.url, state.incarnation)
+        address = AggregatorAddress(
+            node.config.node_id, node.config.url, state.incarnation, site=node.config.site
+        )
         async with serve_routes(node, routes, lambda: state.view is not None):
             await run_until_first_exit(
                 exchanges.wait_for_other_lineage(),

@@ -16,6 +16,7 @@ from fedlap.client.compute.payload import encode_payload
 from fedlap.client.download.request import DownloadAttempt
 from fedlap.client.events import CheckInAnswered, Observer
 from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, StoredJob, UpdatePayload
+from fedlap.client.nearest_site import find_nearest_site
 from fedlap.client.state import operations as ops
 from fedlap.client.state.links import ConnectionTuner
 from fedlap.client.state.pacing import StepProgress
@@ -84,6 +85,8 @@ class Executor:
         match operation:
             case ops.SendCheckIn():
                 return await self._send_check_in(operation)
+            case ops.FindNearestSite():
+                return await find_nearest_site(self._http, operation.urls, operation.timeout_seconds)
             case ops.FetchBlob():
                 attempt = DownloadAttempt(
                     operation, self._http, await self._store.open_download(operation.download)

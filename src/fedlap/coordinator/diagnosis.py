@@ -9,6 +9,7 @@ from fedlap.coordinator.problems.job import find_job_problem, is_caused_by_nodes
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.problems.replicas import GRANT_FIX, find_clock_problems, find_replica_problems
 from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids
+from fedlap.coordinator.problems.sites import find_site_notices
 from fedlap.coordinator.problems.wording import WORDINGS
 from fedlap.protocol.errors import TokenRefusedError, UnavailableError
 from fedlap.protocol.operator_messages import AggregatorHealth, CoordinatorStatus, ReplicaReport
@@ -22,6 +23,7 @@ class NodeRow(msgspec.Struct, frozen=True):
     state: str
     url: str
     detail: str
+    site: str = ""
 
 
 class ClusterReport(msgspec.Struct, frozen=True):
@@ -32,12 +34,14 @@ class ClusterReport(msgspec.Struct, frozen=True):
     key_holders: tuple[ReplicaReport, ...] = ()
     """As the leader reaches them."""
     notices: tuple[Problem, ...] = ()
-    """The job makes no progress, but no node is at fault."""
+    """Findings for which no node is at fault: a job without progress, or a risky placement."""
     halted_job_id: str | None = None
     """The running job, if one of `problems` rules out its commits."""
     excluded_ids: tuple[str, ...] = ()
     unsafe_restart_ids: tuple[str, ...] = ()
     """Replicas that could not recover from a crash until an absent one returns or is replaced."""
+    sites: dict[str, str] = msgspec.field(default_factory=dict)
+    """By node id."""
 
 
 def diagnose_cluster(
@@ -67,33 +71,38 @@ def diagnose_cluster(
         problems += find_aggregator_problems(leader.aggregators, leader.replica.node_id)
         problems += _find_key_holder_access_problems(leader)
     if leader is not None and key_holders and not leader.grant_refusal:
-        problems += find_replica_problems(key_holders, WORDINGS["key-holder"])
+        holder_problems = list(find_replica_problems(key_holders, WORDINGS["key-holder"]))
+        if any(item.node_id is None for item in holder_problems):  # No aggregator can get a verdict.
+            problems = [item for item in problems if item.code != "range_checks_overdue"]
+        problems += holder_problems
     # A cause that persists replaces the resignation that it led to.
     problems = list({(item.code, item.node_id): item for item in (*problems, *causes)}.values())
     excluded_ids = list_excluded_ids(coordinators) + list_excluded_ids(key_holders)
     unsafe_ids = list_unsafe_restart_ids(coordinators) + list_unsafe_restart_ids(key_holders)
-    if leader is None:
-        return ClusterReport(
-            None, coordinators, (), tuple(problems), excluded_ids=excluded_ids, unsafe_restart_ids=unsafe_ids
-        )
-    notices: list[Problem] = []
+    aggregators = leader.aggregators if leader else ()
+    sites = {item.node_id: item.site for item in aggregators if item.site}
+    for report in (*coordinators, *key_holders):
+        sites |= report.replica.sites if report.replica else {}
+    groups = (coordinators, key_holders) if id_prefix == "coordinator" else ((), coordinators)
+    notices = list(find_site_notices(*([sites.get(item.node_id, "") for item in group] for group in groups)))
     halted_job_id = None
-    if (job := leader.job) is not None:
+    if leader is not None and (job := leader.job) is not None:
         if problem := find_job_problem(job, leader.queued_job_count, problems):
             (problems if is_caused_by_nodes(job) else notices).append(problem)
         is_masked = job.privacy != PLAIN_PRIVACY
         if job.phase == "running" and any(halts_job(item, is_masked=is_masked) for item in problems):
             halted_job_id = job.job_id
     return ClusterReport(
-        leader.replica.node_id,
+        leader.replica.node_id if leader else None,
         coordinators,
-        leader.aggregators,
+        aggregators,
         tuple(problems),
         key_holders,
         tuple(notices),
         halted_job_id,
         excluded_ids,
         unsafe_ids,
+        sites,
     )
 
 
@@ -133,6 +142,7 @@ def list_node_rows(report: ClusterReport) -> list[NodeRow]:
         *map(_describe_aggregator, report.aggregators),
         *map(_describe_replica, report.key_holders),
     ]
+    rows = [msgspec.structs.replace(row, site=report.sites.get(row.node_id, "")) for row in rows]
     return [
         msgspec.structs.replace(row, detail=f"excluded; {row.detail}")
         if row.node_id in report.excluded_ids

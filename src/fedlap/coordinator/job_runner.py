@@ -10,7 +10,7 @@ from fedlap import failpoints
 from fedlap.aggregation.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool
-from fedlap.coordinator.aggregators.routing import choose_weights
+from fedlap.coordinator.aggregators.routing import MAX_ROUTED_COHORT_SIZE, choose_weights
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
@@ -133,6 +133,8 @@ class JobRunner:
             ),
             unassigned_ids=invitations.list_unassigned_ids(),
             aggregator_weights=dict(self.weights),
+            ignores_sites=self.chain.descriptor.masking is None
+            and self.job.spec.clients_per_round <= MAX_ROUTED_COHORT_SIZE,
             fleet_rates=self.scheduler.plan.rates if self.scheduler.plan else None,
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
@@ -174,9 +176,10 @@ class JobRunner:
 
     def _update_timeouts(self) -> None:
         invitations = self.scheduler.invitations
-        self._pool.timeout_seconds = invitations.stall_timeout_seconds
+        stall_seconds = max(invitations.stall_timeout_seconds, self._pool.latencies.distance_timeout_seconds)
+        self._pool.timeout_seconds = stall_seconds
         seconds = max(
-            _LEADER_TIMEOUT_SHARE * invitations.stall_timeout_seconds if invitations.period_seconds else 0.0,
+            _LEADER_TIMEOUT_SHARE * stall_seconds if invitations.period_seconds else 0.0,
             _LEADER_TIMEOUT_SECONDS_PER_CLIENT * len(invitations.clients),
         )
         self._store.set_leader_timeout(min(seconds, _MAX_LEADER_TIMEOUT_SECONDS))

@@ -154,7 +154,7 @@ class Coordinator:
         key_holders = await self._key_holders.probe_nodes() if is_detailed and self._terms.leader else ()
         awaited_ids = decode_awaited_aggregator_ids(self._replication.get_payload())
         status = CoordinatorStatus(
-            replica=self._replication.get_status(),
+            replica=replace(self._replication.get_status(), sites=self._node.config.replica_sites),
             key_holders=key_holders,
             grant_refusal=self._node.key_holders.grant_refusal,
             awaited_aggregator_ids=awaited_ids

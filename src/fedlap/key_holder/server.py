@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from fedlap.codec.warm_up import compile_kernels
@@ -197,4 +198,5 @@ class KeyHolder:
         return web.post(path, handle_request, roles=roles)
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
-        return create_response(CoordinatorStatus(replica=self._replication.get_status()))
+        replica = replace(self._replication.get_status(), sites=self._node.config.replica_sites)
+        return create_response(CoordinatorStatus(replica=replica))

@@ -12,8 +12,9 @@ def format_report(report: ClusterReport) -> str:
     elif report.leader_id is not None:
         lines.append("Restart: safe, one node at a time")
     lines.append("")
+    width = max((len(site) + 2 for site in report.sites.values()), default=0)
     lines += [
-        f"{row.node_id:<15} {row.state:<12} {row.url}  {row.detail}".rstrip()
+        f"{row.node_id:<15} {row.site.ljust(width)}{row.state:<12} {row.url}  {row.detail}".rstrip()
         for row in list_node_rows(report)
     ]
     lines += [f"\nProblem: {problem.message}\n    Fix: {problem.fix}" for problem in report.problems]

@@ -29,6 +29,8 @@ class AnnouncedJob(Message, frozen=True, kw_only=True):
     """The invited clients that are in none of `rounds`."""
     aggregator_weights: dict[str, float] = msgspec.field(default_factory=dict)
     """AggregatorAddress.weight for this job's clients, by node id. The default is 1."""
+    ignores_sites: bool = False
+    """The weights alone must decide each client's aggregator."""
     fleet_rates: LinkRates | None = None
     stall_timeout_seconds: float = 10.0
     report_interval_seconds: float = 10.0

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds
+from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds, SiteName
 from fedlap.protocol.errors import ForbiddenError
 from fedlap.protocol.job import FORMAT_VERSION
 from fedlap.protocol.privacy import BudgetReport
@@ -117,6 +117,8 @@ class AggregatorAddress(Message, frozen=True):
     """Keeps the updates that it has, but takes no new ones."""
     weight: Annotated[float, msgspec.Meta(gt=0)] = 1.0
     """Its share of the clients, relative to the other aggregators' weights."""
+    site: SiteName = ""
+    """A client prefers the aggregators of the site that is nearest to it."""
 
 
 class JobAnnouncement(Message, frozen=True):

@@ -235,6 +235,7 @@ class DrainRequest(Message, frozen=True):
 class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     node_id: str
     url: str
+    site: str = ""
     is_live: bool
     is_draining: bool
     held_update_count: int
@@ -307,6 +308,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Reported by the leader only: for how long each follower that is behind has lacked a commit."""
     unix_seconds: float | None = None
     """The replica's clock."""
+    sites: dict[str, str] = msgspec.field(default_factory=dict)
+    """By node id, for every replica of its group that has a site."""
     excluded_ids: tuple[str, ...] = ()
     """Replicas that count in no majority, according to this replica's record."""
     is_exclusion_complete: bool = False

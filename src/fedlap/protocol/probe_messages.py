@@ -24,6 +24,8 @@ class ProbeRequest(Message, frozen=True):
     """The targets by node id. None stands for the key holders, whose addresses every node has."""
     size_bytes: _SampleSize
     timeout_seconds: Seconds
+    remote_sizes: dict[str, _SampleSize] = msgspec.field(default_factory=dict)
+    """In place of `size_bytes`, by target at another site."""
 
 
 class LinkResult(Message, frozen=True):

@@ -12,7 +12,7 @@ REDUCE_PATH = "/node/v1/seal/reduce"  # RangeRequest -> encoded sums over all ho
 UNFREEZE_PATH = "/node/v1/seal/unfreeze"  # SealLabel -> empty
 REDIRECT_PATH = "/node/v1/seal/redirect"  # RedirectRequest -> empty
 # For the other holders of the selection.
-PARTIAL_SUM_PATH = "/node/v1/seal/partial-sum"  # RangeRequest -> this aggregator's encoded sums
+PARTIAL_SUM_PATH = "/node/v1/seal/partial-sum"  # RangeRequest -> encoded sums, or PeerFailure as JSON
 SENDER_TOKEN_HEADER = "Fedlap-Sender-Token"
 """In that reply: the sender's token, bound to the caller. Only the leader vouches for the sender's URL."""
 
@@ -64,6 +64,7 @@ class SelectRequest(Message, frozen=True):
     """Updates in all parts."""
     timeout_seconds: Seconds
     """For one request to another holder."""
+    source_sites: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 class SelectReply(Message, frozen=True):
@@ -75,6 +76,13 @@ class RangeRequest(Message, frozen=True):
     label: SealLabel
     start: Count
     stop: Count
+    other_ids: tuple[Identifier, ...] = ()
+    """For a partial sum: further holders of the receiver's site, whose sums it adds to its own."""
+
+    @property
+    def rotation(self) -> int:
+        """Differs between consecutive ranges and rounds."""
+        return self.label.round + self.start // MAX_RANGE_SUM_COUNT
 
 
 class PeerFailure(Message, frozen=True):

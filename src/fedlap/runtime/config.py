@@ -112,6 +112,10 @@ class NodeConfig(NodeSettings, frozen=True, kw_only=True):
         return [peer for peer in self.coordinators if peer.node_id != self.node_id]
 
     @property
+    def replica_sites(self) -> dict[str, str]:
+        return {peer.node_id: peer.site for peer in self.coordinators if peer.site}
+
+    @property
     def thread_count(self) -> int:
         return self.thread_limit or count_usable_cpus()
 

@@ -1,10 +1,12 @@
 """The measurement of a node's links, and the endpoints that serve it."""
 
 import asyncio
+import functools
 import time
 from concurrent.futures import Executor
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.protocol import probe_messages as api
 from fedlap.protocol.encoding import encode_message
@@ -23,7 +25,10 @@ async def measure_links(node: NodeContext, request: api.ProbeRequest) -> dict[st
     http, urls = node.http, request.aggregator_urls
     if urls is None:
         http, urls = node.key_holders.get_http_client(), node.key_holders.urls
-    results = await asyncio.gather(*(_measure_link(http, url, request) for url in urls.values()))
+    requests = (
+        replace(request, size_bytes=request.remote_sizes.get(key, request.size_bytes)) for key in urls
+    )
+    results = await asyncio.gather(*map(functools.partial(_measure_link, http), urls.values(), requests))
     return dict(zip(urls, results, strict=True))
 
 

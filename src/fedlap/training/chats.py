@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.wording import format_count
 from fedlap.training.chat_formats import Chat, parse_chat
 from fedlap.training.chat_lines import enumerate_lines, is_truncated_record, open_lines, strip_line
 from fedlap.training.held_out import list_held_out_replies
@@ -99,7 +100,8 @@ class SkippedReplies:
 
     def list_causes(self) -> list[str]:
         return [
-            f"{cause} ({count} chats, the first on line {self._first_line_numbers[cause]})"
+            f"{cause} ({format_count(count, 'chat,', 'chats, the first')} "
+            f"on line {self._first_line_numbers[cause]})"
             for cause, count in self._counts.most_common(_MAX_LOGGED_CAUSES)
         ]
 

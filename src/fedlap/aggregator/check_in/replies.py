@@ -24,7 +24,11 @@ class ReplyBuilder:
             get_only_job(announcement.jobs) or AnnouncedJob(),
         )
         self._aggregators = tuple(
-            replace(item, weight=self.job.aggregator_weights.get(item.node_id, 1.0))
+            replace(
+                item,
+                weight=self.job.aggregator_weights.get(item.node_id, 1.0),
+                site="" if self.job.ignores_sites else item.site,
+            )
             for item in announcement.aggregators
         )
         self.announcement_id = (announcement.position.epoch, announcement.number)

@@ -8,18 +8,22 @@ import asyncio
 import dataclasses
 import secrets
 import time
+from collections.abc import Mapping
+from typing import NamedTuple
 
 import aiohttp
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.aggregation.keystream import SEED_SIZE_BYTES
 from fedlap.aggregation.partial_sums import add_encoded_sums, encode_sums, generate_pad
 from fedlap.aggregation.scheme import Sums
 from fedlap.aggregator.metrics import AggregatorMetrics
+from fedlap.aggregator.seal.tree import choose_children
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.protocol import seal_messages as api
-from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import (
     FedlapError,
     FencedError,
@@ -35,6 +39,7 @@ MIN_UNPADDED_UPDATES = 16
 _MAX_SELECT_SIZE_BYTES = 8 * 2**20
 # Paced uploads complete just before the seal, so it waits this long for their range checks.
 _VERDICT_WAIT_SECONDS = 0.4
+_NESTED_TIMEOUT_SHARE = 3 / 4
 
 
 @dataclasses.dataclass(frozen=True)
@@ -44,6 +49,11 @@ class _Part:
     request: api.SelectRequest
     client_ids: frozenset[str]
     pad_seed: bytes | None
+
+
+class _Total(NamedTuple):
+    sums: Sums
+    update_count: int
 
 
 class SealService:
@@ -121,38 +131,62 @@ class SealService:
         caller_id = get_identity(request).subject
         if (caller_url := self._get_peer_urls(part).get(caller_id)) is None:
             raise ForbiddenError(f"{caller_id} holds no other part of this selection")
-        response = await _create_sums_response(await self._read_sums(part, message), len(part.client_ids))
+        if not self._get_peer_urls(part).keys() - {caller_id} >= set(message.other_ids):
+            raise ForbiddenError("other_ids must name further holders of this selection")
+        # These requests expire before the caller's, so that the error names the right node.
+        timeout_seconds = _NESTED_TIMEOUT_SHARE * part.request.timeout_seconds
+        result = await self._add_sums(part, message, dict.fromkeys(message.other_ids, ()), timeout_seconds)
+        response = await _create_sums_response(result)
         response.headers[api.SENDER_TOKEN_HEADER] = self._http.get_token(caller_url)
         return response
 
     async def _handle_reduce(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RangeRequest)
         part = self._get_part(message)
+        sites = {node_id: part.request.source_sites.get(node_id, "") for node_id in part.request.source_urls}
+        children = choose_children(self._node_id, sites, message.rotation)
+        result = await self._add_sums(part, message, children, part.request.timeout_seconds)
+        if isinstance(result, _Total):
+            job, count = self._get_round(message.label).job, result.update_count
+            if job.masking is None and count < job.min_updates:
+                raise ForbiddenError(f"a sum of {count} updates is below min_updates = {job.min_updates}")
+        return await _create_sums_response(result)
+
+    async def _add_sums(
+        self,
+        part: _Part,
+        message: api.RangeRequest,
+        children: Mapping[str, tuple[str, ...]],
+        timeout_seconds: float,
+    ) -> _Total | api.PeerFailure:
+        """Add this aggregator's sums and those of `children`, a result of choose_children."""
+        urls = part.request.source_urls
         fetches = {
             node_id: asyncio.create_task(
-                self._fetch_partial_sum(node_id, url, message, part.request.timeout_seconds)
+                self._fetch_partial_sum(
+                    node_id, urls[node_id], replace(message, other_ids=other_ids), timeout_seconds
+                )
             )
-            for node_id, url in self._get_peer_urls(part).items()
+            for node_id, other_ids in children.items()
         }
         try:
             sums, update_count = await self._read_sums(part, message), len(part.client_ids)
             for node_id, fetch in fetches.items():
                 try:
-                    update_count += await asyncio.to_thread(add_encoded_sums, sums, await fetch)
+                    if isinstance(reply := await fetch, api.PeerFailure):
+                        return reply
+                    update_count += await asyncio.to_thread(add_encoded_sums, sums, reply)
                 except FedlapError as error:
-                    return create_response(api.PeerFailure(node_id, str(error)))
+                    return api.PeerFailure(node_id, str(error))
         finally:
             for fetch in fetches.values():
                 fetch.cancel()
             await asyncio.gather(*fetches.values(), return_exceptions=True)
-        job = self._get_round(message.label).job
-        if job.masking is None and update_count < job.min_updates:
-            raise ForbiddenError(f"a sum of {update_count} updates is below min_updates = {job.min_updates}")
-        return await _create_sums_response(sums, update_count)
+        return _Total(sums, update_count)
 
     async def _fetch_partial_sum(
         self, node_id: str, url: str, message: api.RangeRequest, timeout_seconds: float
-    ) -> bytes:
+    ) -> bytes | api.PeerFailure:
         async with self._http.request(
             "POST",
             url + api.PARTIAL_SUM_PATH,
@@ -163,7 +197,8 @@ class SealService:
             sender = self._verifier.verify_token(response.headers.get(api.SENDER_TOKEN_HEADER, ""))
             if (sender.role, sender.subject) != ("aggregator", node_id):
                 raise ForbiddenError(f"{url} is the address of {sender.subject}, not of {node_id}")
-            return await response.read()
+            body = await response.read()
+        return decode_message(body, api.PeerFailure) if response.content_type == "application/json" else body
 
     async def _read_sums(self, part: _Part, message: api.RangeRequest) -> Sums:
         sums = await self._get_round(message.label).read_sums(part.client_ids, message.start, message.stop)
@@ -197,5 +232,7 @@ class SealService:
         return open_round
 
 
-async def _create_sums_response(sums: Sums, update_count: int) -> web.Response:
-    return web.Response(body=await asyncio.to_thread(encode_sums, sums, update_count))
+async def _create_sums_response(result: _Total | api.PeerFailure) -> web.Response:
+    if isinstance(result, api.PeerFailure):
+        return create_response(result)
+    return web.Response(body=await asyncio.to_thread(encode_sums, *result))

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from fedlap.client.state.operations import Ended, SendCheckIn, Sleep
+from fedlap.client.state.servers import defer_failed_sites
 from fedlap.protocol.device_messages import MAX_WAIT_SECONDS, CheckIn, CheckInReply, RecordPosition
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.runtime.retry import Backoff
@@ -45,6 +46,7 @@ class CheckIns:
         """The errors of _failed_urls that a retry with the same token would not change."""
         self._backoff: Backoff | None = None
         self._timeout_factor = 1.0
+        self._site = ""
 
     @property
     def is_retrying(self) -> bool:
@@ -72,7 +74,7 @@ class CheckIns:
         return SendCheckIn(self._url, request, timeout_seconds) if self.reply.is_invited else None
 
     def handle(
-        self, ended: Ended, aggregator_urls: Sequence[str], verified_head: tuple[str, int]
+        self, ended: Ended, aggregator_urls: Sequence[str], verified_head: tuple[str, int], site: str = ""
     ) -> CheckInReply | None:
         """Return the reply if it is accepted. `verified_head` is (descriptor digest, latest version)."""
         self.operation = None
@@ -92,8 +94,11 @@ class CheckIns:
             self._avoided_urls.clear()
         urls = [item.url for item in self.reply.aggregators if not item.is_draining]
         urls = [url for url in urls if url not in self._avoided_urls]
-        if urls and not (self.reply.is_invited and self._url in urls):
-            self._url = random.choice(urls)
+        near_urls = [item.url for item in self.reply.aggregators if item.site == site and item.url in urls]
+        kept_urls = urls if site == self._site else near_urls
+        if urls and not (self.reply.is_invited and self._url in kept_urls):
+            self._url = random.choice(near_urls or urls)
+        self._site = site
         return self.reply
 
     def _check_order(self, reply: CheckInReply, descriptor_digest: str, version: int) -> CheckInReply:
@@ -125,6 +130,7 @@ class CheckIns:
         if not isinstance(error, UnavailableError | NotFoundError):
             self._refusals += (error,)
         coordinator_urls = random.sample(self._coordinator_urls, len(self._coordinator_urls))
+        aggregator_urls = defer_failed_sites(aggregator_urls, self.reply.aggregators, self._failed_urls)
         urls = [url for url in (getattr(error, "leader_url", None), *aggregator_urls) if url]
         urls += coordinator_urls
         if untried_urls := [url for url in urls if url not in self._failed_urls]:

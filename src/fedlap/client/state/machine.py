@@ -124,6 +124,8 @@ class ClientMachine:
     def _enter_phase(self, phase: Phase, operation: ops.Operation | None = None) -> None:
         if self.job is not None:
             self.job.stop()
+        if phase in ("leaving", "stopped"):
+            self._servers.cancel_measurement()
         self.phase, self._operation, self._check_ins.operation = phase, operation, None
 
     def _adopt_enrolment(self, enrolment: Enrolment, snapshot: ops.Snapshot) -> None:
@@ -169,6 +171,8 @@ class ClientMachine:
         elif operation is self._operation:
             self._operation = None
             self._handle_phase_end(ended, snapshot)
+        elif operation is self._servers.measurement:
+            self._servers.record_nearest_site(ended.get_result())
         elif operation is self._check_ins.operation:
             self._handle_check_in_end(ended, snapshot)
         elif job is not None:
@@ -181,7 +185,9 @@ class ClientMachine:
     def _handle_check_in_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
         chain, position = self.job.chain if self.job else None, self._check_ins.position
         head = (chain.descriptor_digest, chain.latest_version) if chain else ("", -1)
-        if (reply := self._check_ins.handle(ended, self._servers.aggregator_urls, head)) is None:
+        if (
+            reply := self._check_ins.handle(ended, self._servers.aggregator_urls, head, self._servers.site)
+        ) is None:
             return
         if is_other_cluster(reply.position, position):
             # Its jobs may have the stored job's id, or even its descriptor.
@@ -354,6 +360,7 @@ class ClientMachine:
         operations = dict.fromkeys(
             (
                 *(self._saving, self._deletion, self._operation, self._check_ins.operation),
+                self._servers.measurement,
                 *(job.list_operations() if job else ()),
             )
         )

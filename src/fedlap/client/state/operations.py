@@ -53,6 +53,13 @@ class SendCheckIn(Operation):
     timeout_seconds: float
 
 
+class FindNearestSite(Operation):
+    """The site whose URL answers first, or "" if none does."""
+
+    urls: dict[str, str]
+    timeout_seconds: float
+
+
 class FetchBlob(Operation):
     """Adds the verified blob to the store, and resumes an unfinished download."""
 

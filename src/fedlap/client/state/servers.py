@@ -1,8 +1,9 @@
 """The aggregators and caches that the leader last named, and the choice among them. No I/O."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
+from fedlap.client.state.operations import FindNearestSite
 from fedlap.protocol.device_messages import AggregatorAddress, CheckInReply
 from fedlap.protocol.rendezvous import compute_rank
 
@@ -10,6 +11,17 @@ logger = logging.getLogger(__name__)
 
 _AVOIDANCE_STALL_TIMEOUTS = 4
 _FAILURES_PER_WARNING = 4
+_MEASUREMENT_SECONDS = 5.0
+
+
+def defer_failed_sites(
+    urls: Sequence[str], aggregators: Sequence[AggregatorAddress], failed_urls: Collection[str]
+) -> Sequence[str]:
+    """Move the sites of `failed_urls` back, so that a lost site costs one timeout, and not one per node."""
+    if not (sites := {item.site for item in aggregators if item.site and item.url in failed_urls}):
+        return urls
+    keys = {item.url: (item.is_draining, item.site in sites) for item in aggregators}
+    return sorted(urls, key=lambda url: keys.get(url, (False, False)))
 
 
 class ServerDirectory:
@@ -20,6 +32,10 @@ class ServerDirectory:
         self._download_urls: tuple[str, ...] = ()
         self._failure_times: dict[str, float] = {}
         self.stall_timeout_seconds = CheckInReply(is_invited=False).stall_timeout_seconds
+        self._measured_sites: set[str] = set()
+        self.measurement: FindNearestSite | None = None
+        self.site = ""
+        """The nearest one at the last measurement."""
         self.aggregator_list_version = 0
         """Number of aggregator lists received. Only a list from after an answer can contradict it."""
 
@@ -37,11 +53,24 @@ class ServerDirectory:
         self._download_urls = reply.download_urls
         if reply.aggregators != self._announced:
             self._announced = reply.aggregators
-            ranked = sorted(
-                reply.aggregators,
-                key=lambda item: (item.is_draining, self._compute_rank(item.node_id) / item.weight),
-            )
-            self._aggregators = {aggregator.url: aggregator for aggregator in ranked}
+            self._rank_aggregators()
+        sites = {item.site for item in reply.aggregators if reply.is_invited and not item.is_draining}
+        if sites != self._measured_sites:
+            self._measured_sites, self.measurement = sites, None
+            if len(sites) > 1:
+                urls = {item.site: url for url, item in reversed(self._aggregators.items())}
+                urls = {site: urls[site] for site in sorted(sites, key=self._compute_rank)}
+                self.measurement = FindNearestSite(
+                    urls, max(self.stall_timeout_seconds, _MEASUREMENT_SECONDS)
+                )
+
+    def cancel_measurement(self) -> None:
+        """The next invitation measures again, because the client may be on another network."""
+        self._measured_sites, self.measurement = set(), None
+
+    def record_nearest_site(self, site: str) -> None:
+        self.site, self.measurement = site, None
+        self._rank_aggregators()
 
     def choose_aggregator(self, now: float) -> AggregatorAddress | None:
         """Return a draining aggregator only if all others have failed recently."""
@@ -78,7 +107,15 @@ class ServerDirectory:
     def _compute_rank(self, server_name: str) -> float:
         return compute_rank(self._client_id, server_name)
 
+    def _rank_aggregators(self) -> None:
+        def compute_key(item: AggregatorAddress) -> tuple[bool, bool, float]:
+            return item.is_draining, item.site != self.site, self._compute_rank(item.node_id) / item.weight
+
+        self._aggregators = {item.url: item for item in sorted(self._announced, key=compute_key)}
+
     def _choose_url(self, urls: Sequence[str], now: float) -> str | None:
         """Return the first of `urls` without a recent failure, else the one that failed longest ago."""
         horizon = now - _AVOIDANCE_STALL_TIMEOUTS * self.stall_timeout_seconds
+        failed_urls = {url for url, failed_at in self._failure_times.items() if failed_at > horizon}
+        urls = defer_failed_sites(urls, self._announced, failed_urls)
         return min(urls, key=lambda url: max(self._failure_times.get(url, horizon), horizon), default=None)

@@ -140,6 +140,8 @@ class AggregatorChannels:
             else:
                 # A longer duration may be a pause of this process.
                 pool.latencies.record_reply(node_id, min(time.monotonic() - start_time, timeout_seconds))
+                if address.site != self._node.config.site:
+                    pool.latencies.record_round_trip(address.site, time.monotonic() - start_time)
                 failure_count, slow_timeout = 0, AdaptiveTimeout()
                 pool.other_history_ids.discard(node_id)
                 await pool.changed.wait_for_change(wait_seconds)

@@ -9,12 +9,26 @@ _TIMEOUT_FACTOR = 8
 _MAX_TIMEOUT_SECONDS = 60.0
 # Per exchange, so the peak of one seal outlasts a slow link's next pause, and a fast link forgets a stall.
 _PEAK_DECAY_FACTOR = 0.95
+# A new connection and its request take 4, and TCP's slow start about 12 for 50 MB.
+_ROUND_TRIPS_PER_TRANSFER = 20
+_MAX_ROUND_TRIP_SECONDS = 0.5
 
 
 class ExchangeLatencies:
     def __init__(self) -> None:
         self._peak_seconds: dict[str, float] = {}
         self._answering_ids: set[str] = set()
+        self._round_trip_seconds: dict[str, float] = {}
+        """By other site: its shortest exchange, which no congestion or load prolongs."""
+
+    @property
+    def distance_timeout_seconds(self) -> float:
+        """The shortest stall timeout that a healthy link to the farthest site meets."""
+        return _ROUND_TRIPS_PER_TRANSFER * max(self._round_trip_seconds.values(), default=0.0)
+
+    def record_round_trip(self, site: str, duration_seconds: float) -> None:
+        previous_seconds = self._round_trip_seconds.get(site, _MAX_ROUND_TRIP_SECONDS)
+        self._round_trip_seconds[site] = min(duration_seconds, previous_seconds)
 
     def record_reply(self, node_id: str, duration_seconds: float) -> None:
         previous_seconds = _PEAK_DECAY_FACTOR * self._peak_seconds.get(node_id, 0.0)

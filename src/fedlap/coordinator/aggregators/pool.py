@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -284,6 +285,7 @@ class AggregatorPool:
         return AggregatorHealth(
             node_id=node_id,
             url=url,
+            site=address.site if (address := self.registry.get_address(node_id, math.inf)) else "",
             is_live=aggregator is not None and eviction is None,
             is_draining=node_id in self.draining_ids,
             held_update_count=aggregator.update_count if aggregator else 0,

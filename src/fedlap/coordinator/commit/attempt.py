@@ -62,6 +62,7 @@ class SealAttempt:
 
     `short_timeout_seconds` is the stall timeout, extended on a congested link.
     `request_timeout` carries the longest silence of any request to the next attempt.
+    `site` is the leader's.
     """
 
     def __init__(
@@ -73,8 +74,10 @@ class SealAttempt:
         short_timeout_seconds: float,
         request_timeout: AdaptiveTimeout,
         on_slow_request: Callable[[], None],
+        site: str = "",
     ) -> None:
         self._http = http
+        self._site = site
         self._aggregators = dict(aggregators)
         self._label = label
         self._stall_timeout_seconds = stall_timeout_seconds
@@ -104,9 +107,12 @@ class SealAttempt:
         self._source_aggregator_ids = [node_id for node_id, part in parts.items() if part]
         self._selection_size = sum(map(len, parts.values()))
         urls = {node_id: self._aggregators[node_id].address.url for node_id in self._source_aggregator_ids}
+        sites = self._get_source_sites()
         timeout_seconds = _PEER_TIMEOUT_SHARE * self._request_timeout_seconds
         requests = {
-            node_id: api.SelectRequest(self._label, tuple(part), urls, self._selection_size, timeout_seconds)
+            node_id: api.SelectRequest(
+                self._label, tuple(part), urls, self._selection_size, timeout_seconds, sites
+            )
             for node_id, part in parts.items()
         }
         replies = await self._send_messages(api.SELECT_PATH, requests, api.SelectReply)
@@ -114,11 +120,12 @@ class SealAttempt:
 
     async def reduce_range(self, start: int, sums: Sums) -> None:
         """Fill `sums` with the selection's sums from index `start`."""
-        node_id = self._source_aggregator_ids[
-            (self._label.round + start // api.MAX_RANGE_SUM_COUNT) % self.source_count
-        ]
-        url = self._aggregators[node_id].address.url + api.REDUCE_PATH
         request = api.RangeRequest(self._label, start, start + sums.size)
+        # A reducer at another site would send the total across once more.
+        node_ids = [key for key, site in self._get_source_sites().items() if site == self._site]
+        node_ids = node_ids or self._source_aggregator_ids
+        node_id = node_ids[request.rotation % len(node_ids)]
+        url = self._aggregators[node_id].address.url + api.REDUCE_PATH
         silence = _SilenceTimer(self._request_timeout_seconds)
 
         async def fetch_sums() -> bytes:
@@ -160,6 +167,9 @@ class SealAttempt:
     async def drop_updates(self, client_ids: tuple[str, ...]) -> None:
         redirection = api.Redirection(client_ids, drops_updates=True)
         await self.redirect_clients(dict.fromkeys(self._aggregators, redirection))
+
+    def _get_source_sites(self) -> dict[str, str]:
+        return {node_id: self._aggregators[node_id].address.site for node_id in self._source_aggregator_ids}
 
     async def _send_notices(self, path: str, messages: Mapping[str, object]) -> None:
         async def send_notice(node_id: str) -> None:

@@ -83,6 +83,7 @@ class Sealer:
             self._pool.request_timeout_seconds,
             self._request_timeout,
             self._monitor.request_probe,
+            self._node.config.site,
         )
         try:
             await reach_step("seal.started")

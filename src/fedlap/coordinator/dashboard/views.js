@@ -76,7 +76,8 @@ function renderCluster(connection) {
     const hasProblem = overview.problems.some((problem) => problem.node_id === node.node_id);
     const nodeLevel = hasProblem ? "failed" : node.state.startsWith("drain") ? "" : "good";
     const badge = createElement("span", { className: `badge ${isLive ? nodeLevel : ""}` }, isLive ? node.state : "unknown");
-    const cells = [node.node_id, badge, isLive ? node.detail : "", node.url];
+    const name = node.site ? `${node.node_id} (${node.site})` : node.node_id;
+    const cells = [name, badge, isLive ? node.detail : "", node.url];
     return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
   });
   renderChildren("nodes", rows);

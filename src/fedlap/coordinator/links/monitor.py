@@ -21,6 +21,7 @@ from fedlap.coordinator.links.verdict import (
     Probe,
     choose_evictions,
     count_optional_evictions,
+    divide_remote_sample,
 )
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.protocol.probe_messages import ProbeRequest
@@ -48,6 +49,7 @@ _CONGESTED_LEADER_SLOWDOWN = 16
 class LinkMonitor:
     def __init__(self, node: NodeContext, leadership: Leadership, pool: AggregatorPool) -> None:
         self._key_holders = node.key_holders
+        self._site = node.config.site
         self._leadership = leadership
         self._pool = pool
         self._prober = Prober(node, leadership, pool)
@@ -193,11 +195,16 @@ class LinkMonitor:
         size_bytes = int(max(_compute_seal_sample_size(members), upload_bytes) / len(members))
         # The eviction of a busy aggregator would overload the others, so it gets twice the time.
         is_busy = any(item.busy_share >= BUSY_SHARE_RANGE[0] for item in statuses)
+        sites = {LEADER_ID: self._site} | {key: member.address.site for key, member in members.items()}
 
         def create_request(source_id: str) -> ProbeRequest:
             target_ids = (urls.keys() if source_id in subject_ids else set(subject_ids)) - {source_id}
             target_urls = {node_id: urls[node_id] for node_id in sorted(target_ids)}
-            return ProbeRequest(target_urls, size_bytes, self._pool.timeout_seconds * (1 + is_busy))
+            remote_sizes = divide_remote_sample(sites, source_id, _compute_seal_sample_size(members))
+            remote_sizes = {node_id: min(size, size_bytes) for node_id, size in remote_sizes.items()}
+            return ProbeRequest(
+                target_urls, size_bytes, self._pool.timeout_seconds * (1 + is_busy), remote_sizes
+            )
 
         requests = {node_id: create_request(node_id) for node_id in members}
         # One failed link to an evicted aggregator says nothing about the leader.

@@ -36,6 +36,19 @@ def count_optional_evictions(live_count: int, evicted_count: int) -> int:
     return max(max((live_count + evicted_count) // _AGGREGATORS_PER_OPTIONAL_EVICTION, 1) - evicted_count, 0)
 
 
+def divide_remote_sample(sites: Mapping[str, str], source_id: str, seal_bytes: float) -> dict[str, int]:
+    """Return the sample size for each node at another site than `source_id`.
+
+    All links between two sites share one route, which carries `seal_bytes` once, and no uploads.
+    """
+    node_counts, own_site = Counter(sites.values()), sites[source_id]
+    return {
+        node_id: int(seal_bytes / (node_counts[site] * node_counts[own_site]))
+        for node_id, site in sites.items()
+        if site != own_site
+    }
+
+
 def is_aggregator_lost(failure_count: int, is_timeout: bool, has_other_answered: bool) -> bool:
     """Judge an aggregator by its consecutive failed exchanges, of which the latest `is_timeout`."""
     return failure_count >= (
