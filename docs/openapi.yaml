@@ -219,20 +219,13 @@ components:
       type: object
       properties:
         remaining_cost: {type: number, minimum: 0, maximum: 10000.0}
-        charged_rounds:
+        charged_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        last_charged_round: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        next_costs:
           type: array
-          items:
-            type: array
-            minItems: 2
-            maxItems: 2
-            prefixItems:
-            - {type: integer, minimum: 0, maximum: 9007199254740992}
-            - {type: integer, minimum: 0, maximum: 9007199254740992}
-            items: false
-          maxItems: 32
+          items: {type: number, minimum: 0, maximum: 10000.0}
+          maxItems: 5
           default: []
-        earlier_account_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
-        earlier_total_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
       required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.
@@ -587,7 +580,31 @@ components:
           type: array
           items: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
         stripe_count: {type: integer, minimum: 0, maximum: 256}
+        file:
+          anyOf:
+          - {$ref: '#/components/schemas/Asset'}
+          - {type: 'null'}
+          default: null
+        tensors:
+          type: array
+          items: {$ref: '#/components/schemas/GgufTensor'}
+          default: []
       required: [blocks, stripe_count]
+    GgufTensor:
+      description: Where a GGUF file holds the tensor that Transformers calls `name`.
+      type: object
+      properties:
+        name: {type: string}
+        shape:
+          type: array
+          items: {type: integer, minimum: 1}
+          maxItems: 2
+          minItems: 1
+        type:
+          enum: [BF16, F16, F32, Q4_0, Q4_1, Q4_K, Q5_0, Q5_1, Q5_K, Q6_K, Q8_0]
+        offset: {type: integer, minimum: 0, maximum: 9007199254740992}
+        head_size: {type: integer, minimum: 0, multipleOf: 2, default: 0}
+      required: [name, shape, type, offset]
     MaskingParameters:
       description: A level is an integer multiple of `scale`. docs/formats.md defines the arithmetic.
       type: object

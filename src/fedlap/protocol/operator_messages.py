@@ -64,7 +64,7 @@ def list_blob_sizes(model: ImportedModel) -> list[tuple[str, int]]:
     """Return the digest and the declared size in bytes of each block and asset."""
     return [
         *zip(model.block_digests, (block.size_bytes for block in model.layout.blocks), strict=False),
-        *((asset.digest, asset.size_bytes) for asset in model.layout.assets),
+        *((asset.digest, asset.size_bytes) for asset in model.layout.stored_assets),
     ]
 
 
