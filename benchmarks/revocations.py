@@ -115,6 +115,7 @@ async def measure_revocations(
         for group, options in commands.items():
             command = run_command(group, "revoke", "--devices", list_path, *options)
             await (measure_step(f"{group} revoke", command) if start + COMMAND_LENGTH >= count else command)
+    await run_command("key-holder", "renew", "--directory", holders)  # Their directories then have the list.
     for directory in (nodes.directory, holders):
         async with open_operator_client(directory / "operator.toml") as client:
             statuses = (await client.get_node_statuses()).values()

@@ -64,6 +64,7 @@ async def test_accepted_host_connects(tmp_path, monkeypatch, text, expected_host
         *((text, "is invalid") for text in ("a..test", ".test", "-a.test", "*.test", "me@a.test", "a" * 64)),
         *((text, "is invalid") for text in ("127.1", "0x7f.0.0.1", "7400", "192.0.2.256", "a.test;b.test")),
         ("192.000.002.010", "Leading zeros"),
+        ("localhost:7430,[::1]:7430", "share port 7430"),
         ("a.test:0", "out of range"),
         ("A.test:7430,a.test.:07430", "share port 7430"),
         ("[2001:DB8:0::1]:7430,[2001:db8::1]:7430", "share port 7430"),

@@ -550,10 +550,10 @@ async def test_replacement_of_a_single_key_holder_keeps_the_recorded_revocations
 
 
 @pytest.mark.parametrize("key_holder_count", [1, 3])
-def test_replacement_of_a_single_key_holder_names_the_unrecorded_revocations(tmp_path, key_holder_count):
+def test_replacement_of_a_single_key_holder_names_the_lost_costs(tmp_path, key_holder_count):
     provision_cluster(tmp_path, key_holder_count=key_holder_count)
     steps = changes.replace_node(tmp_path / "key-holders", "key-holder-1")
-    assert ("before release 0.4.0" in " ".join(steps)) == (key_holder_count == 1)
+    assert ("key-holder merge" in " ".join(steps)) == (key_holder_count == 1)
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "a.example"])

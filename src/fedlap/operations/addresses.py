@@ -17,6 +17,7 @@ DEFAULT_BASE_PORT = 7400
 _PORT_OFFSETS: dict[NodeRole, int] = {"coordinator": 0, "aggregator": 30, "key_holder": 20}
 _PORT_STEPS: dict[NodeRole, int] = {"coordinator": 3, "aggregator": 1, "key_holder": 1}
 _REPLICATION_PORT_OFFSET = 15
+_LOCALHOST_ALIASES = {"localhost", "127.0.0.1", "::1"}
 _MAX_NODE_COUNT = 1000
 
 
@@ -56,7 +57,7 @@ def create_peer(
     of its host. Without a site, the node gets that of its host's other nodes, or else `default_site`.
     """
     site, host, port = _split_address(address)
-    host_peers = [peer for peer in peers if _normalise_host(peer.host) == _normalise_host(host)]
+    host_peers = [peer for peer in peers if peer.host == host or {peer.host, host} <= _LOCALHOST_ALIASES]
     used_ports = {port for peer in host_peers for port in peer.ports}
     if port is None:
         port = base_port + _PORT_OFFSETS[role]
@@ -128,12 +129,8 @@ def is_loopback_host(host: str) -> bool:
 def choose_listen_host(host: str) -> str:
     """Keep a loopback node off the network. Any other listens on all addresses, which also suits NAT."""
     if is_loopback_host(host):
-        return _normalise_host(host)
+        return "127.0.0.1" if host == "localhost" else host
     return "::"
-
-
-def _normalise_host(host: str) -> str:
-    return "127.0.0.1" if host == "localhost" else host
 
 
 def parse_public_url(text: str) -> str:

@@ -124,9 +124,9 @@ def add_aggregator(directory: Path, address: str, site: str = "") -> Path:
     peer = replace(peer, site=parse_site(site)) if site else peer
     if not peer.site and (sites := sorted({other.site for other in topology.peers} - {""})):
         raise InvalidInputError(f"the new aggregator needs a --site; the cluster has {', '.join(sites)}")
-    write_cluster(
-        directory, replace(topology, aggregators=(*topology.aggregators, peer)), load_authority(directory)
-    )
+    # A later copy of the directory may have had a machine of this name.
+    authority = load_authority(directory).replace_machine(node_id)
+    write_cluster(directory, replace(topology, aggregators=(*topology.aggregators, peer)), authority)
     return get_node_directory(directory, peer.node_id)
 
 
@@ -163,9 +163,8 @@ def replace_node(
         )
     if role == "key_holder" and len(topology.coordinators) == 1:
         steps[0] += (
-            " No other key holder has the costs and revocations. If the old data directory survives, run "
-            "`fedlap key-holder merge` on it. Otherwise repeat the revocations from before release 0.4.0, "
-            "unless `fedlap key-holder status` has recorded them since."
+            " No other key holder has the costs. If the old data directory survives, run "
+            "`fedlap key-holder merge` on it. Revocations return from here and from the coordinators."
         )
     if role == "coordinator" and new_peer != old_peer:
         # The replacement can lead at once, and aggregators would need seconds to learn its address.

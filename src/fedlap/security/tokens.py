@@ -76,6 +76,8 @@ def read_unverified_claims(token: str) -> TokenClaims:
 
 def validate_revocation(entry: str) -> None:
     """Raise InvalidInputError if `entry` can match no token."""
+    if len(entry) > _MAX_ENTRY_LENGTH:
+        raise InvalidInputError(f"a revocation has {len(entry)} characters; the limit is {_MAX_ENTRY_LENGTH}")
     # Every viewer reads the audit log, so the message must not repeat the token either.
     if match := _TOKEN_PATTERN.search(entry):
         claims = read_unverified_claims(match[0])
@@ -83,8 +85,6 @@ def validate_revocation(entry: str) -> None:
             f"the revocation holds a whole token: revoke token:{claims.jti} or subject:{claims.sub} instead"
         )
     kind, _, value = entry.partition(":")
-    if len(entry) > _MAX_ENTRY_LENGTH:
-        raise InvalidInputError(f"a revocation has {len(entry)} characters; the limit is {_MAX_ENTRY_LENGTH}")
     if kind == "subject":
         try:
             msgspec.convert(value, Identifier)

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -35,12 +35,22 @@ _EXPIRY_INTERVAL_SECONDS = 3600.0
 _MAX_LIVE_SHARE = 0.75
 """Expired entries are dropped below this, because every node then receives the whole list again."""
 _MAX_REMOVALS_PER_UPDATE = 4
+_BATCH_CHARACTER_COUNT = 2**20
 
 logger = logging.getLogger(__name__)
 
 
 def compute_lease_seconds(stall_timeout_seconds: float = 0.0) -> float:
     return max(_LEASE_STALL_TIMEOUTS * stall_timeout_seconds, MIN_LEASE_SECONDS) + _LEASE_MARGIN_SECONDS
+
+
+def _select_batch(chunks: Iterable[api.Chunk]) -> tuple[api.Chunk, ...]:
+    batch, character_count = [], 0
+    for chunk in chunks:
+        batch.append(chunk)
+        if (character_count := character_count + sum(map(len, chunk.entries))) >= _BATCH_CHARACTER_COUNT:
+            break
+    return tuple(batch)
 
 
 @dataclass
@@ -144,6 +154,8 @@ class RevocationOwner(abc.ABC):
 
     async def merge_chunk(self, chunk: VerifiedChunk, node_id: str) -> None:
         """Commit the entries that a restore or a lost disk has removed from the list."""
+        if chunk.chunk_id in self._obsolete_ids:
+            return
         if entries := await asyncio.to_thread(self._select_new_entries, chunk.entries):
             if not chunk.is_signed_by(self._get_authorities(node_id)):
                 raise ForbiddenError(f"no current authority has signed its chunk {chunk.chunk_id}")
@@ -238,7 +250,7 @@ class RevocationOwner(abc.ABC):
         update = api.ListUpdate(
             tuple(chunks),
             lease,
-            tuple(chunk.content for key, chunk in chunks.items() if key not in held_ids)[:1],
+            _select_batch(chunk.content for key, chunk in chunks.items() if key not in held_ids),
             tuple(sorted((held_ids - chunks.keys()) & self._obsolete_ids))[:_MAX_REMOVALS_PER_UPDATE],
         )
         if node_id == self._node.config.node_id:
