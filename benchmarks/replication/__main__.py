@@ -159,14 +159,18 @@ MEASUREMENTS = {
 }
 
 
+def enter_network_namespace():
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        sys.exit("this measurement needs root to create a network namespace")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurements", nargs="+", choices=MEASUREMENTS)
     options = parser.parse_args()
     if "partition" in options.measurements:
-        if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
-            sys.exit("the partition measurement needs root to create a network namespace")
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        enter_network_namespace()
     for name in options.measurements:
         with tempfile.TemporaryDirectory() as directory:
             asyncio.run(MEASUREMENTS[name](Path(directory)))

@@ -29,7 +29,7 @@ async def poll_until_true(get_value):
 class ProcessCluster:
     module_name = "benchmarks.replication.replica_process"
 
-    def __init__(self, directory, replica_count):
+    def __init__(self, directory, replica_count, command_prefixes):
         self.node_ids = [f"coordinator-{index + 1}" for index in range(replica_count)]
         self.configs = {
             node_id: load_node_config(get_node_directory(directory, node_id)) for node_id in self.node_ids
@@ -37,12 +37,19 @@ class ProcessCluster:
         profile = create_access_profile(directory, "operator", "test")
         self.http = HttpClient(create_client_context(profile.ca_certificate), profile.token)
         self.processes = {}
+        self._command_prefixes = command_prefixes
 
     def start_node(self, node_id, **options):
         directory = self.configs[node_id].directory
         with (directory / "output.log").open("ab") as log_file:
             self.processes[node_id] = subprocess.Popen(
-                [sys.executable, "-m", self.module_name, directory],
+                [
+                    *self._command_prefixes.get(self.configs[node_id].own_peer.host, []),
+                    sys.executable,
+                    "-m",
+                    self.module_name,
+                    directory,
+                ],
                 cwd=Path(__file__).parents[2],
                 stdout=log_file,
                 stderr=log_file,
@@ -89,17 +96,21 @@ class ProcessCluster:
             url = self.configs[node_id].url + APPEND_PATH
             return await self.http.request_json("POST", url, message, AppendResult, timeout_seconds=600)
 
-    async def append_entry(self, entry, node_ids=None, blob_sizes_bytes=(1000,)):
+    async def append_entry(self, entry, node_ids=None, blob_sizes_bytes=(1000,), index_depth=0):
         async def append_at_leader():
-            return await self.try_append(await self.find_leader_id(node_ids), Append(entry, blob_sizes_bytes))
+            return await self.try_append(
+                await self.find_leader_id(node_ids), Append(entry, blob_sizes_bytes, index_depth)
+            )
 
         return await poll_until_true(append_at_leader)
 
 
 @contextlib.asynccontextmanager
-async def run_replicas(directory, replica_count, base_port=DEFAULT_BASE_PORT):
-    create_cluster(directory, str(replica_count), "1", base_port, key_holders="0")
-    cluster = ProcessCluster(directory, replica_count)
+async def run_replicas(directory, replica_count, base_port=DEFAULT_BASE_PORT, command_prefixes=None):
+    """`command_prefixes` has, by each replica's address, the command that enters its network namespace."""
+    coordinators = ",".join(command_prefixes) if command_prefixes else str(replica_count)
+    create_cluster(directory, coordinators, next(iter(command_prefixes or ["1"])), base_port, key_holders="0")
+    cluster = ProcessCluster(directory, replica_count, command_prefixes or {})
     try:
         for node_id in cluster.node_ids:
             cluster.start_node(node_id)

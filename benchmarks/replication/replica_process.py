@@ -9,9 +9,11 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import ReplicaStatus
 from fedlap.replication.service import ReplicationService
+from fedlap.replication.storage.blob_graph import Links
 from fedlap.runtime.node import open_node, run_until_signalled
 from fedlap.runtime.server import serve_routes
 from fedlap.transport.server import create_response, read_message
@@ -24,6 +26,8 @@ class Append(msgspec.Struct):
     entry: str
     blob_sizes_bytes: tuple[int, ...] = (1000,)
     """New blobs of random bytes, which replace those of the previous entry."""
+    index_depth: int = 0
+    """The record references those blobs through this many levels of index blobs."""
 
 
 class AppendResult(msgspec.Struct):
@@ -62,8 +66,11 @@ async def run_replica(directory):
             leadership = await service.acquire_leadership()
             blobs = [await asyncio.to_thread(write_random_blob, size) for size in message.blob_sizes_bytes]
             entries = list(dict.fromkeys([*parse_entries(leadership.payload), message.entry]))
+            links = Links((), tuple(blobs))
+            for _ in range(message.index_depth):
+                links = Links((await asyncio.to_thread(service.blobs.write_blob, encode_message(links)),))
             start_time = time.perf_counter()
-            await leadership.write(" ".join(entries).encode(), blobs)
+            await leadership.write(" ".join(entries).encode(), links.blobs, links.indexes)
             return create_response(AppendResult(entries, blobs, time.perf_counter() - start_time))
 
         async def get_state(request):
