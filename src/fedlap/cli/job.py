@@ -154,27 +154,50 @@ _add_control_command("cancel", "End a job. Its versions can still be exported.")
 @app.command("export")
 def export_job(
     reference: Annotated[str, typer.Argument(metavar="JOB[@VERSION]", help="Default version: the latest.")],
-    output_directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
+    output: Annotated[
+        Path, typer.Argument(help="An absent or empty directory, or a new GGUF file or delta.")
+    ],
+    output_format: Annotated[
+        Literal["safetensors", "gguf"] | None,
+        typer.Option("--format", help="Default: gguf with --delta, --type or an OUTPUT that ends in .gguf."),
+    ] = None,
+    matrix_type: Annotated[
+        Literal["Q8_0", "F16", "F32"] | None,
+        typer.Option("--type", case_sensitive=False, help="The least precise GGUF type of a trained matrix."),
+    ] = None,
+    delta: Annotated[
+        bool, typer.Option("--delta", help="Write what `fedlap apply` needs beside the job's GGUF file.")
+    ] = False,
     history: Annotated[
         bool, typer.Option("--history", help="Include all patches, so that `verify` replays every version.")
     ] = False,
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a version as a directory that Transformers loads, with tokenizer, template and provenance."""
+    """Write a version as a directory that Transformers loads or a file for llama.cpp, with its provenance."""
     from fedlap.cli.display import open_progress_display
-    from fedlap.operations import jobs
+    from fedlap.operations import gguf_export, jobs
 
+    needs_gguf = delta or matrix_type is not None
+    is_gguf = output_format == "gguf" if output_format else needs_gguf or output.suffix.lower() == ".gguf"
+    if history if is_gguf else needs_gguf:
+        raise typer.BadParameter("--history needs the format safetensors; --delta and --type need gguf")
+    export: jobs.ExportedVersion | gguf_export.ExportedFile
     with open_progress_display() as display:
-        export = run_operator_call(
-            profile,
-            lambda client: jobs.export_job(
-                client, reference, output_directory, display.show_stage, include_history=history
-            ),
-        )
-    print_result(
-        export, lambda _: f"Exported {export.job_id}@{export.version} to {export.directory}", as_json
-    )
+        arguments, note = (reference, output, display.show_stage), ""
+        if is_gguf:
+            export = file = run_operator_call(
+                profile,
+                lambda client: gguf_export.export_gguf(
+                    client, *arguments, matrix_type=matrix_type, as_delta=delta
+                ),
+            )
+            note = f", with an estimated {file.kept_share:.0%} of the job's gain"
+        else:
+            export = run_operator_call(
+                profile, lambda client: jobs.export_job(client, *arguments, include_history=history)
+            )
+    print_result(export, lambda _: f"Exported {export.job_id}@{export.version} to {output}{note}", as_json)
     if not export.is_signed:
         typer.echo(
             "The export is unsigned: the coordinators get a key from `fedlap cluster renew`.", err=True

@@ -22,12 +22,20 @@ if TYPE_CHECKING:
     from fedlap.operations.verification import Verification
     from fedlap.training.evaluation import Evaluation
 
+AuthorityOption = Annotated[
+    Path | None,
+    typer.Option(help="A cluster's authorities.pem or ca.pem. Fail unless that cluster signed the export."),
+]
+
 
 def _format_verification(export: "Verification") -> str:
     from fedlap.cli.display import escape_text
     from fedlap.model.provenance import describe_unfinished_version
 
-    if export.replayed_patch_count is None:
+    content = "the provenance and the file's digest" if export.file_digest else "all tensors and all assets"
+    if export.file_digest:
+        history = "Its tensors are rounded, so only whoever exported it could compare them with the manifest."
+    elif export.replayed_patch_count is None:
         history = "Earlier versions' weights were not replayed; `job export --history` includes them."
     else:
         patches = format_count(export.replayed_patch_count, "patch", "patches")
@@ -42,19 +50,14 @@ def _format_verification(export: "Verification") -> str:
         origin = f"{escape_text(signer.node_id)} of authority {signer.authority_fingerprint} ({trust})"
     return (
         f"{export.job_id}@{export.version} (from {escape_text(export.source)}): "
-        f"{format_count(export.version + 1, 'manifest')}, all tensors and all assets match.\n"
+        f"{format_count(export.version + 1, 'manifest')}, {content} match.\n"
         f"{history}\nPrivacy: {export.privacy}\nOrigin: {origin}\nManifest digest: {export.manifest_digest}"
     )
 
 
 def verify_model(
-    directory: Annotated[Path, typer.Argument(help="A directory from `job export`.")],
-    authority: Annotated[
-        Path | None,
-        typer.Option(
-            help="A cluster's authorities.pem or ca.pem. Fail unless that cluster signed the export."
-        ),
-    ] = None,
+    export: Annotated[Path, typer.Argument(help="A directory, GGUF file or delta from `job export`.")],
+    authority: AuthorityOption = None,
     received: Annotated[
         datetime | None,
         typer.Option(help="Since when you have this copy, if the signer's certificate has expired since."),
@@ -65,7 +68,27 @@ def verify_model(
     from fedlap.operations.verification import verify_export
 
     trusted_authorities = None if authority is None else authority.read_text(errors="replace")
-    print_result(verify_export(directory, trusted_authorities, received), _format_verification, as_json)
+    print_result(verify_export(export, trusted_authorities, received), _format_verification, as_json)
+
+
+def apply_delta(
+    base: Annotated[
+        Path, typer.Argument(help="The GGUF file on which the job trained.", exists=True, dir_okay=False)
+    ],
+    delta: Annotated[
+        Path, typer.Argument(help="A file from `job export --delta`.", exists=True, dir_okay=False)
+    ],
+    output: Annotated[Path, typer.Argument(help="A new GGUF file.")],
+    authority: AuthorityOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Verify a delta, and write the bytes of `job export --format gguf` from it and its base, offline."""
+    from fedlap.operations import gguf_export
+
+    trusted_authorities = None if authority is None else authority.read_text(errors="replace")
+    print_result(
+        gguf_export.apply_delta(base, delta, output, trusted_authorities), _format_verification, as_json
+    )
 
 
 def _format_evaluations(evaluations: dict[str, "Evaluation"], baseline: str | None) -> str:

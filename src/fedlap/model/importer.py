@@ -113,12 +113,12 @@ def import_checkpoint(
         file, fingerprint = FileValues(path), get_fingerprint(path.stat())
         checkpoint, source = read_gguf_checkpoint(path), path.name
         tensors = [open_tensor(file, tensor) for tensor in checkpoint.tensors]
-        inspection = Inspection(None, checkpoint.assets)
+        inspection, origin = Inspection(None, checkpoint.assets), checkpoint.origin
         base = ModelBase((), 0, Asset(BASE_FILE_NAME, "0" * 64, path.stat().st_size), checkpoint.tensors)
     else:
         path, source = locate_checkpoint(name_or_directory)
         tensors = list_checkpoint_tensors(path)
-        inspection = Inspection(None, read_asset_files(path))
+        inspection, origin = Inspection(None, read_asset_files(path)), read_origin(path)
     if inspect_model is not None and CONFIG_FILE_NAME in inspection.assets:
         inspection = inspect_model(inspection.assets, tensors)
     partition = partition_tensors(tensors, inspection.trainable_names)
@@ -145,7 +145,7 @@ def import_checkpoint(
         item.size_bytes for item in partition.frozen_tensors
     )
     assets = tuple(Asset(name, "0" * 64, size_bytes) for name, size_bytes in asset_sizes.items())
-    _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets, read_origin(path)))
+    _check_limits(layout := ModelLayout(source, partition.dtype, 0.0, blocks, assets, origin))
 
     layout = replace(layout, noise_sensitivity=inspection.noise_sensitivity)
     reader = _BlockReader(partition.dtype)

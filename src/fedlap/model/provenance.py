@@ -1,5 +1,8 @@
 """The provenance file of an export, and offline verification of the export against it."""
 
+import contextlib
+import hashlib
+import io
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,11 +15,13 @@ from fedlap.model.checkpoint import FROZEN_FILE_NAME, WEIGHTS_FILE_NAME
 from fedlap.model.checkpoint import PROVENANCE_FILE_NAME as PROVENANCE_FILE_NAME
 from fedlap.model.history import list_history_blobs, verify_chunks, verify_history
 from fedlap.model.tensor_file import StoredTensor, list_tensors, read_file_chunks, serialise_tensors
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import Digest, compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
 
 HISTORY_DIRECTORY_NAME = "fedlap_history"
+DELTA_MAGIC = b"fedlap delta 1\n"
+"""A delta starts with this line, and has its provenance in the next."""
 STORED_DTYPES = {"bfloat16": "BF16", "float16": "F16"}
 """The safetensors code of each block dtype."""
 # What a model card, a repository or a file system adds to a published export. No loader reads any of it.
@@ -37,6 +42,8 @@ class _Provenance(msgspec.Struct, kw_only=True):
     """The cluster's signature of the last manifest."""
     privacy: str = ""
     """The descriptor's privacy settings in words, for readers of the file."""
+    file_digest: Digest | msgspec.UnsetType = msgspec.UNSET
+    """Of a GGUF file, or of a delta's content. The signature then covers it too."""
 
 
 @dataclass(frozen=True)
@@ -51,15 +58,44 @@ class VerifiedExport:
     """Commits to the whole export."""
     replayed_patch_count: int | None
     """None if the export has no history."""
+    file_digest: str | None
+    """None for a directory."""
 
 
 def describe_unfinished_version(version: int, round_count: int) -> str:
     return f"This model is unfinished: it has {version} of its job's {round_count} rounds."
 
 
-def write_provenance(
-    chain: ManifestChain, version: int, directory: Path, signature: str | None, privacy: str
-) -> None:
+def get_sidecar_path(path: Path) -> Path:
+    """Return the provenance file of the GGUF file `path`."""
+    return path.with_name(f"{path.name}.provenance.json")
+
+
+def is_delta(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(len(DELTA_MAGIC)) == DELTA_MAGIC
+
+
+@contextlib.contextmanager
+def open_content(path: Path) -> Iterator[io.BufferedReader]:
+    """Open a GGUF file or a delta at the start of what `file_digest` covers."""
+    with path.open("rb") as file:
+        if is_delta(path):
+            file.seek(len(DELTA_MAGIC))
+            file.readline()
+        yield file
+
+
+def compute_signed_digest(manifest_digest: str, file_digest: str | None) -> str:
+    """Return what the signature of an export names."""
+    return (
+        compute_digest(f"file {manifest_digest} {file_digest}".encode()) if file_digest else manifest_digest
+    )
+
+
+def encode_provenance(
+    chain: ManifestChain, version: int, signature: str | None, privacy: str, file_digest: str | None
+) -> bytes:
     provenance = _Provenance(
         job_id=chain.descriptor.job_id,
         version=version,
@@ -68,23 +104,45 @@ def write_provenance(
         manifests=[chain.get_manifest_bytes(item).decode() for item in range(version + 1)],
         signature=signature,
         privacy=privacy,
+        file_digest=file_digest or msgspec.UNSET,
     )
-    (directory / PROVENANCE_FILE_NAME).write_bytes(msgspec.json.format(encode_message(provenance)))
+    return encode_message(provenance)
 
 
-def _load_provenance(directory: Path) -> _Provenance:
-    path = directory / PROVENANCE_FILE_NAME
+def write_provenance(
+    chain: ManifestChain,
+    version: int,
+    path: Path,
+    signature: str | None,
+    privacy: str,
+    file_digest: str | None = None,
+) -> None:
+    """`path` is the export's directory, or the GGUF file with `file_digest`."""
+    data = msgspec.json.format(encode_provenance(chain, version, signature, privacy, file_digest))
+    (get_sidecar_path(path) if file_digest else path / PROVENANCE_FILE_NAME).write_bytes(data)
+
+
+def _load_provenance(export_path: Path) -> _Provenance:
+    if export_path.is_file() and is_delta(export_path):
+        with export_path.open("rb") as file:
+            file.seek(len(DELTA_MAGIC))
+            return decode_message(file.readline(), _Provenance)
+    path = get_sidecar_path(export_path) if export_path.is_file() else export_path / PROVENANCE_FILE_NAME
     if not path.is_file():
-        raise NotFoundError(f"{directory} is not an export: it has no {PROVENANCE_FILE_NAME}")
+        raise NotFoundError(f"{export_path} is not an export: it has no {path.name}")
     return decode_message(path.read_bytes(), _Provenance)
 
 
-def read_signature(directory: Path) -> str | None:
-    return _load_provenance(directory).signature
+def read_file_digest(export_path: Path) -> str | None:
+    return _load_provenance(export_path).file_digest or None
 
 
-def read_statement(directory: Path) -> str:
-    return _load_provenance(directory).privacy
+def read_signature(export_path: Path) -> str | None:
+    return _load_provenance(export_path).signature
+
+
+def read_statement(export_path: Path) -> str:
+    return _load_provenance(export_path).privacy
 
 
 def read_origin(directory: Path) -> str | None:
@@ -95,16 +153,16 @@ def read_origin(directory: Path) -> str | None:
     return f"{provenance.job_id}@{provenance.version}"
 
 
-def read_provenance(directory: Path) -> ManifestChain:
+def read_provenance(export_path: Path) -> ManifestChain:
     """Return the verified chain of an export. Its latest version is the exported one."""
-    provenance = _load_provenance(directory)
+    provenance = _load_provenance(export_path)
     chain = ManifestChain(provenance.descriptor.encode())
     for manifest in provenance.manifests:
         chain.append_manifest(manifest.encode())
     stated_version = (provenance.job_id, provenance.version)
     if not chain.manifests or stated_version != (chain.descriptor.job_id, chain.latest_version):
         raise IntegrityError(
-            f"the manifests in {directory} do not end at {provenance.job_id}@{provenance.version}"
+            f"the manifests in {export_path} do not end at {provenance.job_id}@{provenance.version}"
         )
     if provenance.is_finished not in (None, provenance.version == chain.descriptor.spec.rounds):
         raise IntegrityError(
@@ -154,9 +212,8 @@ def _verify_file_names(chain: ManifestChain, directory: Path) -> None:
         raise IntegrityError(f"{name!r} is not part of job {chain.descriptor.job_id}")
 
 
-def verify_export(directory: Path) -> VerifiedExport:
-    """Check the manifest chain, every tensor and every file; and every version, if there is a history."""
-    chain = read_provenance(directory)
+def _verify_directory(chain: ManifestChain, directory: Path) -> bool:
+    """Return whether it has a history."""
     _verify_file_names(chain, directory)
     layout, version = chain.descriptor.layout, chain.latest_version
     tensors = {tensor.name: tensor for tensor in list_tensors(directory / WEIGHTS_FILE_NAME)}
@@ -174,6 +231,23 @@ def verify_export(directory: Path) -> VerifiedExport:
     history_directory = directory / HISTORY_DIRECTORY_NAME
     if has_history := history_directory.is_dir():
         verify_history(chain, version, lambda digest: (history_directory / digest).read_bytes())
+    return has_history
+
+
+def verify_export(path: Path) -> VerifiedExport:
+    """Check the manifest chain, every tensor and every file; and every version, if there is a history.
+
+    A GGUF file or a delta does not hold a version's exact values, so only its digest is checked.
+    """
+    chain, has_history, digest = read_provenance(path), False, None
+    layout, version = chain.descriptor.layout, chain.latest_version
+    if path.is_dir():
+        has_history = _verify_directory(chain, path)
+    else:
+        with open_content(path) as content:
+            digest = hashlib.file_digest(content, "sha256").hexdigest()
+        if digest != read_file_digest(path):
+            raise IntegrityError(f"{path} has digest {digest}, expected {read_file_digest(path)}")
     return VerifiedExport(
         job_id=chain.descriptor.job_id,
         version=version,
@@ -182,4 +256,5 @@ def verify_export(directory: Path) -> VerifiedExport:
         source=layout.source,
         manifest_digest=chain.head_digest,
         replayed_patch_count=version if has_history else None,
+        file_digest=digest,
     )

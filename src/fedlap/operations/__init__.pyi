@@ -14,6 +14,9 @@ from .diagnosis import ClusterReport as ClusterReport
 from .diagnosis import Problem as Problem
 from .diagnosis import diagnose_cluster as diagnose_cluster
 from .drain import drain_aggregator as drain_aggregator
+from .gguf_export import ExportedFile as ExportedFile
+from .gguf_export import apply_delta as apply_delta
+from .gguf_export import export_gguf as export_gguf
 from .job_file import validate_job_file as validate_job_file
 from .jobs import ExportedVersion as ExportedVersion
 from .jobs import JobNotFinishedError as JobNotFinishedError

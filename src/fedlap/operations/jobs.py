@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from fedlap.aggregation.job_plan import plan_job
@@ -73,11 +74,11 @@ class ExportedVersion:
     """`version` is that of the job's last round."""
 
 
-def _ignore_progress(stage: str, completed_count: int, total_count: int | None) -> None:
+def ignore_progress(stage: str, completed_count: int, total_count: int | None) -> None:
     pass
 
 
-async def _resolve_version(client: OperatorClient, reference: str) -> tuple[JobStatus, int]:
+async def resolve_version(client: OperatorClient, reference: str) -> tuple[JobStatus, int]:
     job_id, version = parse_version_reference(reference)
     status = await client.get_job(job_id)
     if version is not None and version > status.latest_version:
@@ -96,7 +97,7 @@ async def get_cluster_policy(
 
 async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
     """Return the job in `path` as it would run if it were submitted with `origin`."""
-    status, version = await _resolve_version(client, origin)
+    status, version = await resolve_version(client, origin)
     with open_scratch_directory() as directory:
         store = BlobStore(directory, is_durable=False)
         await client.download_blob(status.descriptor_digest, store)
@@ -111,7 +112,7 @@ async def submit_job_file(
     client: OperatorClient,
     path: Path,
     origin: str | None = None,
-    report_progress: ReportProgress = _ignore_progress,
+    report_progress: ReportProgress = ignore_progress,
     inspect_model: InspectModel | None = None,
     *,
     idempotency_key: str | None = None,
@@ -125,7 +126,7 @@ async def submit_job_file(
     spec, model = load_job_file(path)
     job_id = f"job-{secrets.token_hex(4)}"
     if origin is not None:
-        status, version = await _resolve_version(client, origin)
+        status, version = await resolve_version(client, origin)
         reference = VersionReference(status.job_id, version)
         return await client.submit_job(JobSubmission(job_id, spec, None, reference, idempotency_key))
     require_model(path, model)
@@ -175,7 +176,7 @@ async def export_job(
     client: OperatorClient,
     reference: str,
     output_directory: Path,
-    report_progress: ReportProgress = _ignore_progress,
+    report_progress: ReportProgress = ignore_progress,
     *,
     include_history: bool = False,
 ) -> ExportedVersion:
@@ -183,16 +184,49 @@ async def export_job(
     export = await download_version(
         client, reference, output_directory, report_progress, include_history=include_history
     )
-    if not export.is_finished:
-        logger.warning(describe_unfinished_version(export.version, export.round_count))
+    warn_if_unfinished(export.version, export.round_count)
     return export
+
+
+def warn_if_unfinished(version: int, round_count: int) -> None:
+    if version != round_count:
+        logger.warning(describe_unfinished_version(version, round_count))
+
+
+async def download_chain(
+    client: OperatorClient,
+    status: JobStatus,
+    version: int,
+    store: BlobStore,
+    list_blobs: Callable[[ManifestChain, int], list[str]],
+    report_progress: ReportProgress,
+) -> ManifestChain:
+    """Leave in `store` exactly the job's chain up to `version`, and the blobs that `list_blobs` names."""
+    unused_digests = store.list_digests()
+
+    async def download_blobs(stage: str, digests: list[str]) -> None:
+        for index, digest in enumerate(digests):
+            report_progress(stage, index, len(digests))
+            unused_digests.discard(digest)
+            if not await asyncio.to_thread(store.verify_blob, digest):
+                await client.download_blob(digest, store)
+
+    manifest_digests = status.manifest_digests[: version + 1]
+    await download_blobs("Downloading manifests", [status.descriptor_digest, *manifest_digests])
+    chain = ManifestChain(store.read_blob(status.descriptor_digest))
+    for digest in manifest_digests:
+        chain.append_manifest(store.read_blob(digest))
+    await download_blobs("Downloading blobs", list_blobs(chain, version))
+    for digest in unused_digests:
+        store.delete_blob(digest)
+    return chain
 
 
 async def download_version(
     client: OperatorClient,
     reference: str,
     output_directory: Path,
-    report_progress: ReportProgress = _ignore_progress,
+    report_progress: ReportProgress = ignore_progress,
     *,
     include_history: bool = False,
     cache: BlobStore | None = None,
@@ -202,28 +236,11 @@ async def download_version(
     Blobs in `cache` are not downloaded again. Afterwards it holds only the blobs of this export.
     """
     with stage_export(output_directory) as directory:
-        status, version = await _resolve_version(client, reference)
+        status, version = await resolve_version(client, reference)
         signature = await client.get_signature(status.job_id, version)
         store = cache or BlobStore(directory.parent / "blobs", is_durable=False)
-        unused_digests = store.list_digests()
-
-        async def download_blobs(stage: str, digests: list[str]) -> None:
-            for index, digest in enumerate(digests):
-                report_progress(stage, index, len(digests))
-                unused_digests.discard(digest)
-                if not await asyncio.to_thread(store.verify_blob, digest):
-                    await client.download_blob(digest, store)
-
-        manifest_digests = status.manifest_digests[: version + 1]
-        await download_blobs("Downloading manifests", [status.descriptor_digest, *manifest_digests])
-        chain = ManifestChain(store.read_blob(status.descriptor_digest))
-        for digest in manifest_digests:
-            chain.append_manifest(store.read_blob(digest))
-        await download_blobs(
-            "Downloading blobs", list_export_blobs(chain, version, include_history=include_history)
-        )
-        for digest in unused_digests:
-            store.delete_blob(digest)
+        list_blobs = partial(list_export_blobs, include_history=include_history)
+        chain = await download_chain(client, status, version, store, list_blobs, report_progress)
         report_progress("Rebuilding blocks", 0, None)
         await asyncio.to_thread(
             write_export,

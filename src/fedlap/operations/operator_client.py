@@ -17,6 +17,7 @@ from fedlap.protocol import operator_messages as api
 from fedlap.protocol import revocation_messages as revocation_api
 from fedlap.protocol.accountability import (
     AUDIT_LOG_PATH,
+    FILE_SIGNATURE_PATH,
     SIGNATURE_PATH,
     AuditEntry,
     AuditLogPage,
@@ -205,6 +206,11 @@ class OperatorClient:
         """Return the cluster's signature of a version's manifest, or None if it has no signing key."""
         path = SIGNATURE_PATH.format(job_id=quote(job_id, safe=""), version=version)
         return (await self._call_leader("GET", path, None, SignatureReply)).signature
+
+    async def sign_file(self, job_id: str, version: int, digest: str) -> str | None:
+        """Like get_signature, for the manifest together with a file that was made from its version."""
+        path = FILE_SIGNATURE_PATH.format(job_id=quote(job_id, safe=""), version=version, digest=digest)
+        return (await self._call_leader("POST", path, None, SignatureReply)).signature
 
     async def read_audit_log(self) -> list[AuditEntry]:
         """Return all entries, oldest first."""

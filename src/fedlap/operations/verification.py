@@ -27,11 +27,13 @@ def verify_export(
 ) -> Verification:
     """Raise IntegrityError unless the files, the privacy statement and any signature match the manifests.
 
+    `directory` may also be an exported GGUF file or delta.
     With `trusted_authorities`, which is PEM text, a coordinator of one of them must have signed the export,
     with a certificate that had not expired when the caller got it, at `received_at` or by default now.
     """
     chain, signature = provenance.read_provenance(directory), provenance.read_signature(directory)
-    signer = None if signature is None else verify_manifest_signature(signature, chain.head_digest)
+    digest = provenance.compute_signed_digest(chain.head_digest, provenance.read_file_digest(directory))
+    signer = None if signature is None else verify_manifest_signature(signature, digest)
     if trusted_authorities is not None:
         _require_trusted_signer(signer, trusted_authorities, received_at)
     verify_statement(chain, provenance.read_statement(directory), is_signed=signature is not None)

@@ -6,6 +6,8 @@ from fedlap.protocol.encoding import Message
 
 AUDIT_LOG_PATH = "/operator/v1/audit-log"  # GET ?start=INDEX -> AuditLogPage
 SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/signature"  # GET -> SignatureReply
+# POST -> SignatureReply. The caller states that it made the file with this digest from the version.
+FILE_SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/files/{digest}/signature"
 
 AuditAction = Literal[
     "submit", "expire", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore"

@@ -14,6 +14,8 @@ FROZEN_FILE_NAME = "frozen.safetensors"
 BYTES_PER_PARAMETER = 2
 MAX_BLOCK_PARAMETERS = 2**31 - 1
 MAX_BLOCK_COUNT = 1024
+RATE_FACTOR_EXPONENT = -0.7
+"""A matrix's best rate is its signal over its information, and the signal grows with the 0.3rd power."""
 
 
 class TensorLayout(Message, frozen=True):

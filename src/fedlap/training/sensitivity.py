@@ -10,14 +10,13 @@ from collections.abc import Mapping
 import numpy as np
 import torch
 
+from fedlap.protocol.layout import RATE_FACTOR_EXPONENT
 from fedlap.training.examples import Example, ExampleEncoder
 from fedlap.training.general_prompts import GENERAL_PROMPTS
 from fedlap.training.stored_model import StoredModel
 from fedlap.training.working_copy import WorkingCopy
 
 _PASS_COUNT = 4
-# A matrix's best rate is its signal over its information, and the signal grows with about the 0.3rd power.
-_RATE_EXPONENT = -0.7
 
 
 def _measure_information(
@@ -55,7 +54,7 @@ def measure_sensitivity(
         return {}, None
     information, sizes = np.array(list(means.values())), [matrix_sizes[name] for name in means]
     median = np.quantile(information, 0.5, method="inverted_cdf", weights=sizes)
-    factors = np.minimum((information / median) ** _RATE_EXPONENT, 1)
+    factors = np.minimum((information / median) ** RATE_FACTOR_EXPONENT, 1)
     # Two digits make the layout independent of the order of the floating-point sums, with rare exceptions.
     *rate_factors, total = (
         float(f"{item:.2g}") for item in (*factors, (factors**2 * information) @ sizes / 2)

@@ -17,8 +17,16 @@ from fedlap.coordinator.api.submission import Submission
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState, control_job
+from fedlap.model.provenance import compute_signed_digest
 from fedlap.protocol import operator_messages as api
-from fedlap.protocol.accountability import AUDIT_LOG_PATH, SIGNATURE_PATH, Actor, AuditLogPage, SignatureReply
+from fedlap.protocol.accountability import (
+    AUDIT_LOG_PATH,
+    FILE_SIGNATURE_PATH,
+    SIGNATURE_PATH,
+    Actor,
+    AuditLogPage,
+    SignatureReply,
+)
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
@@ -54,6 +62,7 @@ class OperatorApi:
             web.get(api.COMMANDS_PATH, self._count_commands, roles=USER_ROLES),
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
+            web.post(FILE_SIGNATURE_PATH, self._sign_version, roles=_JOB_ROLES),
             web.post(api.JOBS_PATH, self._submit_job, roles=_JOB_ROLES),
             web.post(api.SUBMISSION_CHECK_PATH, self._check_submission, roles=_JOB_ROLES),
             web.post(api.JOB_ACTION_PATH, self._control_job, roles=_JOB_ROLES),
@@ -193,7 +202,8 @@ class OperatorApi:
         job = (await self._confirm_leader()).store.state.get_job(request.match_info["job_id"])
         if version > job.latest_version:
             raise NotFoundError(f"job {job.job_id} has versions 0 to {job.latest_version}, not {version}")
-        key, digest = self._manifest_key, job.manifest_digests[version]
+        key = self._manifest_key
+        digest = compute_signed_digest(job.manifest_digests[version], request.match_info.get("digest"))
         return create_response(SignatureReply(None if key is None else sign_manifest(key, digest)))
 
     async def _get_audit_log(self, request: web.Request) -> web.Response:

@@ -11,9 +11,10 @@ import numpy as np
 from fedlap.model.assets import CONFIG_FILE_NAME
 from fedlap.model.checkpoint import WEIGHTS_FILE_NAME
 from fedlap.model.gguf.architecture import create_config, list_gguf_tensors
-from fedlap.model.gguf.header import GgufHeader
+from fedlap.model.gguf.header import ORIGIN_KEY, GgufHeader
 from fedlap.model.gguf.tokenizer import create_tokenizer_files, read_token_ids
 from fedlap.model.gguf.values import GgufValues, open_tensor
+from fedlap.model.provenance import PROVENANCE_FILE_NAME, get_sidecar_path
 from fedlap.model.tensor_file import Chunk, StoredTensor, list_tensors, serialise_tensors
 from fedlap.model.value_sources import FileValues
 from fedlap.protocol.errors import InvalidInputError
@@ -26,6 +27,8 @@ BASE_FILE_NAME = "base.gguf"
 class GgufCheckpoint(NamedTuple):
     assets: dict[str, bytes]
     tensors: tuple[GgufTensor, ...]
+    origin: str | None
+    """See ModelLayout."""
 
 
 def read_gguf_checkpoint(path: Path) -> GgufCheckpoint:
@@ -34,9 +37,9 @@ def read_gguf_checkpoint(path: Path) -> GgufCheckpoint:
         config = create_config(header) | read_token_ids(header)
         tensors = list_gguf_tensors(header, config)
         assets = {CONFIG_FILE_NAME: json.dumps(config, indent=2).encode(), **create_tokenizer_files(header)}
+        return GgufCheckpoint(assets, tensors, header.get_value(ORIGIN_KEY, str, "") or None)
     except InvalidInputError as error:
         raise InvalidInputError(f"cannot use the model {path}: {error}") from error
-    return GgufCheckpoint(assets, tensors)
 
 
 def list_frozen_tensors(layout: ModelLayout, asset_directory: Path) -> list[StoredTensor]:
@@ -65,4 +68,6 @@ def convert_to_directory(path: Path, directory: Path) -> Path:
         (directory / file_name).write_bytes(content)
     with (directory / WEIGHTS_FILE_NAME).open("wb") as weights_file:
         weights_file.writelines(serialise_tensors(tensors))
+    if get_sidecar_path(path).is_file():
+        (directory / PROVENANCE_FILE_NAME).write_bytes(get_sidecar_path(path).read_bytes())
     return directory

@@ -16,6 +16,8 @@ from fedlap.protocol.operator_messages import MAX_BLOB_SIZE_BYTES
 ValueT = TypeVar("ValueT")
 
 GGUF_MAGIC = b"GGUF"
+ORIGIN_KEY = "fedlap.origin"
+"""The JOB@VERSION of an export."""
 # The library keeps an array for each number of the header, and two for each string.
 _MAX_HEADER_VALUES = 4_000_000
 

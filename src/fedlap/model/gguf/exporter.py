@@ -1,0 +1,181 @@
+"""Writes a version of a job as its base's GGUF file, with the job's change added to the trained tensors."""
+
+import math
+import struct
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import gguf
+import numpy as np
+
+from fedlap.codec.floats import convert_to_float32, round_to_bits
+from fedlap.codec.ggml import count_bytes, dequantise_to_floats
+from fedlap.codec.grid import list_tensor_ranges
+from fedlap.codec.kernels import Bits, Floats
+from fedlap.codec.requantiser import add_change
+from fedlap.model.gguf.header import ORIGIN_KEY, GgufHeader
+from fedlap.model.gguf.values import interleave_rows, open_block
+from fedlap.model.history import list_version_blobs, rebuild_revision, verify_chunks
+from fedlap.model.tensor_file import read_file_chunks
+from fedlap.model.value_sources import iterate_values
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.layout import RATE_FACTOR_EXPONENT, Asset, GgufTensor, GgufType, ModelBase, TensorLayout
+from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.statistics import Gain
+
+# Noise as large as a job's whole change costs at most this share of its gain. See journal/gguf-export.md.
+_MAX_NOISE_COST_PER_GAIN = 0.3
+
+
+@dataclass
+class RoundingError:
+    """Compares the change that a file's matrices hold with the job's, weighted by Fisher information."""
+
+    noise_sensitivity: float | None
+    change_squares: float = 0.0
+    products: float = 0.0
+    error_squares: float = 0.0
+    unit_noise_squares: float = 0.0
+    """Those of the noise for which ModelLayout.noise_sensitivity states the loss."""
+
+    def add_matrix(self, tensor: TensorLayout, change: Floats, stored_change: Floats) -> None:
+        information = math.pow(tensor.rate_factor, 1 / RATE_FACTOR_EXPONENT)
+        self.change_squares += information * float(np.square(change).sum())
+        self.products += information * float((change * stored_change).sum())
+        self.error_squares += information * float(np.square(stored_change - change).sum())
+        self.unit_noise_squares += information * tensor.rate_factor**2 * change.size
+
+    def estimate_kept_share(self, gain: Gain | None) -> float:
+        """Return the share of the change that the file holds, minus what its error costs of the `gain`."""
+        if not self.change_squares:
+            return 1.0
+        lost_share = _MAX_NOISE_COST_PER_GAIN * self.error_squares / self.change_squares
+        if gain is not None and gain.value > gain.error and self.noise_sensitivity:
+            added_loss = self.noise_sensitivity * self.error_squares / self.unit_noise_squares
+            lost_share = min(lost_share, added_loss / gain.value)
+        return max(min(self.products / self.change_squares, 1.0) - lost_share, 0.0)
+
+
+def get_base(chain: ManifestChain) -> tuple[ModelBase, Asset]:
+    job = chain.descriptor
+    if job.layout.base is None or job.layout.base.file is None:
+        raise InvalidInputError(
+            f"the model of job {job.job_id} is not a GGUF file; export it as safetensors, "
+            "and convert that with llama.cpp's convert_hf_to_gguf.py"
+        )
+    return job.layout.base, job.layout.base.file
+
+
+def list_gguf_blobs(chain: ManifestChain, version: int) -> list[str]:
+    """Return the digests that GgufExporter reads."""
+    base, file = get_base(chain)
+    return [
+        file.digest,
+        *(digest for digest in list_version_blobs(chain, version) if digest not in base.blocks),
+    ]
+
+
+class GgufExporter:
+    def __init__(self, chain: ManifestChain, version: int, get_blob_path: Callable[[str], Path]) -> None:
+        self._chain, self._version, self._get_blob_path = chain, version, get_blob_path
+        self._base, file = get_base(chain)
+        self.base_path = get_blob_path(file.digest)
+        verify_chunks(read_file_chunks(self.base_path), file.digest, file.file_name)
+        self._reader = GgufHeader(self.base_path).reader
+        self.base_header_bytes = int(self._reader.data_offset)
+        self._tensors = {tensor.name: tensor for tensor in self._base.tensors}
+
+    def write_file(self, path: Path, matrix_type: GgufType | None) -> tuple[int, RoundingError]:
+        """Return the size of the header, and the error. Trained matrices get at least `matrix_type`."""
+        trained = [
+            self._tensors[item.name]
+            for block in self._chain.descriptor.layout.blocks
+            for item in block.tensors
+        ]
+        types = {tensor.offset: _choose_type(tensor, matrix_type) for tensor in trained}
+        header, offsets, size_bytes = self._create_header(types)
+        sources = {
+            tensor.data_offset: tensor.data.reshape(-1).view(np.uint8) for tensor in self._reader.tensors
+        }
+        error = RoundingError(self._chain.descriptor.layout.noise_sensitivity)
+        with path.open("wb") as file:
+            file.write(header)
+            file.truncate(size_bytes)
+            for offset in sorted(sources.keys() - types.keys()):
+                file.seek(offsets[offset])
+                file.writelines(read_file_chunks(self.base_path, offset, sources[offset].size))
+            for layout, bits in self._iterate_trained_tensors():
+                tensor = self._tensors[layout.name]
+                old = dequantise_to_floats(sources[tensor.offset], tensor.type)
+                bits = interleave_rows(bits.reshape(tensor.shape[0], -1), tensor.head_size).reshape(-1)
+                # The rounding of the base to 16 bits is no part of the job's change.
+                change = convert_to_float32(bits, "bfloat16") - convert_to_float32(
+                    round_to_bits(old, "bfloat16"), "bfloat16"
+                )
+                data = add_change(sources[tensor.offset], tensor.type, change, types[tensor.offset])
+                file.seek(offsets[tensor.offset])
+                file.write(data.data)
+                if len(tensor.shape) > 1:
+                    error.add_matrix(layout, change, dequantise_to_floats(data, types[tensor.offset]) - old)
+        return len(header), error
+
+    def _iterate_trained_tensors(self) -> Iterator[tuple[TensorLayout, Bits]]:
+        for index, block in enumerate(self._chain.descriptor.layout.blocks):
+            bits = rebuild_revision(self._chain, index, self._version, self._read_blob)
+            for tensor, (start, stop) in zip(block.tensors, list_tensor_ranges(block), strict=True):
+                yield tensor, bits[start:stop]
+
+    def _read_blob(self, digest: str) -> bytes:
+        if digest not in self._base.blocks:
+            return self._get_blob_path(digest).read_bytes()
+        block = self._chain.descriptor.layout.blocks[self._base.blocks.index(digest)]
+        source = open_block(self.base_path, self._base, block)
+        return b"".join(bits.data for bits in iterate_values(source, block.parameter_count))
+
+    def _create_header(self, types: dict[int, GgufType]) -> tuple[bytes, dict[int, int], int]:
+        """Return the header, each tensor's offset by the one in the base, and the file's size.
+
+        The library's writer would decode and encode all keys. Here they keep their bytes.
+        """
+        reader, alignment = self._reader, int(self._reader.alignment)
+        entries = [
+            b"".join(part.data for part in field.parts)
+            for name, field in reader.fields.items()
+            if not name.startswith("GGUF.") and name != ORIGIN_KEY
+        ]
+        key, origin = ORIGIN_KEY.encode(), f"{self._chain.descriptor.job_id}@{self._version}".encode()
+        entries.append(
+            struct.pack(
+                f"<Q{len(key)}sIQ{len(origin)}s",
+                len(key),
+                key,
+                gguf.GGUFValueType.STRING,
+                len(origin),
+                origin,
+            )
+        )
+        header = bytes(reader.data[:8]) + struct.pack("<QQ", len(reader.tensors), len(entries))
+        offsets, offset = {}, 0
+        for tensor in reader.tensors:
+            tensor_type, size_bytes = tensor.tensor_type, tensor.n_bytes
+            if name := types.get(tensor.data_offset):
+                tensor_type, size_bytes = (
+                    gguf.GGMLQuantizationType[name],
+                    count_bytes(name, tensor.n_elements),
+                )
+            entries += [
+                *(part.tobytes() for part in tensor.field.parts[:-2]),
+                struct.pack("<IQ", tensor_type, offset),
+            ]
+            offsets[tensor.data_offset] = offset
+            offset += size_bytes + -size_bytes % alignment
+        header += b"".join(entries)
+        header += bytes(-len(header) % alignment)
+        return header, {old: len(header) + new for old, new in offsets.items()}, len(header) + offset
+
+
+def _choose_type(tensor: GgufTensor, matrix_type: GgufType | None) -> GgufType:
+    if matrix_type is None or len(tensor.shape) == 1:
+        return tensor.type
+    return max(tensor.type, matrix_type, key=lambda item: count_bytes(item, tensor.shape[-1]))

@@ -1,0 +1,109 @@
+"""A job on a GGUF file, with the commands, a real cluster and shipped clients."""
+
+import asyncio
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fedlap.client import events
+from fedlap.model.importer import import_checkpoint
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.encoding import compute_chunks_digest, compute_digest
+from fedlap.protocol.errors import ConflictError, FedlapError, IntegrityError, InvalidInputError
+from fedlap.training import stored_model
+from fedlap.training.trainer import TransformersTrainer
+from tests.support.checkpoints import create_checkpoint, write_chats
+from tests.support.clients import Device, run_devices
+from tests.support.gguf_files import write_gguf
+from tests.training import test_job_commands
+from tests.training.test_job_commands import run_command
+
+JOB_TEXT = """
+model = "assistant.gguf"
+rounds = 6
+clients_per_round = 2
+local_steps = 3
+upload_bits = 4
+learning_rate = 0.001
+"""
+cluster = test_job_commands.cluster
+
+
+def list_downloads(device):
+    return [event.download for event in device.list_events(events.DownloadEnded) if event.is_complete]
+
+
+async def test_seeded_clients_train_on_the_file_and_one_survives_its_replacement(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
+    data = write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "assistant.gguf").read_bytes()
+    chat_path, devices = write_chats(tmp_path / "chats.jsonl"), []
+    Path("job.toml").write_text(JOB_TEXT)
+    assert "base.gguf" in await run_command("job", "validate", "job.toml")
+    job_id = (await run_command("job", "submit", "job.toml")).strip()
+    for name in ("kept", "replaced"):
+        await run_command(
+            "client", "seed", shutil.copy("assistant.gguf", f"{name}.gguf"), "--directory", name
+        )
+        devices.append(Device(cluster.create_profile("device", name), tmp_path / name))
+        devices[-1].trainer = TransformersTrainer(chat_path)
+    kept, replaced = devices
+    kept.should_hold = lambda update: update.round == 2
+    async with run_devices(*devices):
+        await replaced.wait_for_event(events.UploadEnded, lambda event: event.update.round == 3)
+        Path("replaced.gguf").write_bytes(other_data := data[:-4000] + bytes(4000))
+        event_count = len(replaced.events)
+        kept.release_update(2)
+        await asyncio.gather(*(device.wait_for_event(events.JobCompleted) for device in devices))
+
+    later_types = list(map(type, replaced.events[event_count:]))
+    assert later_types.index(events.ResyncFinished) < later_types.index(events.UpdateEncoded)
+    assert [
+        sum(item.max_size_bytes == len(data) for item in list_downloads(device)) for device in devices
+    ] == [0, 1]
+    assert all(item.kind != "full" for device in devices for item in list_downloads(device))
+    assert (Path("kept.gguf").read_bytes(), Path("replaced.gguf").read_bytes()) == (data, other_data)
+
+    await check_exports(cluster, job_id)
+    models = ("assistant.gguf", f"{job_id}@0", job_id, "tuned.gguf")
+    output = await run_command("eval", *models, "--data", chat_path, "--samples", 0, "--json")
+    base_loss, initial_loss, final_loss, exported_loss = (
+        item["loss"] for item in json.loads(output).values()
+    )
+    assert final_loss + 0.1 < initial_loss == pytest.approx(base_loss, abs=0.01)
+    assert base_loss - exported_loss > 0.95 * (initial_loss - final_loss)
+
+
+async def check_exports(cluster, job_id):
+    with pytest.raises(InvalidInputError, match=r"too fine for the base's tensor types.*--type Q8_0"):
+        await run_command("job", "export", f"{job_id}@1", "tuned.gguf", "--format", "gguf")
+    assert not list(Path().glob("*tuned*"))
+    await run_command("job", "export", job_id, "tuned.gguf", "--type", "Q8_0")
+    await run_command("job", "export", job_id, "tuned.delta", "--type", "Q8_0", "--delta")
+    Path("ca.pem").write_text((viewer := cluster.create_profile("viewer", "viewer")).ca_certificate)
+    await run_command("apply", "kept.gguf", "tuned.delta", "applied.gguf", "--authority", "ca.pem")
+    data = Path("tuned.gguf").read_bytes()
+    assert Path("applied.gguf").read_bytes() == data
+    assert import_checkpoint("tuned.gguf", compute_chunks_digest).layout.origin == f"{job_id}@6"
+    with pytest.raises(IntegrityError, match=r"the delta needs 'assistant\.gguf'"):
+        await run_command("apply", "replaced.gguf", "tuned.delta", "other.gguf")
+    with pytest.raises(ConflictError, match="exists"):
+        await run_command("apply", "kept.gguf", "tuned.delta", "kept.gguf")
+    for path in (Path("tuned.delta"), Path("applied.gguf")):
+        assert "(trusted)" in await run_command("verify", path, "--authority", "ca.pem")
+        path.write_bytes(path.read_bytes() + b"\0")
+        with pytest.raises(IntegrityError, match="has digest"):
+            await run_command("verify", path)
+    sidecar_path = Path("applied.gguf.provenance.json")
+    sidecar_path.write_text(
+        sidecar_path.read_text().replace(compute_digest(data), compute_digest(data + b"\0"))
+    )
+    with pytest.raises(IntegrityError, match="the signature is for"):
+        await run_command("verify", "applied.gguf")
+    async with OperatorClient(viewer) as client:
+        with pytest.raises(FedlapError, match="viewer"):
+            await client.sign_file(job_id, 6, "0" * 64)
