@@ -48,7 +48,7 @@ class Schedule:
     """Of the check of all blocks after a round."""
     encoding_seconds: float = 0.0
     is_extensible: bool = False
-    """The trainer can use more time than its budget of steps needs, if the deadline leaves some."""
+    """The trainer sizes its steps, so it can use a round of any length."""
 
     @property
     def longest_call_seconds(self) -> float:
@@ -62,27 +62,26 @@ class Schedule:
     def compute_round_times(self, plan: RoundPlan, probe_seconds: float = 0.0) -> RoundTimes:
         """`probe_seconds` is the time of a measurement that precedes the steps."""
         real_step_seconds = step_seconds = self.steps.get_step_seconds(plan.block)
+        lead_seconds, call_seconds = probe_seconds + self.write_seconds, self.longest_call_seconds
         # A shorter round could spend privacy budget on zeros, so the device misses its deadline instead.
-        lead_seconds, min_seconds = probe_seconds + self.write_seconds, self.longest_call_seconds
+        min_seconds = self.steps.longest_step_seconds
         if plan.reference_blocks is not None:
-            write_seconds = (2 * len(plan.reference_blocks) + 4) * self.write_seconds
-            spare_seconds = plan.step_count * step_seconds - min_seconds
-            lead_seconds += write_seconds + max(
-                self.steps.step_seconds, 2 * self.steps.longest_step_seconds - max(spare_seconds, 0.0)
-            )
+            lead_seconds += self.steps.step_seconds + (len(plan.reference_blocks) + 2) * self.write_seconds
+            min_seconds = call_seconds  # With the overrun, this suffices for three longest calls.
         max_step_count = plan.step_count
         if self.spec.round_seconds is not None:
             step_seconds = (self.spec.round_seconds - lead_seconds - self.write_seconds) / plan.step_count
         elif self.is_extensible:
             max_step_count = round(_MAX_EXTENSION_FACTOR * plan.step_count)
-        step_seconds = max(step_seconds, min_seconds / plan.step_count)
+        step_seconds = max(step_seconds, call_seconds / plan.step_count)
+        min_step_count = 1 if self.is_extensible else math.ceil(min_seconds / step_seconds)
         return RoundTimes(
             correction_seconds=self.write_seconds,
             lead_seconds=lead_seconds,
             step_seconds=step_seconds,
-            overrun_seconds=min_seconds - min(real_step_seconds, min_seconds) / 2,
+            overrun_seconds=call_seconds - real_step_seconds / 2,
             check_seconds=_ENCODING_MARGIN_FACTOR * self.check_seconds,
-            min_step_count=min(math.ceil(min_seconds / step_seconds), plan.step_count),
+            min_step_count=min(min_step_count, plan.step_count),
             step_count=plan.step_count,
             max_step_count=max_step_count,
         )
