@@ -37,3 +37,5 @@ Paths are in `tests/replication/` unless stated.
 | `has_converged`, in both simulated clusters | Stricter: every replica must also be readmitted |
 | Four mutations of `recovery.py` | The same edits, on the renamed text |
 | `deterministic/test_lineages.py`: `undo_a_restore` | Four elections give the restored lineage the higher epoch, which the wall clock did before |
+| The mutation `clock_identifies_descendants` | Epochs no longer come from a clock, so it could not fire. `minority_continues` makes the same edit without that condition |
+| The mutation `restore_contains_later_records` | Terms usually mask it, and one seed of 30 caught it. Its new schedule restores a backup without terms |

@@ -231,14 +231,21 @@ async def corrupt_every_record(cluster):
     await cluster.restore_cluster(backup)
 
 
-async def restore_beside_newer_disks(cluster):
+async def restore_beside_newer_disks(cluster, has_terms=True):
     backup = cluster.create_backup(cluster.machines["coordinator-1"])
+    if not has_terms:
+        backup.record = replace(backup.record, terms=())
     await cluster.restart_machines({machine: machine.image for machine in cluster.machines.values()})
     await cluster.require_progress()
     majority, minority = await leave_minority_behind(cluster)
     images = {each: DiskImage() for each in majority} | {each: each.image for each in minority}
     await cluster.restart_machines(images | {majority[0]: cluster.restore_backup(backup)})
     await save_survivor(cluster, minority)
+
+
+async def restore_without_terms_beside_newer_disks(cluster):
+    """Only the positions show that the backup lacks the disks' commits."""
+    await restore_beside_newer_disks(cluster, has_terms=False)
 
 
 async def restore_beside_older_disks(cluster):
@@ -303,6 +310,7 @@ DISASTERS = (
     corrupt_the_only_latest_record,
     corrupt_every_record,
     restore_beside_newer_disks,
+    restore_without_terms_beside_newer_disks,
     restore_beside_older_disks,
     return_a_majority_after_a_restore,
     restore_another_clusters_backup_on_one_machine,

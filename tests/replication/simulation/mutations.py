@@ -118,12 +118,8 @@ LINEAGE_MUTATIONS = {
         "membership.majority_count - sum("
         "each.promised_epoch > 0 and each.record == EMPTY_RECORD for each in (replica, *replies.values()))",
     ),
-    "clock_identifies_descendants": Mutation(
-        lineage,
-        "choose_record",
-        "_find_majority(records, majority_count)",
-        "_find_majority(records, 1 if max(each.epoch for each in records.values()) "
-        "> 1000 * __import__('time').time() else majority_count)",
+    "minority_continues": Mutation(
+        lineage, "choose_record", "_find_majority(records, majority_count)", "_find_majority(records, 1)"
     ),
     "restore_contains_later_records": Mutation(
         lineage, "contains_record", " and origin.position >= latest.position", ""
