@@ -24,7 +24,7 @@ from fedlap.runtime.retry import AdaptiveTimeout
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.tokens import TokenVerifier
 from fedlap.transport.config import AccessProfile
-from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.transport.http_client import NODE_KEEPALIVE_SECONDS, HttpClient, create_client_context
 from fedlap.transport.server_identity import create_request_class
 
 ResultT = TypeVar("ResultT")
@@ -95,7 +95,13 @@ class KeyHolderClient:
                 verifier or TokenVerifier(()), profile.ca_certificate, node_ids
             )
             context = create_client_context(profile.ca_certificate)
-            self._http = HttpClient(context, profile.token, request_class=request_class, uses_proxy=False)
+            self._http = HttpClient(
+                context,
+                profile.token,
+                request_class=request_class,
+                uses_proxy=False,
+                keepalive_seconds=NODE_KEEPALIVE_SECONDS,
+            )
             self._leader_finder = LeaderFinder(urls, "key holder")
 
     @property

@@ -25,7 +25,7 @@ from fedlap.security.pem_files import read_certificates, read_server_chain
 from fedlap.security.tokens import TokenVerifier, bind_token, read_unverified_claims
 from fedlap.storage.locks import lock_directory
 from fedlap.transport.config import load_access_profile
-from fedlap.transport.http_client import HttpClient, create_client_context, get_origin
+from fedlap.transport.http_client import NODE_KEEPALIVE_SECONDS, HttpClient, create_client_context, get_origin
 from fedlap.transport.server_identity import create_request_class
 
 _MAX_OPEN_FILES = 2**20
@@ -82,6 +82,7 @@ def create_node_client(
         ),
         request_class=create_request_class(verifier, credentials.authority_certificates, node_ids),
         uses_proxy=False,
+        keepalive_seconds=NODE_KEEPALIVE_SECONDS,
     )
 
 

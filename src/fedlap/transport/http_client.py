@@ -21,6 +21,8 @@ from fedlap.transport.streams import copy_to_blob, read_limited
 
 # Below the servers' idle timeout, so that a pooled connection is not reused while it is being closed.
 _KEEPALIVE_SECONDS = 60.0
+NODE_KEEPALIVE_SECONDS = 230.0
+"""A commit then finds the previous one's connections. Some firewalls drop an idle one after 240 s."""
 _STREAM_TIMEOUT = aiohttp.ClientTimeout(connect=60.0, sock_connect=10.0, sock_read=60.0)
 _MAX_ERROR_SIZE_BYTES = 64 * 2**10
 _MAX_REPLY_SIZE_BYTES = 64 * 2**20
@@ -74,6 +76,7 @@ class HttpClient:
         socket_factory: aiohttp.SocketFactoryType | None = None,
         request_class: type[aiohttp.ClientRequest] = aiohttp.ClientRequest,
         uses_proxy: bool = True,
+        keepalive_seconds: float = _KEEPALIVE_SECONDS,
     ) -> None:
         self._ssl_context = ssl_context
         self._token = token
@@ -81,6 +84,7 @@ class HttpClient:
         self._socket_factory = socket_factory
         self._request_class = request_class
         self._uses_proxy = uses_proxy
+        self._keepalive_seconds = keepalive_seconds
         self._proxy_settings = ProxySettings(urllib.request.getproxies_environment() if uses_proxy else {})
         self._session: aiohttp.ClientSession | None = None
 
@@ -99,6 +103,7 @@ class HttpClient:
             socket_factory=self._socket_factory,
             request_class=self._request_class,
             uses_proxy=self._uses_proxy,
+            keepalive_seconds=self._keepalive_seconds,
         )
 
     @property
@@ -110,7 +115,7 @@ class HttpClient:
                 limit=0,
                 resolver=SHARED_RESOLVER,
                 use_dns_cache=False,
-                keepalive_timeout=_KEEPALIVE_SECONDS,
+                keepalive_timeout=self._keepalive_seconds,
                 local_addr=(self._local_address, 0) if self._local_address else None,
                 socket_factory=self._socket_factory,
             )

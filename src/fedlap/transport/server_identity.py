@@ -21,6 +21,7 @@ from fedlap.security.signing_keys import KeyPair
 from fedlap.security.tokens import TokenVerifier
 from fedlap.transport.access import PUBLIC
 from fedlap.transport.http_client import get_origin
+from fedlap.transport.long_distance import keep_congestion_window
 
 IDENTITY_PATH = "/node/v1/machine"  # GET -> 204 with PROOF_HEADER
 PROOF_HEADER = "Fedlap-Machine-Proof"
@@ -31,6 +32,7 @@ def create_identity_route(machine_key: KeyPair, certificate: x509.Certificate) -
     headers = {PROOF_HEADER: sign_manifest(machine_key, get_fingerprint(certificate))}
 
     async def send_proof(request: web.Request) -> web.Response:
+        keep_congestion_window(request.transport)
         return web.Response(status=204, headers=headers)
 
     return web.get(IDENTITY_PATH, send_proof, roles=PUBLIC)
@@ -64,6 +66,7 @@ def create_request_class(
             if ssl_object := conn.transport and conn.transport.get_extra_info("ssl_object"):
                 try:
                     if ssl_object not in machine_ids:
+                        keep_congestion_window(conn.transport)
                         certificate_der, origin = ssl_object.getpeercert(True), get_origin(self.url)
                         proof = await self._fetch_proof(conn)
                         machine_ids[ssl_object] = verify_proof(proof, certificate_der, origin)

@@ -1,0 +1,25 @@
+"""A run with real processes at three sites."""
+
+import os
+
+import pytest
+
+from fedlap.simulation.network.namespaces import is_isolation_permitted
+from fedlap.simulation.run import run_simulation
+from fedlap.simulation.scenario import load_scenario
+from tests.support.scenarios import format_fault, write_scenario
+
+
+@pytest.mark.skipif(
+    not (is_isolation_permitted() and os.access("/dev/net/tun", os.W_OK)), reason="needs namespaces and TUN"
+)
+def test_a_job_survives_the_partition_of_its_leader_s_site(tmp_path):
+    path = write_scenario(tmp_path, format_fault(2, "seal", "partition", "site", 12))
+    cluster = "cluster={aggregators=3,sites=3,site_round_trip_ms=40,site_mbit_s=50}"
+    report = run_simulation(load_scenario(path, [cluster]), tmp_path / "run")
+
+    assert (report.errors, report.rounds_committed) == ([], 3) and report.leader_changes >= 1
+    (fault,) = report.faults
+    assert len(fault.target_ids) == 3 and len({name[-1] for name in fault.target_ids}) == 1
+    assert report.commit_step_seconds["store_sums"].p50 > 0.04
+    assert report.cross_site_bytes_per_round > 20_000
