@@ -28,6 +28,8 @@ from fedlap.protocol.job import JobDescriptor
 # The grace, in periods, is this multiple of the share of clients_per_round that may still arrive.
 _GRACE_FACTOR = 3.0
 _MAX_GRACE_PERIODS = 0.3
+# An upload that is sent again gets this multiple of the planned transfer time, within the round's allowance.
+_SLOWEST_TRANSFER_FACTOR = 2.0
 # Some client of a large cohort is always late. Waiting for it would use up the slack of every round.
 _COMPLETE_SHARE = 0.99
 # A new training time revises a deadline only beyond this relative change, because that wakes every client.
@@ -398,7 +400,10 @@ class RoundMachine:
         missing_ids = (self._clients.active_ids & set(self.client_ids)) - self.progress.delivered_ids
         seconds = plan.margin_seconds + compute_stall_timeout(plan.period_seconds)
         if self.progress.active_upload_count:
-            seconds = max(seconds, plan.margin_seconds + (self.transfer_seconds or 0.0))
+            upload_seconds = min(
+                self.transfer_seconds or 0.0, _SLOWEST_TRANSFER_FACTOR * plan.transfer_seconds
+            )
+            seconds = max(seconds, plan.margin_seconds + upload_seconds)
         else:
             missing_ids &= self._resends.lost_ids
         latest_time = max(due_at, self._oldest_since) + 2 * plan.period_seconds
