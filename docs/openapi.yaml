@@ -30,6 +30,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/CheckInReply"}
+        "409": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /v1/blobs/{digest}:
@@ -205,7 +206,20 @@ components:
           default: null
         state_tag: {type: string, maxLength: 64, default: ''}
         wait_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
-      required: []
+        attributes:
+          type: object
+          propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}
+          additionalProperties: {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+          maxProperties: 16
+          default: {}
+        task_end_seconds:
+          anyOf:
+          - {type: number, minimum: 0, maximum: 10000000.0}
+          - {type: 'null'}
+          default: null
+        format_version:
+          enum: [5]
+      required: [format_version]
     JobRefusal:
       description: Why the client cannot take part in CheckIn.job_id.
       type: object

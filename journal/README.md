@@ -61,6 +61,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [What iOS and Android allow a client](mobile-platforms.md) |
 |  | [Are the documents enough to write a client?](javascript-client.md) |
 | Aggregator | [Moving update bytes through an aggregator](aggregator-ingest.md) |
+|  | [Format 5: one hash, one header, and a job id in every message](format-5.md), and [the tests that it changed](changed-tests/format.md) |
+|  | [Restarts and crashes without lost updates](planned-restart.md) |
 |  | [The aggregator grants connections](connection-grants.md) |
 |  | [The aggregator's CPU time per update](aggregator-cpu.md) |
 |  | [Which updates are lost, and which refusals are final](lost-updates.md) |

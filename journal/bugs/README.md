@@ -206,6 +206,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A restore lost later revocations if `ca.pem` had only the operator's own authority](new-own-authority-drops-revocations.md)
 - [A slow copy into a running replica lost blobs](new-slow-copy-loses-blobs.md)
 - [A round stayed open while its clients reached only a full aggregator](new-unreachable-free-spool.md)
+- [Small spools failed many seals, and could get updates that none holds](new-small-spools.md)
+- [A job with noise accepted updates without a commitment, and the JavaScript client mixed clusters' costs](../format-5.md)
 - [The only working aggregator stayed evicted because of its link to a full one](new-evicted-for-a-full-peer.md)
 - [One blob that a replica could not open stopped the repair of all older ones](new-unreadable-blob-stops-scrub.md)
 - [A node that reached only a minority of the key holders stalled the job](new-node-beside-key-holder-minority.md)

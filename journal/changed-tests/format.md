@@ -13,3 +13,6 @@
 | `coordinator/test_selection.py`: copies under anonymous tickets, and in the round with the same base | Deleted; the case of named tickets stays | Every ticket names its client, and every header its round |
 | `aggregator/test_capacity.py`: `abandoned_freeze_does_not_keep_space` | Each round has its own payload | It relied on round 0 |
 | `aggregator/test_masked_uploads.py`: a spool file that is damaged at byte 6 | The sums must be right without a new upload; the other offsets are unchanged | The header is read from memory, and no longer shares a checksum with words |
+| `coordinator/test_round_machine.py`: an extension does not wait for the last uploads after a loss | Both cases are unchanged; a new one waits after a recent loss | Present clients get time to send lost uploads again |
+| `coordinator/test_aggregator_disks.py`, `aggregator/test_capacity.py`: lists of duplicates | They are `MergeRequest`s with the same duplicates | The leader also names what to merge |
+| `aggregator/test_upload_queue.py`: `small_disk_refuses_a_new_upload` | The fake disk's free space falls with each file | It stayed constant, so the limit grew if the disk was measured between the two uploads |

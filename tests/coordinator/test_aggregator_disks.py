@@ -120,7 +120,7 @@ async def test_plain_job_finishes_although_each_spool_holds_one_update(tmp_path)
 
 
 def create_pool():
-    store = SimpleNamespace(state=SimpleNamespace(draining_node_ids=()))
+    store = SimpleNamespace(state=SimpleNamespace(aggregator_urls={}, draining_node_ids=()))
     return AggregatorPool(AggregatorRegistry(lambda identity: False), store, None)
 
 
@@ -172,7 +172,7 @@ def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_th
     assert get_decisions() == (False, {}, {})
 
 
-@pytest.mark.parametrize("cause", ["draining", "evicted"])
+@pytest.mark.parametrize("cause", ["draining", "evicted", "lost"])
 def test_stripes_stay_limited_while_no_aggregator_accepts_uploads(cause):
     job, pool = MaskedJob(2**20), create_pool()
     size_bytes = job.scheme.compute_update_size(2**20, job.scheme.widths[3])

@@ -25,6 +25,10 @@ def run_client(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     data_client_id: Annotated[str | None, typer.Option(help="Use only lines with this client_id.")] = None,
     stop_after_job: Annotated[bool, typer.Option(help="Exit when the job has finished.")] = False,
+    attribute: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME=VALUE", help="Tell the operator a fact about this device. Repeatable."),
+    ] = None,
 ) -> None:
     """Train on local chats whenever the service invites it."""
     if context.invoked_subcommand is not None:
@@ -32,6 +36,7 @@ def run_client(
         return
     if profile is None or data is None:
         raise typer.BadParameter("--profile and --data are required")
+    attributes = _parse_attributes(attribute or [])
     from fedlap.client.access import create_profile_reader
     from fedlap.client.runner import serve_client
     from fedlap.runtime.node import run_until_signalled
@@ -50,9 +55,24 @@ def run_client(
             directory,
             trainer,
             stop_after_job=stop_after_job,
+            attributes=attributes,
             refresh_token=create_profile_reader(profile, access_profile, enrolment),
         )
     )
+
+
+def _parse_attributes(arguments: list[str]) -> dict[str, str]:
+    from fedlap.protocol.attributes import create_attributes
+
+    attributes: dict[str, str] = {}
+    for argument in arguments:
+        name, separator, value = map(str.strip, argument.partition("="))
+        if not separator:
+            raise typer.BadParameter(f"--attribute needs NAME=VALUE; got {argument!r}")
+        if attributes.setdefault(name, value) != value:
+            raise typer.BadParameter(f"--attribute gives {name!r} two values")
+    create_attributes(attributes, release="")  # Refuse invalid ones before the slow import of PyTorch.
+    return attributes
 
 
 @app.command("seed")

@@ -6,6 +6,7 @@ from collections.abc import Coroutine, Sequence
 from typing import Any
 
 from fedlap.client.access import TokenSource
+from fedlap.client.device import AttributeValues, DeviceDescription, TaskEndHook
 from fedlap.client.events import Observer
 from fedlap.client.executor import Executor
 from fedlap.client.interfaces import Availability, Learner, ModelStore, PendingUpdate
@@ -32,6 +33,8 @@ class Client:
         observer: Observer | None = None,
         tokens: TokenSource | None = None,
         suspension_seconds: float = 0.0,
+        attributes: AttributeValues | None = None,
+        get_task_end_time: TaskEndHook | None = None,
     ) -> None:
         """`privacy` is that of the access profile. `http` takes its token from `tokens`, if given."""
         self._identity = (client_id, coordinator_urls, privacy)
@@ -39,7 +42,8 @@ class Client:
         self._store, self._tokens = store, tokens
         self._availability = availability
         self._report_event = observer or (lambda event: None)
-        self._executor = Executor(http, store, learner, tokens, self._report_event, self._feed_input)
+        device = DeviceDescription(attributes, get_task_end_time)
+        self._executor = Executor(http, store, learner, tokens, self._report_event, self._feed_input, device)
         self._machine: ClientMachine | None = None
         self._handles: dict[ops.Operation, asyncio.Task[object] | asyncio.TimerHandle] = {}
         self._tasks: list[asyncio.Task[object]] = []

@@ -13,6 +13,7 @@ from fedlap.aggregation.masked import MaskedScheme
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.client.access import TokenSource
 from fedlap.client.compute.payload import encode_payload
+from fedlap.client.device import DeviceDescription
 from fedlap.client.download.request import DownloadAttempt
 from fedlap.client.events import CheckInAnswered, Observer
 from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, StoredJob, UpdatePayload
@@ -41,10 +42,12 @@ class Executor:
         tokens: TokenSource | None,
         report_event: Observer,
         feed_input: Callable[[ops.Input], None],
+        device: DeviceDescription | None = None,
     ) -> None:
         self.training_stop_time = -math.inf
         """The only value that the learner's thread reads."""
         self._http = http
+        self._device = device or DeviceDescription(None, None)
         self._store = store
         self._learner = learner
         self._report_event = report_event
@@ -207,7 +210,8 @@ class Executor:
         return payload, await result.find_corrupt_blocks()
 
     async def _send_check_in(self, operation: ops.SendCheckIn) -> CheckInReply:
-        request, timeout_seconds, sent_at = operation.request, operation.timeout_seconds, time.monotonic()
+        request = self._device.complete_check_in(operation.request)
+        timeout_seconds, sent_at = operation.timeout_seconds, time.monotonic()
         # The timeout is per read, not on the total: a long list of manifests takes time on a slow link.
         timeout = aiohttp.ClientTimeout(
             connect=timeout_seconds - request.wait_seconds, sock_read=timeout_seconds

@@ -10,6 +10,7 @@ from fedlap.client import events
 from fedlap.client.access import TokenHook, TokenSource
 from fedlap.client.client import Client
 from fedlap.client.compute.learner import TrainerLearner
+from fedlap.client.device import AttributeValues, TaskEndHook
 from fedlap.client.interfaces import Availability
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import Trainer
@@ -30,11 +31,14 @@ async def serve_client(
     stop_after_job: bool = False,
     refresh_token: TokenHook | None = None,
     suspension_seconds: float = 0.0,
+    attributes: AttributeValues | None = None,
+    get_task_end_time: TaskEndHook | None = None,
 ) -> None:
     """Take part in jobs until cancelled. `directory` holds the model and survives restarts.
 
     With stop_after_job, return once the final version of a job that invited this client is installed.
     suspension_seconds is the longest time for which the system may suspend the process during a catch-up.
+    The operator sees `attributes`, such as {"locale": "de-DE"}, so they must not derive from chats.
     """
     tokens = TokenSource(profile.token, refresh_token)
     await asyncio.to_thread(compile_kernels)
@@ -51,6 +55,8 @@ async def serve_client(
                 observer=observer or log_event,
                 tokens=tokens,
                 suspension_seconds=suspension_seconds,
+                attributes=attributes,
+                get_task_end_time=get_task_end_time,
             )
             try:
                 await client.run(stop_after_job)
@@ -68,6 +74,8 @@ def run_client(
     stop_after_job: bool = False,
     refresh_token: TokenHook | None = None,
     suspension_seconds: float = 0.0,
+    attributes: AttributeValues | None = None,
+    get_task_end_time: TaskEndHook | None = None,
 ) -> None:
     """Blocking form of serve_client."""
     uvloop.run(
@@ -80,6 +88,8 @@ def run_client(
             stop_after_job=stop_after_job,
             refresh_token=refresh_token,
             suspension_seconds=suspension_seconds,
+            attributes=attributes,
+            get_task_end_time=get_task_end_time,
         )
     )
 

@@ -84,7 +84,11 @@ class Leader:
         reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job, self.store.state)
         if job.phase == "running" and not runner and (failure := self._supervisor.get_failure(job.job_id)):
             reason += f", after this error: {failure.message}"
-        refusals = runner.feedback.summarise_refusals() if runner else ()
+        refusals = (
+            runner.feedback.summarise_refusals() + self.pool.outdated_clients.summarise_refusals()
+            if runner
+            else ()
+        )
         if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
             clients = format_count(sum(item.client_count for item in refusals), "client")
             reason += f"; {clients} cannot take part"

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds, SiteName
 from fedlap.protocol.errors import ForbiddenError
 from fedlap.protocol.job import FORMAT_VERSION
@@ -58,7 +59,7 @@ class JobRefusal(Message, frozen=True):
 
 class CheckIn(Message, frozen=True):
     job_id: Identifier | None = None
-    """The job that the other fields describe. None on first contact."""
+    """The job that the fields up to state_tag describe. None on first contact."""
     manifest_version: Annotated[int, msgspec.Meta(ge=-1, le=2**53)] = -1
     """Highest version whose manifest the client has verified."""
     pending_bytes: Count | None = None
@@ -90,6 +91,11 @@ class CheckIn(Message, frozen=True):
     """state_tag of the previous reply. The request is held while the tag is current."""
     wait_seconds: Seconds = 0.0
     """Longest time to hold the request, capped at MAX_WAIT_SECONDS."""
+    attributes: Attributes = msgspec.field(default_factory=dict)
+    task_end_seconds: Seconds | None = None
+    """Time from this request until the system ends the client's task. None if that is unknown."""
+    format_version: int = msgspec.field(default_factory=lambda: FORMAT_VERSION)
+    """A value from a factory is always encoded. A request without it has an earlier format."""
 
 
 class Assignment(Message, frozen=True):

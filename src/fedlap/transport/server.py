@@ -82,17 +82,20 @@ def get_identity(request: web.Request) -> Identity:
 async def read_message(
     request: web.Request, message_type: type[MessageT], max_size_bytes: int = DEFAULT_MESSAGE_SIZE_BYTES
 ) -> MessageT:
-    """Decode the JSON body, which must arrive within MESSAGE_TIMEOUT_SECONDS and `max_size_bytes`."""
+    return decode_message(await read_body(request, max_size_bytes), message_type)
+
+
+async def read_body(request: web.Request, max_size_bytes: int) -> bytes:
+    """Return the body, which must arrive within MESSAGE_TIMEOUT_SECONDS and `max_size_bytes`."""
     if (request.content_length or 0) > max_size_bytes:
         raise InvalidInputError(f"Content-Length exceeds the limit of {max_size_bytes} bytes")
     # A body that arrived with its header needs no timer.
     timeout_seconds = None if request.content.is_eof() else MESSAGE_TIMEOUT_SECONDS
     try:
         async with asyncio.timeout(timeout_seconds):
-            body = await read_limited(request.content, max_size_bytes)
+            return await read_limited(request.content, max_size_bytes)
     except TimeoutError:
         raise UnavailableError(f"the body did not arrive within {timeout_seconds} s") from None
-    return decode_message(body, message_type)
 
 
 def create_response(message: object = None) -> web.Response:

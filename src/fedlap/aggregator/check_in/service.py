@@ -25,9 +25,9 @@ from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.access import PACER_KEY
-from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.check_ins import read_check_in
+from fedlap.transport.server import create_response, get_identity
 
-_MAX_CHECK_IN_SIZE_BYTES = 8192
 # Beyond this many undecided clients per batch, further ones are refused without asking the leader.
 _MAX_CANDIDATE_COUNT = 5000
 _DECISION_TIMEOUT_SECONDS = 0.75
@@ -288,7 +288,7 @@ class CheckInService:
     async def _handle_check_in(self, request: web.Request) -> web.Response:
         identity = get_identity(request)
         with self._admission.admit_request(client_id := identity.subject):
-            check_in = await read_message(request, CheckIn, _MAX_CHECK_IN_SIZE_BYTES)
+            check_in = await read_check_in(request)
             reply = await self.answer_check_in(client_id, identity.token_id, check_in)
         response = create_response(reply)
         request.app[PACER_KEY].charge_reply(client_id, response.content_length or 0)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.coordinator.aggregators.latency import ExchangeLatencies
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
+from fedlap.coordinator.aggregators.outdated_clients import OutdatedClients
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS
 from fedlap.coordinator.scheduling.round_machine import ProgressReported, Reason
@@ -72,8 +73,9 @@ class AggregatorPool:
         """The aggregators that refuse this leader for a later one, although a majority confirms it."""
         self._fleet_sample, self._revocations = FleetSample(), revocations
         self._loss_count = 0
-        self._loss_times: dict[str, float] = {}
-        """When each aggregator that is not connected was dropped."""
+        self._loss_times = dict.fromkeys(store.state.aggregator_urls, time.monotonic())
+        """Since when each known aggregator has not been connected to this leader."""
+        self.outdated_clients = OutdatedClients()
         self.latencies = ExchangeLatencies()
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""

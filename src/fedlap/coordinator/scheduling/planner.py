@@ -187,7 +187,7 @@ def count_storable_stripes(
     job: JobDescriptor, round_number: int, member_count: int, spool_limits: Sequence[int]
 ) -> int | None:
     """Return the most stripes at which the spools hold one update per member, or None if that is all."""
-    if (masking := job.masking) is None or not spool_limits:
+    if (masking := job.masking) is None:
         return None
     scheme, parameter_count = create_scheme(job, "0" * 64), job.count_parameters(round_number)
 
