@@ -177,7 +177,7 @@ class Client:
         if session != self._session:
             return
         pacer, local_steps, step_seconds = self._pacer, self._service.job.spec.local_steps, self._step_seconds
-        first_step = StepProgress(1, self._started_at, step_seconds)
+        first_step = StepProgress(1, self._started_at, step_seconds, self._started_at + step_seconds)
         stop_time = pacer.compute_stop_time(terms.block, terms.deadline, terms.transfer_seconds)
 
         def get_progress(count: int) -> StepProgress:

@@ -272,7 +272,7 @@ export class Client extends EventEmitter {
       stepSeconds = (getSeconds() - startTime) / ++stepCount;
       job.pace = { round: assignment.round, train_seconds: stepSeconds * maxStepCount };
     } while (
-      stepCount < maxStepCount &&
+      stepCount < Math.min(assignment.step_count ?? Infinity, maxStepCount) &&
       stepSeconds + 1.15 * this.#uploadSeconds < this.#getSecondsLeft(assignment)
     );
     if (job.violation || !(job.budget?.canAfford(assignment.round) ?? true)) return; // The policy has changed.

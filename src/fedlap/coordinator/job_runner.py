@@ -127,6 +127,7 @@ class JobRunner:
                     item.deadline and item.deadline - now,
                     item.transfer_seconds,
                     self._limit_stripes(item),
+                    self._get_reduced_budget(item),
                 )
                 for item in self.scheduler.open_rounds
                 if self._job_state != "ended"
@@ -139,6 +140,10 @@ class JobRunner:
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
         )
+
+    def _get_reduced_budget(self, open_round: RoundMachine) -> int | None:
+        step_budget = self.scheduler.step_budgets[open_round.number]
+        return step_budget if step_budget < self.job.spec.local_steps else None
 
     def _limit_stripes(self, open_round: RoundMachine) -> int | None:
         job, member_count = self.chain.descriptor, len(open_round.client_ids)
@@ -284,6 +289,8 @@ class JobRunner:
         self, open_round: RoundMachine, version: PreparedVersion, step_times: Mapping[str, float]
     ) -> RoundSummary:
         measured_seconds = self.feedback.measure_train_seconds(open_round.number, len(version.contributions))
+        if measured_seconds and (step_budget := self._get_reduced_budget(open_round)):
+            measured_seconds *= step_budget / self.job.spec.local_steps
         released_share = None
         if masking := self.chain.descriptor.masking:
             released_count = count_released_stripes(version.contributions, masking.min_sum_size)
@@ -298,6 +305,7 @@ class JobRunner:
             # The update of a member that was replaced may have arrived after all.
             assigned_count=len({*open_round.client_ids, *(item.client_id for item in version.contributions)}),
             counted_count=len(version.contributions),
+            step_budget=self._get_reduced_budget(open_round),
             scheduled_steps=sum(contribution.step_count for contribution in version.contributions),
             prefetching_count=len(self.scheduler.invitations.readiness.catching_up),
             patch_size_bytes=version.change.patch_size_bytes,

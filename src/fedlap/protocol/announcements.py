@@ -19,6 +19,7 @@ class AnnouncedRound(Message, frozen=True):
     """Counted from the request that carries the announcement."""
     transfer_seconds: float | None = None
     max_stripes: int | None = None
+    step_count: int | None = None
 
 
 class AnnouncedJob(Message, frozen=True, kw_only=True):

@@ -128,9 +128,11 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     step_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     """The steps from that start, in order. "store" and "replicate" are added with the next record."""
     train_seconds: float | None
-    """The median client's time for local_steps steps. Under a guarantee it is scheduled, and partly idle."""
+    """The median client's time for the round's steps. Under a guarantee it is scheduled, and partly idle."""
     assigned_count: int
     counted_count: int
+    step_budget: int | None = None
+    """The steps that the round asked of each client, if fewer than local_steps."""
     scheduled_steps: int | None = None
     """The steps for which the counted updates had time. Formats before 5 have it in `counted_steps`."""
     counted_steps: int | None = None

@@ -101,6 +101,7 @@ class ReplyBuilder:
                 else round(self._received_at + item.deadline_seconds - now, 3),
                 transfer_seconds=item.transfer_seconds,
                 max_stripes=item.max_stripes,
+                step_count=item.step_count,
             )
             for item in self.job.rounds
             if (ticket := self.find_ticket(client_id, item.round))

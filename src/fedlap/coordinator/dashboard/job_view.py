@@ -153,8 +153,10 @@ def _assess_transfers(timed_rounds: Sequence[TimedRound], job: JobStatus) -> Ans
         if (share := estimate_work_share(rounds, "token_share")) is None or not share.value:
             detail, suffix = f"{detail} The privacy noise hides how much of that is idle.", " of the schedule"
         else:
-            train_seconds *= share.value
-            detail += f" Real examples fill {share.value:.0%} ±{2 * share.error:.0%} of that."
+            budgets = [item.step_budget or job.spec.local_steps for item in job.history[-len(rounds) :]]
+            factor = job.spec.local_steps * len(budgets) / sum(budgets)
+            train_seconds *= (filled_share := min(factor * share.value, 1))
+            detail += f" Real examples fill {filled_share:.0%} ±{2 * factor * share.error:.0%} of that."
             causes = "idle time" if is_hidden else f"idle time, {causes}"
     ratio = period_seconds / train_seconds
     ratio_text = f"{ratio:.2f}\N{MULTIPLICATION SIGN}{suffix}"

@@ -87,12 +87,14 @@ class FleetEstimator:
             if self._job.spec.download != "raw":
                 self.patch_size_bytes = max(item.patch_size_bytes for item in summaries)
 
-    def record_steps(self, plan: PeriodPlan, step_counts: Sequence[int]) -> None:
-        shortfall = plan.median_step_share - median(step_counts) / self._job.spec.local_steps
+    def record_steps(self, plan: PeriodPlan, step_counts: Sequence[int], step_budget: int) -> None:
+        shortfall = plan.median_step_share - median(step_counts) / step_budget
         self._unmeasured_seconds += _SHORTFALL_GAIN * (shortfall - _SHORTFALL_TOLERANCE) * plan.train_seconds
         self._unmeasured_seconds = min(max(self._unmeasured_seconds, 0.0), plan.train_seconds)
 
-    def estimate_fleet(self, clients: Collection[InvitedClient], block: int) -> FleetEstimate | None:
+    def estimate_fleet(
+        self, clients: Collection[InvitedClient], block: int, budget_share: float = 1.0
+    ) -> FleetEstimate | None:
         """Return the times of `clients` for `block`, or None while too few of them are measured."""
         sample = [client for client in clients if client.offset is not None]
         if len(sample) >= self._min_report_count:
@@ -102,7 +104,7 @@ class FleetEstimator:
         else:
             return None
         offsets = [client.offset or 0.0 for client in sample] or [0.0]
-        train_seconds = self._get_block_seconds(block) * np.exp(offsets)
+        train_seconds = budget_share * self._get_block_seconds(block) * np.exp(offsets)
         uploads = self._fill_rates([client.report.upload_bytes_per_second for client in sample])
         downloads = (
             self._fill_rates([client.report.download_bytes_per_second for client in sample]) or uploads
@@ -126,7 +128,9 @@ class FleetEstimator:
         )
 
     def _get_block_seconds(self, block: int) -> float:
-        return self.block_seconds.get(block) or median(self.block_seconds.values() or [UNMEASURED_SECONDS])
+        """The backward pass ends at the trained block, so an unmeasured one lies between its neighbours."""
+        blocks, seconds = zip(*sorted(self.block_seconds.items()) or [(0, UNMEASURED_SECONDS)], strict=True)
+        return float(np.interp(block, blocks, seconds))
 
     def _fill_rates(self, rates: list[float | None]) -> list[float]:
         """Give unmeasured links the median rate. Return no rates while few links are measured."""

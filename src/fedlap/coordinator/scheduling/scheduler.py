@@ -15,6 +15,7 @@ from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_min_cohort_size, plan_round
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
 from fedlap.coordinator.scheduling.selection import replace_members, select_cohort
+from fedlap.coordinator.scheduling.step_budget import choose_step_budget
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.job import JobDescriptor
 
@@ -47,6 +48,13 @@ class Scheduler:
         self.open_rounds: list[RoundMachine] = []
         self.plan: PeriodPlan | None = None
         """The plan of the newest open round that has one."""
+        self.step_budgets: dict[int, int] = {}
+        """By open round."""
+        self._step_budget = (
+            job.history[-1].step_budget if job.history else None
+        ) or descriptor.spec.local_steps
+        """That of the newest round."""
+        self._min_budget_share = 0.0
         self._cohort_limit = descriptor.max_cohort_size
         """Lower if the privacy budgets would otherwise end before the job."""
         self._outage: Reason | None = None
@@ -250,6 +258,9 @@ class Scheduler:
         if (base_version := self.descriptor.get_base_version(number)) and number > job.resumed_version:
             # The minimum limits the effect of a former leader's clock.
             opened_at = min(job.history[base_version - 1].committed_unix_seconds, now)
+        self._step_budget = self.step_budgets[number] = choose_step_budget(
+            self.descriptor, job.history, self._step_budget, self._min_budget_share
+        )
         is_sealed = job.sealed_round is not None and number == job.latest_version + 1
         machine = RoundMachine(
             self.descriptor, number, opened_at, self.invitations.round_seconds, is_sealed=is_sealed
@@ -264,8 +275,9 @@ class Scheduler:
         margin_seconds = closed.plan.margin_seconds + closed.plan.transfer_seconds / 2 if closed.plan else 0.0
         if self.descriptor.spec.overlap:
             self._previous_end = min(closed.get_end_time(now) + margin_seconds, closed.deadline or now)
+        step_budget = self.step_budgets.pop(closed.number)
         if closed.plan and step_counts:
-            self.estimator.record_steps(closed.plan, step_counts)
+            self.estimator.record_steps(closed.plan, step_counts, step_budget)
         for oldest in self.open_rounds[:1]:
             oldest.handle_event(events.PreviousRoundClosed(), now)
 
@@ -276,8 +288,11 @@ class Scheduler:
             round_numbers = range(max(invitations.latest_version, 1), self.open_rounds[-1].number + 1)
             self.estimator.fit_reports(clients, round_numbers, now)
         for open_round in self.open_rounds:
-            if fleet := self.estimator.estimate_fleet(clients, open_round.block):
+            share = self.step_budgets[open_round.number] / self.descriptor.spec.local_steps
+            if fleet := self.estimator.estimate_fleet(clients, open_round.block, share):
                 plan = plan_round(self.descriptor, fleet)
+                hidden_seconds = plan.transfer_seconds + fleet.commit_seconds + plan.margin_seconds
+                self._min_budget_share = share * hidden_seconds / plan.train_seconds
                 if open_round is self.open_rounds[0]:
                     previous_end = min(previous_end, now + _MAX_MARGIN_PERIODS * plan.period_seconds)
                 is_late = open_round.is_deadline_outdated(plan, previous_end, now)
