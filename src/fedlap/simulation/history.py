@@ -83,6 +83,8 @@ class UpdateCreated(_ClientRecord, frozen=True):
     """Set for a payload that was made invalid on purpose."""
     statistics: dict[str, float | None] = msgspec.field(default_factory=dict)
     """The fields of ClientStatistics, from which a synthetic plain payload is generated again."""
+    token_share: float = 0.0
+    """As in ClientStatistics."""
 
 
 class UploadAnswered(_ClientRecord, frozen=True):

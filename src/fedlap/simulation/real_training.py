@@ -8,25 +8,33 @@ import statistics
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from fedlap.client.trainer import Trainer
+from fedlap.coordinator.scheduling.planner import compute_first_cohort_size
 from fedlap.operations.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobDescriptor, create_descriptor
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import ImportedModel
+from fedlap.protocol.work import count_round_tokens
 from fedlap.simulation.host.processes import SINGLE_THREAD_ENVIRONMENT
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
-from fedlap.simulation.scenario.plan import JOB_ID, get_client_id
+from fedlap.simulation.scenario.plan import JOB_ID, create_job_descriptor, get_client_id
 from fedlap.training.chats import read_chats
 
+if TYPE_CHECKING:
+    from fedlap.training.timing import StepSample
+    from fedlap.training.trainer import TransformersTrainer
+
+# Steps vary by about a sixth, so the mean of this many has an error of 1 to 2%.
+_MIN_SAMPLE_COUNT = 120
 _WHOLE_FLEET = "all-phones"
 _SOLO_BLOCK_COUNT = 3
 
-_trainer: Trainer
+_trainer: "TransformersTrainer"
 
 
 def split_chats(scenario: Scenario, run: RunDirectory) -> None:
@@ -52,15 +60,15 @@ def measure_train_seconds(
 ) -> tuple[tuple[float, ...], float]:
     """Return T of each block, and the share of it that a trainer needs when it runs alone.
 
-    T is the median over a cohort of trainers that run at once, each on one thread. A block that the job does
-    not train gets the mean.
+    T is the time of the gradients on a round's tokens of chats, while a cohort of trainers runs, each on
+    one thread. A block that the job does not train gets the mean.
     """
-    job = create_descriptor(JOB_ID, scenario.create_job_spec(), model.layout)
+    job = create_job_descriptor(scenario, model)
     asset_directory = run.scratch_directory / "assets"
     asset_directory.mkdir()
     for asset in model.layout.client_assets:
         (asset_directory / asset.file_name).symlink_to(run.initial_blob_directory / asset.digest)
-    trainer_count = min(scenario.fleet.clients_per_round, scenario.fleet.population)
+    trainer_count = min(compute_first_cohort_size(job), scenario.fleet.population)
     blocks = sorted(set(job.schedule))
     solo_blocks = blocks[len(blocks) // 6 :: math.ceil(len(blocks) / _SOLO_BLOCK_COUNT)]
     with contextlib.ExitStack() as stack:
@@ -69,12 +77,23 @@ def measure_train_seconds(
         loads = [pool.submit(_load_trainer, job, model, run, asset_directory) for pool in pools]
         if not all(load.result() for load in loads):
             raise InvalidInputError(f"{scenario.data.train} has no assistant reply to train on")
-        futures = [pool.submit(_time_rounds, blocks, job.spec.local_steps) for pool in pools]
-        timings = [future.result() for future in futures]
-        solo_seconds = pools[0].submit(_time_rounds, solo_blocks, job.spec.local_steps).result()
-    seconds = {block: statistics.median(timing[block] for timing in timings) for block in blocks}
+        order = blocks * math.ceil(_MIN_SAMPLE_COUNT / trainer_count / len(blocks))
+        futures = [pool.submit(_sample_steps, order[i:] + order[:i], i) for i, pool in enumerate(pools)]
+        samples = [sample for future in futures for sample in future.result()]
+        solo_samples = pools[0].submit(_sample_steps, 2 * solo_blocks, 0).result()
+    token_seconds = {
+        block: sum(item.seconds for item in samples if item.block == block)
+        / sum(item.token_count for item in samples if item.block == block)
+        for block in blocks
+    }
+    round_tokens: float = count_round_tokens(job.spec)
+    if job.guarantee is None:  # A step has batch_size examples of any length.
+        round_tokens = job.spec.local_steps * statistics.fmean(item.token_count for item in samples)
+    seconds = {block: round_tokens * token_seconds[block] for block in blocks}
     mean_seconds = statistics.mean(seconds.values())
-    solo_share = sum(solo_seconds.values()) / sum(seconds[block] for block in solo_blocks)
+    solo_share = sum(item.seconds for item in solo_samples) / sum(
+        item.token_count * token_seconds[item.block] for item in solo_samples
+    )
     return tuple(seconds.get(block, mean_seconds) for block in range(len(model.block_digests))), solo_share
 
 
@@ -89,10 +108,10 @@ def _load_trainer(job: JobDescriptor, model: ImportedModel, run: RunDirectory, a
     return _trainer.load_model(job, asset_directory, lambda block: np.fromfile(block_paths[block], np.uint16))
 
 
-def _time_rounds(blocks: list[int], step_count: int) -> dict[int, float]:
-    from fedlap.training.timing import measure_round_seconds
+def _sample_steps(blocks: list[int], seed: int) -> "list[StepSample]":
+    from fedlap.training.timing import sample_steps
 
-    return measure_round_seconds(_trainer, blocks, step_count)
+    return sample_steps(_trainer, blocks, seed)
 
 
 async def export_models(operator: OperatorClient, run: RunDirectory) -> None:

@@ -67,6 +67,8 @@ class TransformersTrainer:
     reads_revisions = True
     model: StoredModel
     dataset: ClientDataset
+    last_step_seconds = 0.0
+    """Of the gradient and its update rule."""
 
     def __init__(
         self, chat_path: Path, client_id: str | None = None, history_path: Path | None = None
@@ -223,9 +225,10 @@ class TransformersTrainer:
                 if self._job.guarantee
                 else self._guard.record_step(batch, losses, current.get_held_out_loss)
             )
+        self.last_step_seconds = time.monotonic() - start_time
         if self._step_deadline < math.inf:
             expected_seconds = step_share * self._step_times.get_step_seconds(current.block)
-            self._slowdown_factor = max((time.monotonic() - start_time) / expected_seconds, 1.0)
+            self._slowdown_factor = max(self.last_step_seconds / expected_seconds, 1.0)
         return True
 
     def _draw_step(self, current: _Round) -> list[Example]:

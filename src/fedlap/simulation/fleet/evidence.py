@@ -71,5 +71,6 @@ def describe_update(
         secret=encoding.secret,
         masking=encoding.masking,
         seed=encoding.seed,
+        token_share=metadata.statistics.token_share,
         statistics={} if encoding.masking else vars(metadata.statistics),
     )

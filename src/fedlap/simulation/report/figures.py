@@ -23,7 +23,7 @@ from fedlap.simulation.history import (
 )
 from fedlap.simulation.history_files import History
 from fedlap.simulation.report.faults import FiredFault, RoundPeriod, list_fired_faults
-from fedlap.simulation.report.work import WorkFigures, compute_ratio, measure_work
+from fedlap.simulation.report.work import WorkFigures, compute_ratio, list_budget_seconds, measure_work
 from fedlap.simulation.results import (
     HostFinished,
     HostReady,
@@ -61,6 +61,7 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     effective_ratio: float | None
     time_ratio: float | None
+    tokens_per_client_second: float | None = None
     wall_seconds: float | None
     train_seconds: float
     solo_train_seconds: float | None
@@ -119,7 +120,7 @@ def create_report(
     start_time, end_time = _find_wall_interval(history, rounds_committed)
     wall_seconds = end_time - start_time or None
     train_seconds = [plan.block_train_seconds[block] for block in job.schedule]
-    time_ratio = compute_ratio(wall_seconds, sum(train_seconds[:rounds_committed]))
+    time_ratio = compute_ratio(wall_seconds, sum(list_budget_seconds(plan, summaries)[:rounds_committed]))
     periods = list_round_periods(history)
     usage = _sum_usage(history.get_records(UsageSampled), start_time, end_time)
     server_usage = {role: figures for role, figures in usage.items() if role != "fleet"}
@@ -146,6 +147,9 @@ def create_report(
         **msgspec.structs.asdict(work),
         effective_ratio=compute_ratio(time_ratio, work.counted_work),
         time_ratio=time_ratio,
+        tokens_per_client_second=compute_ratio(
+            work.counted_tokens, (wall_seconds or 0) * job.spec.clients_per_round
+        ),
         wall_seconds=wall_seconds,
         train_seconds=statistics.fmean(train_seconds),
         solo_train_seconds=plan.solo_time_share and plan.solo_time_share * statistics.fmean(train_seconds),

@@ -12,8 +12,10 @@ TERMS = {
 
 FIGURES = {
     "effective_ratio": "1 means that transfers cost no time and no work. It is time_ratio / counted_work.",
-    "time_ratio": "The job's duration / its training time, the sum of T over the rounds.",
-    "counted_work": "Steps in each round's clients_per_round largest counted updates / the steps asked for.",
+    "time_ratio": "The job's duration / its training time, the sum of T for the steps asked for.",
+    "tokens_per_client_second": "counted_tokens / wall_seconds / clients_per_round.",
+    "counted_tokens": "Real training: the tokens of chats in counted updates.",
+    "counted_work": "Work in each round's clients_per_round largest counted updates / the work asked for.",
     "training_duty": "Share of the time that a client trains while it is in consecutive cohorts.",
     "coverage": "Share of all clients with a counted update.",
     "participation": "Counted updates, at most clients_per_round a round / the updates asked for.",

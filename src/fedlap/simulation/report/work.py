@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from fedlap.protocol.operator_messages import RoundSummary
+from fedlap.protocol.work import count_round_tokens
 from fedlap.simulation.audit.ledger import Ledger
 from fedlap.simulation.history import AssignmentReceived, RoundTrained
 from fedlap.simulation.history_files import History
@@ -16,6 +17,7 @@ class WorkFigures(msgspec.Struct, frozen=True, kw_only=True):
     counted_work: float
     participation: float
     counted_updates: int
+    counted_tokens: int | None = None
     discarded_work: float | None
     max_selection_factor: float
     training_duty: float | None
@@ -28,22 +30,43 @@ def compute_ratio(numerator: float | None, denominator: float | None) -> float |
     return numerator / denominator if numerator is not None and denominator else None
 
 
+def list_budget_seconds(plan: RunPlan, summaries: Sequence[RoundSummary]) -> list[float]:
+    """Return, for each round of the job, the part of its block's T that the service asked for."""
+    job = plan.create_job_descriptor()
+    shares = {item.round: item.step_budget / job.spec.local_steps for item in summaries if item.step_budget}
+    return [
+        plan.block_train_seconds[block] * shares.get(index + 1, 1) for index, block in enumerate(job.schedule)
+    ]
+
+
 def measure_work(
     plan: RunPlan, history: History, ledger: Ledger | None, summaries: Sequence[RoundSummary]
 ) -> WorkFigures:
     spec, phones = plan.scenario.create_job_spec(), plan.create_phone_profiles()
     steps_by_phone: Counter[str] = Counter()
-    largest_step_counts: list[int] = []
-    update_count = 0
+    update_count = required_update_count = 0
+    counted_seconds = token_share_sum = 0.0
+    job, is_real = plan.create_job_descriptor(), not plan.scenario.is_synthetic
     updates = ledger.updates if ledger else {}
-    for _, contributors in ledger.list_rounds() if ledger else ():
+    for round_number, contributors in ledger.list_rounds() if ledger else ():
         # Only its phone knows the steps of a masked update.
         step_counts = {
             item.client_id: (updates.get((item.client_id, item.digest)) or item).step_count
             for item in contributors.contributions
         }
         steps_by_phone.update(step_counts)
-        largest_step_counts += sorted(step_counts.values(), reverse=True)[: spec.clients_per_round]
+        keys = ((item.client_id, item.digest) for item in contributors.contributions)
+        token_shares = [updates[key].token_share for key in keys if key in updates]
+        token_share_sum += sum(token_shares)
+        # Under a guarantee the budget is one of tokens, and a real step has any number of them.
+        shares = (
+            token_shares
+            if is_real and job.guarantee
+            else [n / spec.local_steps for n in step_counts.values()]
+        )
+        shares = sorted(shares, reverse=True)[: spec.clients_per_round]
+        counted_seconds += sum(shares) * plan.block_train_seconds[job.get_block(round_number)]
+        required_update_count += len(shares)
         update_count += len(step_counts)
     counted_steps = steps_by_phone.total()
     trained_steps = sum(record.step_count for record in history.get_records(RoundTrained))
@@ -59,9 +82,10 @@ def measure_work(
 
     expected_update_count = spec.rounds * spec.clients_per_round
     return WorkFigures(
-        counted_work=sum(largest_step_counts) / (expected_update_count * spec.local_steps),
-        participation=len(largest_step_counts) / expected_update_count,
+        counted_work=counted_seconds / spec.clients_per_round / sum(list_budget_seconds(plan, summaries)),
+        participation=required_update_count / expected_update_count,
         counted_updates=update_count,
+        counted_tokens=round(token_share_sum * count_round_tokens(spec)) if is_real else None,
         discarded_work=compute_ratio(trained_steps - counted_steps, trained_steps),
         max_selection_factor=max(cohort_sizes, default=0) / spec.clients_per_round,
         training_duty=_compute_training_duty(history.get_records(RoundTrained), assignments),

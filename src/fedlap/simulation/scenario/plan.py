@@ -86,11 +86,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         return len(self.worker_host_indices)
 
     def create_job_descriptor(self) -> JobDescriptor:
-        """Return the job as the service will plan it, apart from its key and its grid."""
-        job = create_descriptor(JOB_ID, self.scenario.create_job_spec(), self.model.layout)
-        return (
-            add_masking(job, self.scenario.create_policy(), BLANK_KEY) if job.spec.secure_aggregation else job
-        )
+        return create_job_descriptor(self.scenario, self.model)
 
     def get_host_index(self, address: str) -> int:
         if address not in self.host_addresses:
@@ -181,6 +177,12 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         if self.shaping == "none" and not self.is_isolated:
             return None
         return str(get_worker_network(worker_index, phone_index % self.scenario.cluster.sites)[position + 1])
+
+
+def create_job_descriptor(scenario: Scenario, model: ImportedModel) -> JobDescriptor:
+    """Return the job as the service will plan it, apart from its key and its grid."""
+    job = create_descriptor(JOB_ID, scenario.create_job_spec(), model.layout)
+    return add_masking(job, scenario.create_policy(), BLANK_KEY) if job.spec.secure_aggregation else job
 
 
 def get_client_id(phone_index: int) -> str:
