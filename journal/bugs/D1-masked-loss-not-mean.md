@@ -6,7 +6,7 @@
 **Cause.** A loss was a point on a half circle. The direction of their sum is no mean, and its length is no count. The self-pause had one
 error for all values, which held only for a full cohort at a loss of 2.5.
 
-**Fix.** [The encoding](../../docs/formats.md#losses) splits a loss between two knots, so the sum is a histogram with a count, a mean and a bin for
+**Fix.** [The encoding](../../docs/formats.md#statistics) splits a loss between two knots, so the sum is a histogram with a count, a mean and a bin for
 losses that are not finite. Hadamard rows spread each bin over the words, within the old norm. The noise and the budget are unchanged.
 
 - Without noise, the other half of the words holds digits. The mean is exact to 1e-7, and the histogram vouches for it.

@@ -1,15 +1,18 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
-from fedlap.aggregation.tuning import estimate_gain_share
+from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
+from fedlap.aggregation.tuning import estimate_gain_nats, estimate_gain_share
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.privacy import DEMO_POLICY, STRIPE_COUNT
 
 PARAMETER_COUNT = 10**8
+# It gives these blocks the rates of the measured jobs.
+SMOLLM2_SENSITIVITY = 450
 
 
 def plan_job(noise_sensitivity=None, **settings):
@@ -33,6 +36,32 @@ def test_less_noise_gives_a_higher_rate_and_estimate_at_a_bounded_upload():
         assert 0 < estimate_gain_share(first) < estimate_gain_share(second) < 1
     for job in jobs:
         assert create_scheme(job, "0" * 64).compute_update_size(PARAMETER_COUNT, job.stripe_count) < 12e6
+
+
+@pytest.mark.parametrize(
+    ("cohort_size", "epsilon", "measured_gain"),
+    [(500, 4, 0.294), (500, 8, 0.393), (2000, 8, 0.698), (20_000, 8, 0.941)],
+)
+def test_the_expected_gain_is_near_the_measured_one(cohort_size, epsilon, measured_gain):
+    settings = {"clients_per_round": cohort_size, "fleet_size": 10 * cohort_size, "local_steps": 8}
+    assert estimate_gain_nats(
+        plan_job(SMOLLM2_SENSITIVITY, privacy_epsilon=epsilon, **settings)
+    ) == pytest.approx(measured_gain, abs=0.06)
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_text"),
+    [
+        ({"clients_per_round": 5}, "expect the model to get worse"),
+        ({"clients_per_round": 35}, "may get worse"),
+        ({"clients_per_round": 500}, "% of the learning without noise"),
+        ({"clients_per_round": 500, "server_learning_rate": 5.0}, "expect the model to get worse"),
+    ],
+)
+def test_the_statement_says_when_the_noise_costs_more_than_the_job_learns(settings, expected_text):
+    job = plan_job(privacy_epsilon=8, **settings)
+    assert expected_text in describe_privacy(job)
+    assert "% of the learning without noise" in describe_privacy(replace(job, format_version=4))
 
 
 def test_a_model_that_noise_harms_four_times_more_gets_half_the_rate():

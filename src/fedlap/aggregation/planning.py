@@ -178,7 +178,7 @@ def describe_privacy(job: JobDescriptor) -> str:
     if job.guarantee:
         sentences.append(
             f"With {job.guarantee.fleet_size:,} clients, {job.spec.clients_per_round:,} a round, "
-            f"expect about {tuning.estimate_gain_share(job):.0%} of the learning without noise."
+            f"{tuning.describe_expected_gain(job)}."
         )
     return " ".join(sentences)
 

@@ -31,8 +31,14 @@ _MIN_COHORT_RATE = 0.25
 _SMALL_COHORT_SIZE = 8
 # Noise on a vector's values, each of which scales a whole column, counts this many times.
 _VECTOR_NOISE_FACTOR = 10.0
-# The gain grows with log(1 + passes x local_steps x block rate / this).
-_FIRST_GAIN_STEPS = 0.4
+# Gain = _MAX_GAIN_NATS x (1 - (1 + steps x block rate / _FIRST_GAIN_STEPS) ** -_GAIN_EXPONENT),
+# less _NOISE_LOSS_NATS for noise of the tolerated variance. See journal/gain-prediction.md.
+_MAX_GAIN_NATS = 1.78
+_FIRST_GAIN_STEPS = 0.76
+_GAIN_EXPONENT = 0.2
+_NOISE_LOSS_NATS = 0.064
+_GAIN_ERROR_NATS = 0.04
+_RETIRED_FIRST_GAIN_STEPS = 0.4
 # The noise on the statistics, as a share of the summed norms of a cohort's.
 _TARGET_STATISTICS_ERROR = 0.025 * math.sqrt(0.5)
 _STATISTICS_SHARE_RANGE = (0.01, 0.3)
@@ -106,8 +112,32 @@ def choose_gain_clip(job: JobDescriptor) -> float:
     return round(min(max(clip, _GAIN_CLIP_RANGE[0]), _GAIN_CLIP_RANGE[1]), 1)
 
 
+def _estimate_noiseless_gain(job: JobDescriptor, block_rate: float) -> float:
+    step_count = job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps
+    return _MAX_GAIN_NATS * (1 - math.pow(1 + step_count * block_rate / _FIRST_GAIN_STEPS, -_GAIN_EXPONENT))
+
+
+def estimate_gain_nats(job: JobDescriptor) -> float:
+    """Return the expected fall of the private `job`'s loss. It is negative if the noise costs more."""
+    correlation = job.guarantee.noise_correlation if job.guarantee else 0.0
+    block_rate = job.server_learning_rate * job.stripe_count / STRIPE_COUNT
+    noise = block_rate * estimate_relative_noise(job, job.get_masking().noise_multiplier, correlation)
+    return _estimate_noiseless_gain(job, block_rate) - _NOISE_LOSS_NATS * noise**2
+
+
 def estimate_gain_share(job: JobDescriptor) -> float:
-    """Return the expected share of the loss improvement that the masked `job` would reach without noise."""
-    distance = job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps / _FIRST_GAIN_STEPS
-    block_rate = job.get_masking().rate_factor * job.stripe_count / STRIPE_COUNT
-    return min(math.log1p(distance * block_rate) / math.log1p(distance * choose_block_rate(job, 0.0)), 1.0)
+    """Return estimate_gain_nats as a share of what `job` would gain without noise."""
+    return min(estimate_gain_nats(job) / _estimate_noiseless_gain(job, choose_block_rate(job, 0.0)), 1.0)
+
+
+def describe_expected_gain(job: JobDescriptor) -> str:
+    if job.is_retired:  # Its exports store the statement with this earlier rule.
+        distance = job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps / _RETIRED_FIRST_GAIN_STEPS
+        block_rate = job.get_masking().rate_factor * job.stripe_count / STRIPE_COUNT
+        share = min(math.log1p(distance * block_rate) / math.log1p(distance * choose_block_rate(job, 0.0)), 1)
+    elif (gain := estimate_gain_nats(job)) < _GAIN_ERROR_NATS:
+        outcome = "the model to get worse" if gain < 0 else "no clear gain, and the model may get worse"
+        return f"expect {outcome}, because of the noise. Raise clients_per_round or privacy_epsilon"
+    else:
+        share = estimate_gain_share(job)
+    return f"expect about {share:.0%} of the learning without noise"

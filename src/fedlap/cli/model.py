@@ -181,6 +181,12 @@ def evaluate_models(
     max_length: Annotated[
         int | None, typer.Option(min=8, help="Tokens per example. Default: that of the models' job.")
     ] = None,
+    held_out: Annotated[
+        bool,
+        typer.Option(
+            "--held-out", help="Use only the chats that clients hold out, and weigh each client_id equally."
+        ),
+    ] = False,
     samples: Annotated[int, typer.Option(min=0, help="Number of sample replies.")] = 3,
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
     as_json: JsonOption = False,
@@ -195,8 +201,10 @@ def evaluate_models(
     from fedlap.training.chats import read_chats
     from fedlap.training.evaluation import choose_max_length, create_baseline, evaluate_model
     from fedlap.training.general_prompts import read_prompts
+    from fedlap.training.held_out import select_held_out_chats
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
+    chats = select_held_out_chats(chats) if held_out else chats
     directories = {model: _locate_model(model, profile) for model in (*models, baseline) if model is not None}
     with open_scratch_directory() as scratch, open_progress_display() as display:
         for index, (model, path) in enumerate(directories.items()):
@@ -219,6 +227,6 @@ def evaluate_models(
         for model in dict.fromkeys(models):
             display.show_stage(f"Evaluating {model}", len(evaluations), len(models))
             evaluations[model] = evaluate_model(
-                directories[model], chats, max_length, samples, baseline_replies
+                directories[model], chats, max_length, samples, baseline_replies, held_out
             )
     print_result(evaluations, lambda _: _format_evaluations(evaluations, baseline), as_json)

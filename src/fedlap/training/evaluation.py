@@ -1,10 +1,12 @@
 """Evaluation of model directories on a local chat file."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from statistics import fmean
 from typing import Any, NamedTuple
 
 import torch
@@ -114,10 +116,15 @@ def evaluate_model(
     max_length: int,
     sample_count: int = 0,
     baseline: Baseline | None = None,
+    weighs_clients_equally: bool = False,
 ) -> Evaluation:
+    """With `weighs_clients_equally`, the loss is the mean of each client_id's own, as in a job's gain."""
     encoder, model = _load_model(model_directory, max_length)
-    loss_sum, token_count = compute_total_loss(model, encoder.encode_chats(chats))
-    if not token_count:
+    groups: defaultdict[str | None, list[Chat]] = defaultdict(list)
+    for chat in chats:
+        groups[chat.client_id if weighs_clients_equally else None].append(chat)
+    totals = [compute_total_loss(model, encoder.encode_chats(group)) for group in groups.values()]
+    if not (token_count := sum(count for _, count in totals)):
         causes = "; ".join(encoder.skipped_replies.list_causes()) or "the file has no chat"
         raise InvalidInputError(f"the chat file has no reply to evaluate: {causes}")
     encoder.skipped_replies.log_causes()
@@ -129,7 +136,8 @@ def evaluate_model(
     samples, drift_samples = (
         _generate_samples(model, encoder, prompts) for prompts in (chat_prompts, drift_prompts[:sample_count])
     )
-    return Evaluation(loss_sum / token_count, token_count, samples, drift, drift_samples)
+    loss = fmean(loss_sum / count for loss_sum, count in totals if count)
+    return Evaluation(loss, token_count, samples, drift, drift_samples)
 
 
 def compute_held_out_loss(model_directory: Path, chat_path: Path, max_length: int) -> float:

@@ -1,9 +1,12 @@
 """Which chats are held out of training. See journal/held-out-choice.md."""
 
 import hashlib
+from collections.abc import Iterable
+from dataclasses import replace
 
 import msgspec
 
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chat_formats import Chat
 
 HELD_OUT_INTERVAL = 10
@@ -24,3 +27,15 @@ def list_held_out_replies(chat: Chat) -> list[int]:
     if int.from_bytes(hashlib.sha256(msgspec.json.encode(words)).digest()) % HELD_OUT_INTERVAL:
         return []
     return [index for index in chat.reply_indexes if index > start]
+
+
+def select_held_out_chats(chats: Iterable[Chat]) -> list[Chat]:
+    """Return the chats that clients hold out, each with only the replies that they evaluate."""
+    selected = [
+        replace(chat, reply_indexes=indexes) for chat in chats if (indexes := list_held_out_replies(chat))
+    ]
+    if not selected:
+        raise InvalidInputError(
+            f"the chat file has no held-out chat: clients hold out about 1 in {HELD_OUT_INTERVAL}"
+        )
+    return selected
