@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedlap.cli.display import format_round
 from fedlap.coordinator.dashboard.job_view import (
     MAX_CHART_POINTS,
     create_job_view,
@@ -135,11 +136,17 @@ def test_the_quality_follows_the_gains_that_exceed_their_errors(get_loss, expect
     assert (answer.headline, answer.level) == (expected_headline, expected_level)
 
 
+def test_a_gain_that_the_narrow_clip_limits_is_marked_and_not_charted():
+    job = create_evaluated_job([lambda version: -min(version, 1)] * 3)
+    assert {gain for _, gain in create_job_view(job, 0).charts["gain"]["over version 0"][1:]} == {1.0}
+    assert format_round(job.history[2]).endswith("v1 over v0, clipped at 0.5")
+
+
 def test_privacy_noise_is_named_and_is_no_trend():
     view = create_job_view(create_evaluated_job([lambda version: 2] * 300, 8, train_loss=2.0), 0)
     assert view.answers["quality"].headline == "No clear change"
     assert "privacy noise has a standard deviation" in view.loss_note
-    assert [version for version, _ in view.charts["gain"]["over version 0"]] == [0, 1, 6, 16, 26, 36]
+    assert [version for version, _ in view.charts["gain"]["over version 0"]] == [0, 6, 16, 26, 36]
     assert "privacy noise" in get_answers(create_evaluated_job([lambda version: 2] * 3, 8))["quality"].detail
 
 

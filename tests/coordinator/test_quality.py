@@ -126,6 +126,15 @@ def test_the_limitation_says_when_no_check_is_possible():
     assert assess_quality([create_summary(1)], 1.05).limitation == "no version has been evaluated"
 
 
+@job_parameter
+def test_a_job_whose_evaluations_end_keeps_its_last_gain_and_says_that_it_is_unchecked(job):
+    members = [create_member(2, slope=slope) for slope in (-0.001, -0.099)]
+    history = create_history(job, lambda number: members if number <= 30 else [members[0], None])
+    assert assess_quality(history[:30], 1.03).limitation is None
+    quality = assess_quality(history, 1.03)
+    assert (quality.gain.first_version, quality.gain.version) == (28, 28) and "too few" in quality.limitation
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_any_words_in_one_set_neither_cause_nor_prevent_a_pause_without_noise(seed):
     job = MaskedJob(rounds=30, clients_per_round=30).descriptor

@@ -170,3 +170,12 @@ async def test_only_a_resumption_after_a_divergence_accepts_the_risen_loss(tmp_p
             )
             assert status.phase == expected_phase
             version = status.latest_version
+
+
+async def test_a_cohort_of_30_is_evaluated_in_three_sets(tmp_path):
+    trainers = [TinyTrainer() for _ in range(30)]
+    status = await run_job(tmp_path, trainers, rounds=2, local_steps=20, min_updates=30, overlap=False)
+    counts = [sums.evaluated_count for sums in status.history[-1].statistics.set_sums]
+    # The key holders withhold a set of one client.
+    assert len(counts) == 3 and max(counts) < 29 <= sum(counts)
+    assert status.quality.gain.value > status.quality.gain.error

@@ -16,7 +16,7 @@ ShareName = Literal["step_share", "token_share", "target_share"]
 # The standard deviation of the median of three standard Gaussians.
 _MEDIAN_OF_THREE_DEVIATION = 0.67
 # A mean needs a count of this many clients, and of this many standard errors.
-_MIN_COUNT = 2
+MIN_CLIENT_COUNT = 2
 _MIN_COUNT_ERRORS = 3.0
 # The noise would hide the clients' spread, so under a guarantee their differences are taken to have this one.
 _ASSUMED_DEVIATION_NATS = 0.3
@@ -36,8 +36,7 @@ class PooledStatistics:
     """The sums of consecutive rounds of one job. For a gain or a rise, they report one kind of evaluation."""
 
     def __init__(self, rounds: Sequence[RoundStatistics]) -> None:
-        self.latest_round = rounds[-1]
-        self._rounds = rounds
+        self.rounds = rounds
         self._clip = rounds[-1].difference_clip
         self._has_noise = rounds[-1].noise_deviation > 0
         self._sets = [
@@ -61,12 +60,12 @@ class PooledStatistics:
         return mean and Estimate(mean.value, mean.error / self._median_factor)
 
     def estimate_gain(self) -> Gain | None:
-        first, last = self._rounds[0].evaluation, self._rounds[-1].evaluation
+        first, last = self.rounds[0].evaluation, self.rounds[-1].evaluation
         mean = self._estimate_mean("difference", "evaluated_count", -1, 1)
         if first is None or last is None or mean is None:
             return None
         sets = self._list_counted_sets("evaluated_count")
-        client_count = median(count for _, count in sets) / len(self._rounds)
+        client_count = median(count for _, count in sets) / len(self.rounds)
         variance = median(self._estimate_variance(sums, _MIN_RELATIVE_DEVIATION) for sums, _ in sets)
         error = math.hypot(mean.error, self._median_factor * math.sqrt(variance / client_count))
         factor = _compute_interval_factor(math.inf if self._has_noise else max(client_count - 1, 1))
@@ -87,7 +86,7 @@ class PooledStatistics:
 
         def compute_score(sums: StatisticsFields) -> float:
             count = min(max(sums.evaluated_count, 0), sums.client_count)
-            if not self._has_noise and count < _MIN_COUNT * len(self._rounds):
+            if not self._has_noise and count < MIN_CLIENT_COUNT * len(self.rounds):
                 return -math.inf
             return (sums.difference - count * margin_nats / self._clip) / self._compute_sum_error(sums, count)
 
@@ -101,15 +100,15 @@ class PooledStatistics:
     def _compute_sum_error(self, sums: StatisticsFields, count: float) -> float:
         """Successive rounds have mostly the same clients and chats, so only the noise averages out."""
         variance = self._estimate_variance(sums, _PRIOR_DEVIATION_NATS / self._clip)
-        return math.sqrt(self._noise.difference**2 + len(self._rounds) * count * variance)
+        return math.sqrt(self._noise.difference**2 + len(self.rounds) * count * variance)
 
     def _estimate_variance(self, sums: StatisticsFields, prior_deviation: float) -> float:
         """Return that of one client's difference, in units of the clip."""
         if self._has_noise:
             return min(_ASSUMED_DEVIATION_NATS / self._clip, _MAX_ASSUMED_RELATIVE_DEVIATION) ** 2
         square_sum = max(sums.squared_difference - sums.difference**2 / sums.evaluated_count, 0)
-        degrees_of_freedom = max(sums.evaluated_count / len(self._rounds) - 1, 1)
-        return (square_sum / len(self._rounds) + prior_deviation**2) / degrees_of_freedom
+        degrees_of_freedom = max(sums.evaluated_count / len(self.rounds) - 1, 1)
+        return (square_sum / len(self.rounds) + prior_deviation**2) / degrees_of_freedom
 
     def _list_counted_sets(self, count_name: str) -> list[tuple[StatisticsFields, float]]:
         """Return the sets that have a mean, each with its divisor. With noise they share the median count."""
@@ -117,7 +116,7 @@ class PooledStatistics:
         if self._has_noise:
             counts = [min(median(counts), self._sets[0].client_count)] * len(counts)
         min_count = max(
-            _MIN_COUNT_ERRORS * self._median_factor * getattr(self._noise, count_name), _MIN_COUNT
+            _MIN_COUNT_ERRORS * self._median_factor * getattr(self._noise, count_name), MIN_CLIENT_COUNT
         )
         return [(sums, count) for sums, count in zip(self._sets, counts, strict=True) if count >= min_count]
 

@@ -66,7 +66,8 @@ def _format_loss(loss: float | None, detail: LossDetail) -> str:
 
 def _format_held_out(summary: RoundSummary) -> str:
     if gain := summary.gain:
-        return f"gain {gain.format_value()}, v{gain.version} over v{gain.reference_version}"
+        note = f", clipped at {gain.clip:.2g}" if gain.is_near_clip else ""
+        return f"gain {gain.format_value()}, v{gain.version} over v{gain.reference_version}{note}"
     loss = _format_loss(summary.held_out_loss, summary.held_out_detail)
     return loss if summary.held_out_loss is None else f"loss {loss}"
 

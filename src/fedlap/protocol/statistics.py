@@ -67,6 +67,10 @@ class Gain(Message, frozen=True, kw_only=True):
     clip: float
     """The limit on one client's difference."""
 
+    @property
+    def is_near_clip(self) -> bool:
+        return abs(self.value) > self.clip / 2
+
     def format_value(self) -> str:
         return f"{self.value:+.3f} ±{self.error:.3f}"
 
@@ -75,7 +79,7 @@ class Gain(Message, frozen=True, kw_only=True):
         if self.first_version < self.version:
             subject = f"versions {self.first_version} to {self.version} gain"
         note = "95% interval"
-        if abs(self.value) > self.clip / 2:
+        if self.is_near_clip:
             note += f"; a client counts with at most ±{self.clip:.2g}, so the real change can be larger"
         return (
             f"{subject} {self.format_value()} nats of held-out loss "

@@ -207,7 +207,10 @@ def _create_charts(
     gains = {
         item.gain.version: item.gain.value
         for item in history
-        if item.gain and not item.gain.reference_version
+        if item.gain
+        and item.statistics
+        and (evaluation := item.statistics.evaluation)
+        and evaluation.kind == "total"
     }
     gain_points: list[tuple[int, float | None]] = [(0, 0.0), *gains.items()] if gains else []
     return {

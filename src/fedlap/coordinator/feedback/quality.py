@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.estimates import PooledStatistics, ShareName
+from fedlap.aggregation.estimates import MIN_CLIENT_COUNT, PooledStatistics, ShareName
 from fedlap.protocol.operator_messages import LossDetail, RoundSummary
 from fedlap.protocol.statistics import Estimate, Gain, JobQuality, RoundStatistics
 
@@ -90,14 +90,19 @@ def _list_window_sizes(max_size: int) -> list[int]:
     return [min(2**power, max_size) for power in range((2 * max_size - 1).bit_length())] if max_size else []
 
 
+def _has_evaluators(statistics: RoundStatistics) -> bool:
+    return any(sums.evaluated_count >= MIN_CLIENT_COUNT for sums in statistics.set_sums)
+
+
 def _find_latest_gain(rounds: Sequence[RoundStatistics]) -> Gain | None:
+    rounds = [item for item in rounds if item.noise_deviation or _has_evaluators(item)]
     return next(filter(None, (window.estimate_gain() for window in _iterate_windows(rounds))), None)
 
 
 def _find_rise(windows: Sequence[PooledStatistics], margin: float) -> str | None:
     for window in windows:
         if window.compute_rise_score(margin) > PAUSE_ERRORS:
-            evaluation, gain = window.latest_round.evaluation, window.estimate_gain()
+            evaluation, gain = window.rounds[-1].evaluation, window.estimate_gain()
             assert evaluation is not None
             rise = max(-gain.value - gain.error, margin) if gain else margin
             return (
@@ -117,16 +122,14 @@ def _find_diverged_majority(rounds: Sequence[RoundStatistics]) -> str | None:
 
 
 def _describe_limitation(windows: Sequence[PooledStatistics], margin: float) -> str | None:
+    cause, result = "too few clients report a held-out loss", "so the self-pause cannot detect a rise"
+    if not any(window.rounds[-1].noise_deviation for window in windows):
+        return None if any(_has_evaluators(window.rounds[-1]) for window in windows) else f"{cause}, {result}"
     rises = [
         rise
         for window in windows
-        if (rise := margin + PAUSE_ERRORS * window.estimate_rise_error())
-        < window.latest_round.difference_clip
+        if (rise := margin + PAUSE_ERRORS * window.estimate_rise_error()) < window.rounds[-1].difference_clip
     ]
-    has_noise = any(window.latest_round.noise_deviation for window in windows)
-    if rises:
-        return f"the self-pause needs a rise of about {min(rises):.2g} nats" if has_noise else None
-    cause = "too few clients report a held-out loss"
-    if has_noise:
-        cause += " to outweigh the privacy noise"
-    return f"{cause}, so the self-pause cannot detect a rise"
+    if not rises:
+        return f"{cause} to outweigh the privacy noise, {result}"
+    return f"the self-pause needs a rise of about {min(rises):.2g} nats"
