@@ -1,6 +1,6 @@
 """Three key-holder processes with a large cost ledger: its migration, rounds, failovers and restarts.
 
-python -m benchmarks.cost_ledger --subjects 10000000 --jobs 3
+python -m benchmarks.cost_ledger --subjects 10000000
 """
 
 import argparse
@@ -20,9 +20,16 @@ from benchmarks.key_holders import ZeroUpdates, register_job, release_round, sen
 from fedlap.key_holder.server import KeyHolder
 from fedlap.operations import roles
 from fedlap.operations.changes import create_cluster
+from fedlap.operations.key_holder_merge import merge_history
 from fedlap.operations.key_holders import PolicyOptions
+from fedlap.operations.operator_client import open_operator_client
 from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, get_node_directory, load_authority
+from fedlap.operations.provisioning import (
+    KEY_HOLDER_DIRECTORY_NAME,
+    OPERATOR_PROFILE_NAME,
+    get_node_directory,
+    load_authority,
+)
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import UnavailableError
@@ -35,6 +42,7 @@ from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import load_access_profile
 
 _NODE_IDS = ("key-holder-1", "key-holder-2", "key-holder-3")
+_JOB_COUNT = 3
 _PROBE_SECONDS = 0.01
 _SUBJECTS_PER_CHUNK = 100_000
 
@@ -92,6 +100,12 @@ def write_archived_jobs(data_directory: Path, subject_count: int, job_count: int
     write_record(data_directory, Record(1, 1, (), encode_message(state), heads, Lineage("benchmark")))
 
 
+def list_run_paths(data_directory: Path) -> list[Path]:
+    store = BlobStore(data_directory / BLOB_DIRECTORY_NAME, is_read_only=True)
+    root = store.read_blob(json.loads(read_record(data_directory).payload)["cost_ledger"])
+    return list(map(store.get_path, json.loads(root)["blobs"]))
+
+
 async def wait_for_leader(client: KeyHolderClient) -> str:
     while True:
         with contextlib.suppress(UnavailableError):
@@ -115,11 +129,8 @@ async def run_steps(directory: Path, nodes: ProbedNodes, options: argparse.Names
         with nodes.measure_step("costs for a plan") as figures:
             quantiles = (await coordinator.get_costs("job")).quantiles
             figures["estimated_subjects"] = max((item.last_rank for item in quantiles), default=0)
-            if root := json.loads(read_record(data_directory).payload)["cost_ledger"]:
-                store = BlobStore(data_directory / BLOB_DIRECTORY_NAME, is_read_only=True)
-                paths = map(store.get_path, json.loads(store.read_blob(root))["blobs"])
-                size_bytes = sum(path.stat().st_size for path in paths)
-                figures["bytes_per_charge"] = size_bytes / options.subjects / options.jobs
+            size_bytes = sum(path.stat().st_size for path in list_run_paths(data_directory))
+            figures["bytes_per_charge"] = size_bytes / options.subjects / _JOB_COUNT
         job = await register_job(coordinator, options.updates, options.parameters)
         issuer = load_authority(nodes.directory).create_token_issuer()
         for number in range(1, options.rounds + 1):
@@ -139,11 +150,19 @@ async def run_steps(directory: Path, nodes: ProbedNodes, options: argparse.Names
             with nodes.measure_step("start on an empty disk" if is_emptied else "start of one"):
                 nodes.start_node(leader_id)
                 await nodes.wait_until_ready()
+        write_archived_jobs(directory / "former", options.subjects, 1)
+        async with open_operator_client(nodes.directory / OPERATOR_PROFILE_NAME) as operator:
+            with nodes.measure_step("merge of one more job"):
+                await merge_history(operator, directory / "former")
+        data_directory = nodes.get_data_directory(await wait_for_leader(coordinator))
+        with nodes.measure_step("compaction of the whole ledger"):
+            while len(list_run_paths(data_directory)) > 1:
+                await asyncio.sleep(0.2)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    counts = {"subjects": 10**7, "jobs": 3, "updates": 2600, "parameters": 10**6, "rounds": 4}
+    counts = {"subjects": 10**7, "updates": 8450, "parameters": 10**6, "rounds": 4}
     for name, default in (counts | {"round-seconds": 12, "base-port": 7400}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
@@ -152,7 +171,7 @@ def main() -> None:
         create_cluster(directory, "1", "1", options.base_port, None, "3", PolicyOptions(max_epsilon=8))
         nodes = ProbedNodes(directory / KEY_HOLDER_DIRECTORY_NAME)
         first_directory, *other_directories = map(nodes.get_data_directory, _NODE_IDS)
-        write_archived_jobs(first_directory, options.subjects, options.jobs)
+        write_archived_jobs(first_directory, options.subjects, _JOB_COUNT)
         for other_directory in other_directories:
             shutil.copytree(first_directory, other_directory, dirs_exist_ok=True)
         try:

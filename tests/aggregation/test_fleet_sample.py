@@ -42,6 +42,13 @@ def test_overlapping_samples_of_aggregators_merge_to_the_sample_of_the_fleet(fle
     assert len(merged.present.values) <= MAX_SAMPLE_SIZE
 
 
+def test_clients_are_counted_by_their_latest_attributes():
+    first = record_clients(FleetSample(), range(20_000), CheckIn(attributes={"locale": "en-US"}))
+    second = record_clients(FleetSample(), range(5000), CheckIn(attributes={"locale": "de-DE"}), now=1.0)
+    count = merge_samples([second, first], now=2.0).count_able_clients(lambda item: item["locale"] == "de-DE")
+    assert count == pytest.approx(5000, rel=0.15)
+
+
 def test_few_measured_clients_of_a_large_fleet_are_all_kept():
     sample = record_clients(record_clients(FleetSample(), range(50_000)), range(100), report_budget(1.0))
     assert sample.present.weight > 1 and len(sample.measured["job"].values) == 100

@@ -5,6 +5,7 @@ import shutil
 from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import compute_job_cost
+from fedlap.aggregator.check_in.sample_file import SampleFile
 from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
@@ -17,6 +18,7 @@ from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.support.cluster import wait_until
+from tests.support.threads import join_thread_calls
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 SPEC = JobSpec(rounds=6, clients_per_round=2, local_steps=2, privacy_epsilon=8.0)
@@ -70,12 +72,15 @@ async def test_offline_clients_and_their_budgets_outlast_a_restart_of_every_serv
         ]
         return costs if is_paid == [True, True] else None
 
-    async with run_servers(tmp_path) as operator:
+    async with join_thread_calls(), run_servers(tmp_path) as operator:
         async with run_client_pair(tmp_path):
             await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, rounds=60), "first")
             await wait_for_status(operator, "first", lambda status: status.latest_version >= 5)
         await operator.control_job("first", "cancel")
         job = await load_descriptor(operator, tmp_path, "first")
+    samples = [SampleFile(path).sample for path in tmp_path.glob("nodes/aggregator-*/data")]
+    assert sum(sample.count_able_clients(lambda item: "release" in item) for sample in samples) >= 2
+    assert not any(sample.count_able_clients(lambda item: not item) for sample in samples)
     shutil.rmtree(get_node_directory(tmp_path, "key-holder-1") / "data")
     servers = [
         run_node(get_node_directory(tmp_path, node_id))

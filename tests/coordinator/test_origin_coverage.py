@@ -22,6 +22,7 @@ from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.key_holders import KeyHolderClient
 from tests.coordinator.fleet import run_clients, run_tasks, wait_for_phase
 from tests.support.cluster import provision_cluster
+from tests.support.threads import join_thread_calls
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 SPEC = JobSpec(rounds=2, clients_per_round=2, local_steps=2, privacy_epsilon=8.0, fleet_size=2)
@@ -43,7 +44,7 @@ class Service:
             run_aggregator(get_node_directory(self.directory, "aggregator-1")),
         ]
         profile_path = self.directory / "key-holders" / "operator.toml"
-        async with run_tasks(nodes), open_operator_client(profile_path) as client:
+        async with join_thread_calls(), run_tasks(nodes), open_operator_client(profile_path) as client:
             yield client
 
     async def finish_job(self, job_id, first_index=0):

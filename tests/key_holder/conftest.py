@@ -1,6 +1,7 @@
 """A key holder that runs, and a coordinator that a test starts and stops."""
 
 import asyncio
+import contextlib
 
 import pytest
 from typer.testing import CliRunner
@@ -15,6 +16,7 @@ from fedlap.operations.provisioning import create_access_profile, get_node_direc
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import provision_cluster
+from tests.support.threads import join_thread_calls
 from tests.support.trainer import submit_tiny_job
 
 SPEC = JobSpec(rounds=2, clients_per_round=2)
@@ -29,8 +31,10 @@ class Deployment:
         self.job_ids = set()
         """Those in the key holder's latest record."""
 
-    def run_coordinator(self):
-        return run_tasks([run_coordinator(self.coordinator)])
+    @contextlib.asynccontextmanager
+    async def run_coordinator(self):
+        async with join_thread_calls(), run_tasks([run_coordinator(self.coordinator)]) as tasks:
+            yield tasks
 
     async def submit_job(self, job_id):
         await submit_tiny_job(self.operator, self.directory / "model", SPEC, job_id)

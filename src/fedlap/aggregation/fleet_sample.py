@@ -4,12 +4,13 @@ Each aggregator keeps one, and a new leader merges them. See journal/fleet-sampl
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
 from fedlap.aggregation.hash_sample import HashSample
 from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.fleet_messages import FleetSnapshot, SampledClient, SampleSnapshot
 
@@ -64,7 +65,12 @@ class FleetSample:
         if self.present.is_sampled(client_id):
             was_unable = client_id in self.present.values and self.present.values[client_id].is_unable
             _merge_client(
-                self.present, replace(client, is_unable=is_unable or (was_unable and not is_loaded))
+                self.present,
+                replace(
+                    client,
+                    is_unable=is_unable or (was_unable and not is_loaded),
+                    attributes=check_in.attributes,
+                ),
             )
         is_measured = is_unable or (check_in.budget is not None and (is_loaded or check_in.refusal))
         if job_id is not None and is_measured:
@@ -74,8 +80,11 @@ class FleetSample:
     def record_load_failure(self, client_id: str, token_id: str, job_id: str, now: float) -> None:
         _merge_client(self._open_job(job_id), SampledClient(client_id, token_id, now, job_id, is_unable=True))
 
-    def count_able_clients(self) -> int:
-        return sum(not client.is_unable for client in self.present.values.values()) * self.present.weight
+    def count_able_clients(self, is_eligible: Callable[[Attributes], bool] = lambda attributes: True) -> int:
+        clients = self.present.values.values()
+        return self.present.weight * sum(
+            not item.is_unable and is_eligible(item.attributes) for item in clients
+        )
 
     def is_revoked(self, client_id: str, token_id: str) -> bool:
         return f"subject:{client_id}" in self.revocations or f"token:{token_id}" in self.revocations

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.encoding import Message
 from fedlap.protocol.privacy import BudgetReport
 
@@ -17,6 +18,7 @@ class SampledClient(Message, frozen=True):
     """That job's latest version at the client's first check-in."""
     is_unable: bool = False
     """It could not train a job, for another cause than its budget, and has loaded no model since."""
+    attributes: Attributes = msgspec.field(default_factory=dict)
     budget: BudgetReport | None = None
     first_budget: BudgetReport | None = None
     """The one with the highest remaining_cost."""

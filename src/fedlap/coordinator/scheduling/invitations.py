@@ -59,8 +59,8 @@ class Invitations:
         """Clients that have reported that the key holders refuse their credential."""
         self._excluded_until: dict[str, int] = {}
         self._interrupted_ids: set[str] = set()
-        """Clients that have withdrawn before a delivery, and are not in _reinstated_ids."""
-        self._reinstated_ids: set[str] = set()
+        """Clients that have withdrawn before a delivery, and are not in _reinstated_until."""
+        self._reinstated_until: dict[str, int] = {}
         self._invitation_counts: Counter[str] = Counter()
         """Since the latest version."""
         self._supply_counts: Counter[int] = Counter()
@@ -161,7 +161,8 @@ class Invitations:
                 if client is not None and not client.has_delivered:
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
                     self._excluded_until[client_id] = self.latest_version + _EXCLUSION_ROUNDS
-                    self._interrupted_ids |= {client_id} - self._reinstated_ids
+                    if client_id not in self._reinstated_until:
+                        self._interrupted_ids.add(client_id)
                 self.clients.pop(client_id, None)
                 self.withdrawn_ids |= {client_id} & self._member_ids
                 continue
@@ -283,6 +284,8 @@ class Invitations:
             # A client that is invited now would be ready too late for the last cohort.
             self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
         self._excluded_until = {key: end for key, end in self._excluded_until.items() if end > version}
+        self._reinstated_until = {key: end for key, end in self._reinstated_until.items() if end > version}
+        self._interrupted_ids &= self._excluded_until.keys() | self.clients.keys()
         stalled_ids = {client.client_id for client in self.readiness.stalled} - delivered_ids
         if len(self.readiness.ready) >= self.cohort_size:
             released_ids = (*released_ids, *stalled_ids)
@@ -301,12 +304,14 @@ class Invitations:
             self._reinstate_interrupted_clients()
 
     def _reinstate_interrupted_clients(self) -> None:
-        """Reset their failures, once each: the supply counts their budgets, so the last rounds need them."""
+        """Reset their failures, once per _EXCLUSION_ROUNDS: the last rounds need their budgets."""
         for client_id in self._interrupted_ids:
             self._excluded_until.pop(client_id, None)
             if client := self.clients.get(client_id):
                 client.failure_count = 0
-        self._reinstated_ids |= self._interrupted_ids
+        self._reinstated_until |= dict.fromkeys(
+            self._interrupted_ids, self.latest_version + _EXCLUSION_ROUNDS
+        )
         self._interrupted_ids.clear()
 
     def _exclude_overdue_clients(self, loading: list[InvitedClient], now: float) -> list[InvitedClient]:
