@@ -266,7 +266,6 @@ def test_a_client_that_keeps_withdrawing_does_not_spend_the_catch_up_budget_of_o
     assert all(fleet.contributions.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspension enters the reported paces")
 def test_a_round_with_min_updates_does_not_wait_for_an_inflated_deadline():
     fleet, report_pace = create_paused_fleet()
     oldest = fleet.scheduler.open_rounds[0]

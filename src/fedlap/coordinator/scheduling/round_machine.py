@@ -304,6 +304,8 @@ class RoundMachine:
         expected_count = self._count_expected_updates(now)
         if (self._is_complete() and not expected_count) or 0 < self.progress.selection_size <= update_count:
             return self._start_seal(now)
+        if self._awaits_only_absent_members(now):
+            return self._start_seal(now)
         if self.plan is None or self.deadline is None:
             # Too few clients report their pace. The others get as long again as min_updates took.
             seconds = max(self._min_reached_at - self._oldest_since, self._period_seconds)
@@ -420,11 +422,20 @@ class RoundMachine:
 
     def _is_abandoned(self, now: float) -> bool:
         """Return whether too few members have long been present, before a deadline that may be inflated."""
-        clients = self._clients
         if self.phase != "collecting" or self.deadline is None or not self._is_period_inflated:
             return False
-        since = max(self._short_since, self._oldest_since)
-        return now > since + max(_ABANDONMENT_PERIODS * clients.newest_period_seconds, UNMEASURED_SECONDS)
+        return now > max(self._short_since, self._oldest_since) + self._abandonment_seconds
+
+    def _awaits_only_absent_members(self, now: float) -> bool:
+        """Return whether a round with min_updates has long waited for a deadline that may be inflated."""
+        if not self._is_period_inflated or now <= self._last_delivery_at + self._abandonment_seconds:
+            return False
+        present_ids = {*self._clients.active_ids, *self._clients.stalled_ids}
+        return present_ids.intersection(self.client_ids) <= self.progress.delivered_ids
+
+    @property
+    def _abandonment_seconds(self) -> float:
+        return max(_ABANDONMENT_PERIODS * self._clients.newest_period_seconds, UNMEASURED_SECONDS)
 
     @property
     def _is_exposing(self) -> bool:
