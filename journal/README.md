@@ -19,6 +19,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Paired evaluation replaces the detectors](paired-evaluation.md) |
 | Learning | [Default learning rate, update limits and weighting](learning-rate.md) |
 |  | [Few chats and a long tenure](overfitting.md) |
+|  | [Which chats are held out](held-out-choice.md) |
+|  | [A private round is a fixed amount of work](fixed-work.md) |
 |  | [A prediction that can be negative](gain-prediction.md) |
 |  | [Forgetting: the drift figure and the default server rate](forgetting.md) |
 |  | [Cost of a training step](training-step.md) |

@@ -49,3 +49,31 @@ value, which makes the guard lenient.
 
 Under a guarantee the update is [scaled to the clipping norm](update-rule.md), so the factors only weight a round's examples against each other. A model tester of the clients measured the same norm
 with and without the guard when all chats were memorised. That is kept: the noise does not shrink with the update, and already bounds what the model learns of one client.
+
+## Without stored losses
+
+**Problem.** The first loss of an example could come from a diverged version, and the recovery then looked like memorisation. Four checks caught
+most such losses, in 230 lines with the history that rollbacks and changes of the held-out chat needed. A moderate divergence on a new client remained.
+
+**Method.** `experiments/training/stateless_guards.py`: distilgpt2, 24 rounds of 8 steps of 128 tokens, plain averaging, one seed. Each client has one further
+chat that it holds out. n is the number of an example's draws, and N half the cohort.
+
+| Step size factor | 4 clients, 4 chats | 4 clients, 16 chats | 16 clients, 4 chats |
+|---|---|---|---|
+| None | 5.137 | 3.330 | |
+| First losses, as above | 3.359 | 3.215 | 3.116 |
+| The losses of version 0 in their place | 3.246 | 3.096 | |
+| That, without a held-out chat | 3.263 | 3.037 | |
+| 1 / n | 3.498 | | |
+| (N / n)^2 | 3.273 | | |
+| (2 N / n)^4 | 3.406 | | |
+| **(N / n)^4,** shipped for a client without a held-out chat | 3.213 | 3.020 | 2.946 |
+| **The larger of that and (loss / (0.9 x held-out loss))^12,** shipped | 3.262 | 3.109 | 3.100 |
+
+**Wrong guess.** The first table had ruled out counting epochs, but only with a decay of 1 / n, whose sum is unbounded. A steep decay is the best row in every column.
+
+**Choice.** Counting alone would stall a task on which repeated chats still teach something, so a held-out loss that is as low as the example's lifts the limit.
+That costs 0.05 to 0.15 nats here, and still beats the first losses. Both losses are of the current version, and only the counts are stored. The held-out pass runs
+only in rounds that exceed N. A learning rate below the default raises N in proportion, which was not measured; nor was another model.
+
+Version 0's losses would cost a forward pass per example, on weights that a client of a dense job may not hold. Under a guarantee there is now no guard, since it hardly affected the update.

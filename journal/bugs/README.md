@@ -80,7 +80,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 
 ## Bugs that the documents had excused
 
-- [A chat template showed a digit of each client's chats in the upload time](E1-template-timing.md) (partly open)
+- [A chat template showed a digit of each client's chats in the upload time](E1-template-timing.md) (open for the processor's load)
 - [The range check's verdict leaked one chosen bit per envelope](E2-range-verdict.md)
 - [Five harmful clients of 99 ruin a private job (mitigated)](E3-harmful-clients.md) (partly open)
 
@@ -132,7 +132,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A job of 0.2.0 stated an epsilon as if another party had held the keys](new-upgraded-job-hides-key-custody.md)
 - [Two submissions at once filled the followers' disks](new-concurrent-submissions-fill-followers.md)
 - [Under the fixed schedule, a failed correction counted as done](new-failed-correction-ignored.md)
-- [Under the fixed schedule, a slow device sent only zeros](new-schedule-empties-updates.md) (partly open)
+- [Under the fixed schedule, a slow device sent only zeros](new-schedule-empties-updates.md) (closed by [fixed work](../fixed-work.md))
 - [A template's huge output showed a digit in the reported pace](new-pace-reveals-digit.md)
 - [Restarts during an upgrade gave one history two lineage ids](new-upgrade-with-two-lineage-ids.md)
 - [A restored leader admitted revoked tokens before the aggregators started](new-restore-before-aggregators.md)
@@ -193,11 +193,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Clients that were revoked during a job still counted as budget supply](new-revoked-clients-count-as-supply.md)
 - [A stalled former member was never assigned again](new-former-member-never-assigned.md)
 - [A client gave up a job while `refresh_token` was bringing a new credential](new-refusal-overtakes-the-hook.md)
-- [A diverged round made its chats look memorised](new-inflated-first-losses.md) (partly open)
+- [A diverged round made its chats look memorised](new-inflated-first-losses.md) (closed by a [guard without stored losses](../overfitting.md#without-stored-losses))
 - [A late update narrowed its round to a quarter of the values](new-late-update-narrows-round.md)
 - [After a restart with an expired credential, `refresh_token` was never called](new-restart-skips-refresh-token.md)
 - [A private client stayed out of 15 rounds after a slowdown had ended](new-slow-return-after-slowdown.md)
-- [A private client paid for zeros while its tokenizer process restarted](new-zeros-during-encoder-restart.md) (partly open)
+- [A private client paid for zeros while its tokenizer process restarted](new-zeros-during-encoder-restart.md) (closed by [fixed work](../fixed-work.md))
 - [Absent members hid a divergence](new-absent-members-hide-divergence.md)
 - [`job status` omitted clients that could not train](new-status-omits-unable-clients.md)
 - [A client dropped a `stale` answer, and did not resync](new-stale-answer-dropped.md)
@@ -277,7 +277,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An idle leader whose disk failed every read kept leading](new-idle-leader-with-read-errors.md)
 - [A read error let another history replace a backup](new-read-error-replaces-backup.md)
 - [Another lineage overwrote a disk whose records were unreadable](new-other-lineage-overwrites-unreadable-disk.md)
-- [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md) (partly open)
+- [An inflated period blocked a round after the estimate had recovered](new-inflated-period-outlives-its-cause.md) (closed by [fixed work](../fixed-work.md))
 - [Status advised cancelling a job that could be resumed](new-key-lost-remedy-omits-resume.md)
 - [One damaged inode stopped the deletion of all blobs](new-damaged-inode-stops-deletion.md)
 - [A read error during a node's download started no repair](new-download-read-error-starts-no-repair.md)

@@ -1,0 +1,21 @@
+# Which chats are held out
+
+**Problem.** A client held out its fourth chat, and kept hashes of everything that it had trained, to choose another after a deletion. Five
+bugs came from that history: copies, continuations, newest-first files, returning chats and edits each needed a case, and a wipe lost it all.
+The last one had no fix: after an edit, the history could not tell a trained chat from a new one with the same first exchange.
+
+**Choice.** A chat is held out if the SHA-256 of its first user message and the reply to it, without case and spacing, is a multiple of 10. A reply's
+context includes that opening, so the same reply is on the same side in every copy, edit and continuation, on every device and in `fedlap eval`.
+
+| Rejected | Why |
+|---|---|
+| The chat with the lowest hash | Every client would have one, but a deletion makes a trained chat the lowest |
+| Only the first user message | An app whose chats all start with one instruction would have everything held out, one time in ten |
+| A salt per client | It must be stored, and `eval` could not find the same chats |
+| Training on held-out chats when there are no others | They would be evaluated once another chat arrives |
+
+**Costs,** by calculation. A tenth of the chats is never trained, instead of one. A client with 13 chats has none held out with probability 0.25,
+and one with a single chat cannot train with probability 0.1; it logs that. A rewritten opening makes another chat, which may change sides. So can
+a chat that release 0.4.0 trained, which matters only for the evaluation of a continuation of that job.
+
+An evaluation draws 128 to 256 tokens from the held-out chats, anew for each round. The pairing makes a fixed example unnecessary, and its error would never average out.
