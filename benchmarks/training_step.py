@@ -1,7 +1,7 @@
 """Step time and peak resident memory of the shipped trainer.
 
     python benchmarks/training_step.py create llama-3b                 # 6.4 GB of random weights
-    python benchmarks/training_step.py import llama-3b store           # or a hub name
+    python benchmarks/training_step.py import llama-3b store           # or a hub name or GGUF file
     python benchmarks/training_step.py run store --blocks 0 14 27
 
 `run` prints one line of JSON per block. It trains the stripes of a private job with 2,000 clients a round.
@@ -25,6 +25,7 @@ from safetensors.torch import save_file
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.client.revision import Revision
 from fedlap.codec.stripes import get_block_values
+from fedlap.model.gguf.values import open_block
 from fedlap.model.importer import import_checkpoint
 from fedlap.model.value_sources import FileValues, MergedValues
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -132,9 +133,12 @@ def run_steps(arguments: argparse.Namespace, chat_path: Path) -> None:
     def open_revision(block: int) -> Revision:
         """Return the block as a client stores it after a round: a base, and a file of trained values."""
         trained = get_block_values(job, block)
-        base = Revision(
-            None, trained.parameter_count, FileValues(arguments.store / "blobs" / model.block_digests[block])
-        )
+        source, layout = FileValues(arguments.store / "blobs" / model.block_digests[block]), model.layout
+        if layout.base_file:
+            source = open_block(
+                arguments.store / layout.base_file.file_name, layout.base, layout.blocks[block]
+            )
+        base = Revision(None, trained.parameter_count, source)
         if trained.is_whole_block:
             return base
         with (path := chat_path.with_name(f"values-{block}")).open("wb") as file:

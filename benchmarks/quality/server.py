@@ -45,7 +45,7 @@ class Server:
         """`directory` gets the model's assets."""
         store = BlobStore(directory / "blobs", is_durable=False)
         model = import_checkpoint(model_name, store.write_chunks, inspect_model)
-        for asset in model.layout.assets:
+        for asset in model.layout.client_assets:
             (directory / asset.file_name).symlink_to(store.get_path(asset.digest))
         self.initial_blocks = [np.fromfile(store.get_path(item), np.uint16) for item in model.block_digests]
         self.blocks = list(self.initial_blocks)

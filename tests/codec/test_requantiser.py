@@ -20,18 +20,17 @@ def create_tensor(tensor_type):
 
 @pytest.mark.parametrize("tensor_type", TYPES)
 @pytest.mark.parametrize(
-    ("step_count", "min_projection", "max_relative_error"), [(0.05, 0.9, 12.0), (1.0, 0.8, 0.25)]
+    ("step_count", "min_projection", "max_relative_error"), [(0.05, 0.99, 12.0), (1.0, 0.85, 0.25)]
 )
 def test_stored_change_has_the_projection_of_the_change(
     tensor_type, step_count, min_projection, max_relative_error
 ):
-    """One in 16 random 4-bit codes is at the end of its range in the change's direction."""
     data, values = create_tensor(tensor_type)
     step = 2**-10 * {"Q4_K": 32, "Q5_K": 32, "Q6_K": 64}.get(tensor_type, 1)
     change = np.random.default_rng(1).normal(0, step_count * step, values.size).astype(np.float32)
-    change.reshape(-1, 64)[1::2] = 0
+    change.reshape(-1, 256)[1::2] = 0
     stored = dequantise_to_floats(add_change(data, tensor_type, change, tensor_type), tensor_type) - values
-    assert min_projection < stored @ change / (change @ change) <= 1.001
+    assert min_projection < stored @ change / (change @ change) < 1.01
     assert np.square(stored - change).sum() < max_relative_error * (change @ change)
     assert not stored[change == 0].any()
 
@@ -42,7 +41,8 @@ def test_no_change_keeps_every_byte(tensor_type):
     assert np.array_equal(add_change(data, tensor_type, np.zeros_like(values), tensor_type), data)
 
 
-def test_change_beyond_the_range_of_the_codes_is_clamped():
-    data, values = create_tensor("Q4_0")
-    stored = dequantise_to_floats(add_change(data, "Q4_0", np.ones_like(values), "Q4_0"), "Q4_0")
-    assert np.all(stored == 7 * 2**-10)
+@pytest.mark.parametrize("tensor_type", TYPES)
+def test_change_beyond_the_range_of_the_codes_gets_larger_scales(tensor_type):
+    data, values = create_tensor(tensor_type)
+    stored = dequantise_to_floats(add_change(data, tensor_type, values, tensor_type), tensor_type)
+    assert np.array_equal(stored, 2 * values)

@@ -2,6 +2,7 @@
 
 Rounding to the nearest code drops every change below half a step, which can be nearly all of a job's gain.
 So the change is first amplified until its rounding no longer shortens its projection on the original.
+A group whose change exceeds the range of its codes gets larger scales instead.
 """
 
 from typing import NamedTuple
@@ -13,7 +14,10 @@ from fedlap.codec.ggml import dequantise_to_floats, get_group_sizes
 from fedlap.codec.kernels import Bytes, Floats
 from fedlap.protocol.layout import GgufType
 
+_SCALE_FACTORS = np.array([1, 1.1, 1.2, 1.35, 1.5, 1.75, 2, 2.5, 3, 4, 6], np.float32)
 _MAX_FACTOR = 256.0
+_MAX_CLAMP_COMPENSATION = 1.1
+"""Other values make up for the clamped ones by at most this factor."""
 _BISECTION_COUNT = 14
 _SAMPLE_VALUES = 2**19
 
@@ -38,6 +42,10 @@ _CODE_FIELDS: dict[GgufType, tuple[_BitField, ...]] = {
     "Q5_K": (_BitField(48, 32, 4), _BitField(16, 32, 1, 4)),
     "Q6_K": (_BitField(0, 64, 4), _BitField(128, 32, 2, 4)),
 }
+_SCALE_COLUMNS = {"Q4_0": [0], "Q5_0": [0], "Q8_0": [0], "Q6_K": [-1]} | {
+    name: [0, 1] for name in ("Q4_1", "Q5_1", "Q4_K", "Q5_K")
+}
+"""The float16 words of a group to which all of its values are proportional."""
 _SIGN_MASKS = {"Q8_0": 0x80}
 """Flipping this bit orders signed codes like unsigned ones."""
 
@@ -62,26 +70,65 @@ def replace_codes(groups: Bytes, tensor_type: GgufType, codes: Bytes) -> Bytes:
     return groups
 
 
-def _shift_codes(groups: Bytes, tensor_type: GgufType, change: Floats) -> Bytes:
-    codes, max_code = (
-        read_codes(groups, tensor_type),
-        2 ** sum(x.width for x in _CODE_FIELDS[tensor_type]) - 1,
-    )
+def _get_max_code(tensor_type: GgufType) -> int:
+    return (1 << sum(field.width for field in _CODE_FIELDS[tensor_type])) - 1
+
+
+def _read_levels(groups: Bytes, tensor_type: GgufType) -> tuple[Floats, Floats]:
+    """Return each position's value for the code 0, and its step to the next code."""
+    shape = (len(groups), get_group_sizes(tensor_type)[0])
     first, second = (
-        dequantise_to_floats(replace_codes(groups, tensor_type, np.full_like(codes, code)), tensor_type)
+        dequantise_to_floats(replace_codes(groups, tensor_type, np.full(shape, code, np.uint8)), tensor_type)
         for code in (0, 1)
     )
-    steps = (second - first).reshape(change.shape)
-    step_counts = np.divide(change, steps, out=np.zeros_like(change), where=steps != 0)
+    return first.reshape(shape), (second - first).reshape(shape)
+
+
+def _count_steps(distances: Floats, steps: Floats) -> Floats:
+    counts: Floats = np.divide(distances, steps, out=np.zeros_like(distances), where=steps != 0)
+    return counts
+
+
+def _choose_scale_factors(values: Floats, origins: Floats, steps: Floats, max_code: int) -> Floats:
+    """Return for each group the factor on its scales that holds `values` most closely."""
+    errors = []
+    for factor in _SCALE_FACTORS:
+        codes = np.rint(_count_steps(values / factor - origins, steps)).clip(0, max_code)
+        errors.append(np.square(factor * (origins + codes * steps) - values).sum(axis=1))
+    factors: Floats = _SCALE_FACTORS[np.argmin(errors, axis=0)]
+    return factors
+
+
+def _change_groups(groups: Bytes, tensor_type: GgufType, change: Floats) -> Bytes:
+    (origins, steps), max_code = _read_levels(groups, tensor_type), _get_max_code(tensor_type)
+    values, factors = (
+        origins + read_codes(groups, tensor_type) * steps + change,
+        np.ones(len(groups), np.float32),
+    )
+    rows = (np.abs(_count_steps(values - origins, steps) - max_code / 2) > (max_code + 1) / 2).any(axis=1)
+    factors[rows] = _choose_scale_factors(values[rows], origins[rows], steps[rows], max_code)
+    if (rows := factors == 1).any():
+        groups[rows] = _shift_codes(groups[rows], tensor_type, change[rows], steps[rows])
+    if (rows := factors > 1).any():
+        groups.view(np.float16)[:, _SCALE_COLUMNS[tensor_type]] *= factors[:, None]
+        origins, steps = _read_levels(groups[rows], tensor_type)
+        codes = np.rint(_count_steps(values[rows] - origins, steps)).clip(0, max_code)
+        groups[rows] = replace_codes(groups[rows], tensor_type, codes.astype(np.uint8))
+    return groups
+
+
+def _shift_codes(groups: Bytes, tensor_type: GgufType, change: Floats, steps: Floats) -> Bytes:
+    codes, max_code = read_codes(groups, tensor_type), _get_max_code(tensor_type)
+    step_counts = _count_steps(change, steps)
 
     def round_codes(factor: float, rows: slice) -> Floats:
         rounded: Floats = np.clip(codes[rows] + np.rint(factor * step_counts[rows]), 0, max_code)
         return rounded
 
     rows, low, high = slice(None, None, change.size // _SAMPLE_VALUES | 1), 1.0, _MAX_FACTOR
-    # Making up for the part beyond the codes' range would add more error than it gains.
     reachable = np.clip(step_counts[rows], -1.0 * codes[rows], max_code - codes[rows])
     target = (reachable * (weights := steps[rows] * change[rows])).sum(dtype=np.float64)
+    target = min(_MAX_CLAMP_COMPENSATION * target, np.square(change[rows]).sum(dtype=np.float64))
     for _ in range(_BISECTION_COUNT):
         factor = (low * high) ** 0.5
         projection = ((round_codes(factor, rows) - codes[rows]) * weights).sum(dtype=np.float64)
@@ -98,5 +145,5 @@ def add_change(data: Bytes, tensor_type: GgufType, change: Floats, output_type: 
     group_values, group_bytes = get_group_sizes(tensor_type)
     groups, change = np.array(data).reshape(-1, group_bytes), change.reshape(-1, group_values)
     if (rows := np.flatnonzero(change.any(axis=1))).size:
-        groups[rows] = _shift_codes(groups[rows], tensor_type, change[rows])
+        groups[rows] = _change_groups(groups[rows], tensor_type, change[rows])
     return groups.reshape(-1)
