@@ -88,6 +88,9 @@ demo and the simulation; the README and the performance page were written after 
 | Transport and operations | [The cost of a connection and of a request](connection-cost.md) |
 |  | [What one peer can cost the TLS server](peer-limits.md) |
 |  | [Separate roles for nodes, and what a bearer token gives away](node-roles.md) |
+|  | [A node's latest machine, ordered without a counter](machine-ids.md) |
+|  | [One revocation list with one owner](revocation-list.md) |
+|  | [Addresses, PEM files and output paths](addresses-and-pem-files.md) |
 |  | [The audit log, and signing exports instead of versions](accountability.md) |
 |  | [A load balancer that follows DNS](load-balancer.md) |
 |  | [How the deployment files were checked](deployment-checks.md) |

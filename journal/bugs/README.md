@@ -160,8 +160,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Every `cluster` command wrote a stolen authority back into `authorities.pem`](new-stolen-authority-returns.md)
 - [A volume that was mounted under a running replica was erased](new-directory-replaced-under-a-replica.md)
 - [With a lost blob, one stopped follower halted the service](new-lost-blob-and-one-replica-down.md)
-- [A revoked replica that still ran got every record, with the keys of new jobs](new-revoked-replica-gets-records.md) (partly open)
-- [The replacement of a single key holder readmitted revoked grants and credentials](new-single-key-holder-forgets-revocations.md) (partly open)
+- [A revoked replica that still ran got every record, with the keys of new jobs](new-revoked-replica-gets-records.md)
+- [The replacement of a single key holder readmitted revoked grants and credentials](new-single-key-holder-forgets-revocations.md)
 - [`key-holder grant` wrote a grant whose id was revoked](new-grant-with-revoked-id.md)
 - [Status advised starting or replacing a replica whose certificate failed verification](new-certificate-error-reported-as-outage.md)
 - [Key holders forgot what they had charged without their volumes](new-costs-of-another-history.md)

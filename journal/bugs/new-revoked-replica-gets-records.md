@@ -13,9 +13,9 @@ The cause is that a certificate could not be revoked. It now names the node's to
 
 **A certificate of an earlier release** has no id. Taking it for generation 0 would cut off a node that 0.3.0 has replaced. So it gets the id `NODE_ID.legacy`, which `replace` writes into the credentials and prints as a second revocation.
 
-**Still open.** The operator's own certificate has only the check of replies. The replacement gets the same key unless the operator supplies another, so refusing it would cut off the replacement. `replace` prints the steps that change its authority.
+**Closed later** by [machine ids](../machine-ids.md), which replace all of the above and cover the operator's own certificates.
 
 **Test.** `a_revoked_replica_that_still_runs_gets_no_later_record` found the later entry on its disk without the fix. The tester's script passes once it accepts an empty record on that machine.
-The thief's cases in `tests/replication/test_peer_identity.py` fail without the certificate's check, and that of an own certificate is expected to fail. They use real TLS.
+The thief's cases in `tests/replication/test_peer_identity.py` fail without the certificate's check. They use real TLS.
 
 **Cost.** A header in each reply, and a query before the first other request. Revoking a running replica now takes it out of the majority. Existing nodes need `renew` for a certificate with an id.

@@ -8,9 +8,9 @@
 That list lacked the revocations of 0.3.0, as another model tester showed, and those of programs and of `key-holder merge`. A merged `token:` entry thus also missed the default `fleet_size`.
 `key-holder status`, `jobs`, `revoke` and `merge` now copy the leader's list into the directory.
 
-**Still open.** If the only disk is lost before one of these commands runs, such an entry exists nowhere else, so no fix is possible.
+**Closed later.** We took the rest for unfixable, but it only needed [another copy](../revocation-list.md#a-single-key-holder).
 
 **Test.** `replacement_of_a_single_key_holder_keeps_the_recorded_revocations` accepted the revoked credential without the fix. The tester's script passes.
-`tests/key_holder/test_recorded_revocations.py` fails without the copy, and its case without a command is expected to fail.
+`tests/key_holder/test_recorded_revocations.py` fails without the copy.
 
 **Cost.** `credentials.toml` has a new field, with one line per revocation. The four commands send one more request.

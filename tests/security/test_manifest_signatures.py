@@ -25,6 +25,7 @@ SIGNATURE = sign_manifest(KEY, DIGEST)
 
 
 def test_aggregators_have_no_signing_key():
+    assert verify_manifest_signature(SIGNATURE, DIGEST).node_id == "node-1"
     assert create_key(role="aggregator") is None
 
 

@@ -71,7 +71,9 @@ class Coordinator:
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
         self._space = DiskSpace(node, self._blobs)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
-        self._revocations = RevocationReceiver(node)
+        self._revocations = RevocationReceiver(
+            node, is_recovering=lambda: self._replication.get_status().role == "recovering"
+        )
         node.metrics.register(LeaderCollector(lambda: self._terms.leader))
 
     async def run(self) -> None:

@@ -84,7 +84,9 @@ class KeyHolder:
         self._replication = ReplicationService(node)
         self._blobs = ReplicaBlobs(self._replication)
         self._revocations = Revocations(self._blobs)
-        self._receiver = RevocationReceiver(node)
+        self._receiver = RevocationReceiver(
+            node, is_recovering=lambda: self._replication.get_status().role == "recovering"
+        )
         self._owner: KeyHolderRevocations | None = None
         self._executor = executor
         self._terms: Terms[KeyHolderLeader] = Terms(self._replication, node.config)

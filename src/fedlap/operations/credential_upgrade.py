@@ -1,13 +1,10 @@
 """The one-time conversion of the node credentials that earlier releases wrote."""
 
-import logging
 from pathlib import Path
 
 from fedlap.operations.changes import describe_grant_step, renew_credentials
 from fedlap.operations.provisioning import (
-    KEY_HOLDER_DIRECTORY_NAME,
     get_node_directory,
-    has_authority,
     list_topologies,
     load_grant,
     load_topology,
@@ -16,9 +13,6 @@ from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.security.files import has_current_format
 from fedlap.security.machines import parse_machine_id
 from fedlap.security.tokens import read_unverified_claims
-from fedlap.storage.locks import wait_for_directory_lock
-
-logger = logging.getLogger(__name__)
 
 
 def list_credential_changes(directory: Path) -> list[str]:
@@ -50,12 +44,3 @@ def upgrade_credentials(directory: Path) -> list[str]:
             "`fedlap key-holder grant`, and run `fedlap cluster add-key-holders --grant FILE`."
         )
     return steps
-
-
-def upgrade_local_cluster(directory: Path) -> None:
-    """For nodes that run inside `directory`, and so need no deployment. Several may call this at once."""
-    if directory.name == KEY_HOLDER_DIRECTORY_NAME and has_authority(directory.parent):
-        directory = directory.parent
-    with wait_for_directory_lock(directory / "nodes"):
-        for step in upgrade_credentials(directory):
-            logger.warning(step)

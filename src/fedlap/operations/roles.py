@@ -33,16 +33,6 @@ def run_node(directory: Path) -> None:
     role = (config := load_node_config(directory)).role
     configure_logging()
     _upgrade_credentials(config)
-    authority_path = directory.resolve().parent.parent / "authority.toml"
-    # The upgrade writes this file last, so no node starts while another one is converting its directory.
-    if (
-        directory.resolve().parent.name == "nodes"
-        and os.access(authority_path, os.W_OK)
-        and not has_current_format(authority_path)
-    ):
-        from fedlap.operations.credential_upgrade import upgrade_local_cluster
-
-        upgrade_local_cluster(authority_path.parent)
     if role == "coordinator":
         from fedlap.coordinator.server import run_coordinator
 

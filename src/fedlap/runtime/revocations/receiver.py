@@ -32,10 +32,15 @@ logger = logging.getLogger(__name__)
 
 
 class RevocationReceiver:
-    def __init__(self, node: NodeContext, is_ready: Callable[[], bool] = lambda: True) -> None:
+    def __init__(
+        self,
+        node: NodeContext,
+        is_ready: Callable[[], bool] = lambda: True,
+        is_recovering: Callable[[], bool] = lambda: False,
+    ) -> None:
         """The node accepts no lease until it `is_ready`. It must load `store` before it serves."""
         self.node = node
-        self._is_ready = is_ready
+        self._is_ready, self._is_recovering = is_ready, is_recovering
         config, credentials = node.config, node.credentials
         authorities = credentials.authority_certificates + credentials.retired_certificates
         self.store = RevocationStore(
@@ -139,7 +144,7 @@ class RevocationReceiver:
 
         def find_problem() -> str | None:
             if time.monotonic() >= self._lease.start_time + self._lease.duration_seconds:
-                return "it has no contact with a leader"
+                return f"it {'is recovering, and ' * self._is_recovering()}has no contact with a leader"
             is_sufficient = self._lease.is_complete or identity.role == "aggregator"
             return None if is_sufficient else "the restored cluster awaits its aggregators"
 
