@@ -124,6 +124,7 @@ def run_partial_fleet(rounds, block_count, population, present_count, cohort_siz
         pytest.param((6, 4, 150, 32, 15, 15), id="one pass of 4 blocks in 6 rounds"),
         pytest.param((10, 4, 380, 59, 19, 14), id="one pass of 4 blocks in 10 rounds"),
         pytest.param((16, 12, 400, 34, 20, 15), id="one pass of 12 blocks"),
+        pytest.param((5, 4, 140, 28, 14, 14), id="no client to spare for the first block"),
     ],
 )
 def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):
@@ -141,6 +142,13 @@ def test_a_job_whose_budgets_pay_for_one_pass_finishes_or_spends_nothing():
 
 def test_a_job_that_needs_more_first_passes_than_it_has_clients_finishes_or_spends_nothing():
     assert run_partial_fleet(6, 4, 200, 19, 10, 10).job.latest_version in (0, 6)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the supply ignores which blocks a client has trained"
+)
+def test_a_job_of_three_passes_whose_budgets_pay_for_one_finishes_or_spends_nothing():
+    assert run_partial_fleet(10, 4, 260, 29, 13, 9).job.latest_version in (0, 10)
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -189,7 +189,7 @@ class Scheduler:
             open_round.handle_event(events.CohortRecorded(cohort.client_ids), now)
         delivered_ids = {key for item in self.open_rounds for key in item.progress.delivered_ids}
         self.invitations.apply_record(job, released_ids, bool(new_cohorts), delivered_ids)
-        if new_cohorts:
+        if new_cohorts and job.latest_version:
             self._update_cohort_limit()
         self.refresh_plans(now, is_forced=True)
 
@@ -207,7 +207,9 @@ class Scheduler:
         open_cohorts = [Cohort(item.number, item.client_ids) for item in self.open_rounds]
         round_count = job.spec.rounds - max((cohort.round for cohort in open_cohorts), default=0)
         limit = invitations.supply.compute_cohort_limit(round_count, open_cohorts)
-        min_size = compute_min_cohort_size(job, self.estimator.delivery_share)
+        # Scarce budgets pay for spare members only once dropouts have been measured.
+        delivery_share = self.estimator.delivery_share if invitations.latest_version else 1.0
+        min_size = compute_min_cohort_size(job, delivery_share)
         self._cohort_limit = max(int(min(limit, job.max_cohort_size)), min_size)
         if self.plan is not None:
             # A cohort that is already at min_size must rotate by budget too.
