@@ -38,6 +38,7 @@ async def test_seeded_and_unseeded_commands_finish_a_job(job: TinyJob) -> None:
         for device in devices:
             write_access_profile(profile_path := device.directory.with_suffix(".toml"), device.profile)
             options = ["--profile", profile_path, "--data", chat_path, "--directory", device.directory]
+            options += ["--attribute", "locale=de-DE"]
             command = [sys.executable, "-m", "fedlap", "client", *options, "--stop-after-job"]
             processes.append(stack.enter_context(subprocess.Popen(command)))
             stack.callback(processes[-1].kill)

@@ -67,6 +67,22 @@ def test_faulty_scenario_passes_the_audit_on_shaped_links(tmp_path):
     assert list_run_processes(output_directory) == []
 
 
+def test_rolling_restart_skips_a_dead_server_and_drains_the_aggregator(tmp_path):
+    faults = format_fault(1, "commit", "kill", "aggregator", 0) + format_fault(
+        3, "upload", "rolling_restart", "all_aggregators"
+    )
+    output_directory = tmp_path / "run"
+    command = [sys.executable, "-m", "fedlap", "simulate", write_scenario(tmp_path, faults)]
+    options = ["--output-dir", output_directory, "--set", "rounds=7", "--set", "cluster.aggregators=2"]
+    subprocess.run([*command, *options], check=True)
+
+    report = json.loads((output_directory / "report.json").read_text())
+    assert report["violations"] == report["errors"] == []
+    assert [fault["effect_count"] for fault in report["faults"]] == [1, 1]
+    logs = "".join(path.read_text() for path in (output_directory / "logs").glob("aggregator-*"))
+    assert "stopping after the commit" in logs
+
+
 def test_real_training_runs_on_loopback_where_namespaces_are_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(prepare, "is_isolation_permitted", lambda: False)
     torch.set_num_threads(1)

@@ -170,6 +170,8 @@ class RefusalSummary(msgspec.Struct, frozen=True):
         count = self.client_count
         if self.reason == "no_examples":
             return f"{format_count(count, 'client has', 'clients have')} no usable training examples."
+        if self.reason == "format":
+            return f"{format_count(count, 'client is', 'clients are')} refused: {self.message}"
         if self.reason == "load_error":
             return f"{format_count(count, 'client')} cannot load the model: {self.message}"
         return f"The policy of {format_count(count, 'client')} refuses the job: {self.message}"

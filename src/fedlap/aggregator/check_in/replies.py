@@ -58,7 +58,11 @@ class ReplyBuilder:
         if check_in.job_id == self.job_id:
             return check_in
         has_obstacle = check_in.refusal is not None or not check_in.has_examples
-        return CheckIn(is_available=check_in.is_available or has_obstacle, attributes=check_in.attributes)
+        return CheckIn(
+            is_available=check_in.is_available or has_obstacle,
+            attributes=check_in.attributes,
+            task_end_seconds=check_in.task_end_seconds,
+        )
 
     def has_open_paid_round(self, check_in: CheckIn) -> bool:
         """Return whether a client that reports a spent budget can still deliver a round without a cost.
