@@ -57,8 +57,8 @@ paths:
           required: true
           description: >-
             The checksum of another revision of the block (a jump patch), `full` (a patch without a
-            source) or `raw` (the block's bytes).
-          schema: {type: string, pattern: "^([0-9a-f]{64}|full|raw)$"}
+            source), `stripes-COUNT` (the same for the leading stripes) or `raw` (the block's bytes).
+          schema: {type: string, pattern: "^([0-9a-f]{64}|stripes-[0-9]{1,3}|full|raw)$"}
         - {$ref: "#/components/parameters/Range"}
       responses:
         "200": {$ref: "#/components/responses/Bytes"}
