@@ -20,7 +20,7 @@ from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.manifest import ManifestChain
 
 HISTORY_DIRECTORY_NAME = "fedlap_history"
-DELTA_MAGIC = b"fedlap delta 1\n"
+DELTA_MAGIC = b"FEDLAP-DELTA 1\n"
 """A delta starts with this line, and has its provenance in the next."""
 STORED_DTYPES = {"bfloat16": "BF16", "float16": "F16"}
 """The safetensors code of each block dtype."""
