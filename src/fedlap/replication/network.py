@@ -101,7 +101,7 @@ class HttpNetwork:
                 sock_connect=factor * _CONNECT_TIMEOUT_SECONDS, sock_read=factor * _STALL_TIMEOUT_SECONDS
             )
             try:
-                return await self._http.append_download(url, writer, timeout=timeout)
+                return await self._http.bulk_client.append_download(url, writer, timeout=timeout)
             except (NotFoundError, IntegrityError):
                 raise
             except FedlapError as error:

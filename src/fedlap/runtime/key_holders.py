@@ -223,6 +223,7 @@ class KeyHolderClient:
         self, path: str, message: object, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS
     ) -> bytes:
         http, body = self.get_http_client(), encode_message(message)
+        http = http.bulk_client if path == api.MASK_SUM_PATH else http
         poll_seconds = min(timeout_seconds, _MAX_LEADER_POLL_SECONDS)
         timeout = self._round_timeouts.get(path) or AdaptiveTimeout()
         limit_seconds = timeout.get_seconds(2 * timeout_seconds)

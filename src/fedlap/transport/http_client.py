@@ -86,6 +86,7 @@ class HttpClient:
         self._uses_proxy = uses_proxy
         self._keepalive_seconds = keepalive_seconds
         self._proxy_settings = ProxySettings(urllib.request.getproxies_environment() if uses_proxy else {})
+        self._bulk_client: HttpClient | None = None
         self._session: aiohttp.ClientSession | None = None
 
     async def __aenter__(self) -> Self:
@@ -105,6 +106,12 @@ class HttpClient:
             uses_proxy=self._uses_proxy,
             keepalive_seconds=self._keepalive_seconds,
         )
+
+    @property
+    def bulk_client(self) -> "HttpClient":
+        """A clone for large bodies only, so that each finds a connection whose TCP window is open."""
+        self._bulk_client = self._bulk_client or self.clone()
+        return self._bulk_client
 
     @property
     def session(self) -> aiohttp.ClientSession:
@@ -148,6 +155,8 @@ class HttpClient:
         session, self._session = self._session, None
         if session is not None:
             await session.close()
+        if self._bulk_client is not None:
+            await self._bulk_client.close_connections()
 
     @contextlib.asynccontextmanager
     async def request(self, method: str, url: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
