@@ -70,7 +70,7 @@ class ScheduledClient:
         return await asyncio.gather(*[await self._run_steps(**options) for _ in range(round_count)])
 
     async def _run_steps(self, stop_seconds=math.inf, block=1, step_count=None, **fields):
-        start_time, assignment = time.monotonic(), Assignment(1, block, 0, "", "")
+        start_time, assignment = time.monotonic(), Assignment(2, block, 0, "", "")
         self._executor.training_stop_time = start_time + stop_seconds
         step_count = step_count or self.job.spec.local_steps
         operation = ops.TrainRound(assignment, 0, step_count, self._scheme, None, **fields)

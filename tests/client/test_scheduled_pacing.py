@@ -122,4 +122,4 @@ async def test_trainer_receives_the_number_of_the_round(tmp_path):
     async with load_client(tmp_path, trainer) as client:
         await client.train_round()
 
-    assert round_numbers == [1]
+    assert round_numbers == [2]

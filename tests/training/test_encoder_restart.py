@@ -87,7 +87,8 @@ def test_longest_step_covers_the_start_of_the_process_which_loads_no_pytorch(tmp
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
     process = psutil.Process(trainer.dataset._encoder._process.pid)
 
-    assert trainer.measure_steps().longest_step_seconds > process.cpu_times().user
+    times = trainer.measure_steps()
+    assert 5 * times.step_seconds + times.longest_step_seconds > process.cpu_times().user
     assert not any("libtorch" in mapping.path for mapping in process.memory_maps())
 
 

@@ -20,6 +20,7 @@ def create_meter(monkeypatch, step_factors=(), restart_seconds=0.0, **settings):
         return device.slowdown_factor * next(factors, 1) * (1 - block / 4) * token_count / 128
 
     monkeypatch.setattr(step_meter, "_time_benchmark", lambda: device.slowdown_factor / 64)
+    monkeypatch.setattr(step_meter, "_MEAN_STEP_FACTOR", 1.0)
     spec = JobSpec(rounds=1, clients_per_round=2, **settings)
     job = SimpleNamespace(spec=spec, layout=SimpleNamespace(blocks=range(3)))
     return step_meter.StepMeter(job, time_step, restart_seconds), device
@@ -55,5 +56,8 @@ def test_later_measurement_runs_no_step_and_ignores_an_outlier(monkeypatch):
     assert (durations, device.token_counts) == ([1] * 7 + [3], [])
 
 
-def test_longest_step_includes_a_restart_of_the_tokenizer_process(monkeypatch):
-    assert create_meter(monkeypatch, restart_seconds=3.0)[0].measure_steps().longest_step_seconds == 4.0
+@pytest.mark.parametrize(("local_steps", "seconds"), [(8, 3.0), (100, 2.0)])
+def test_shortest_round_has_time_for_a_restart_of_the_tokenizer_process(monkeypatch, local_steps, seconds):
+    meter, _ = create_meter(monkeypatch, restart_seconds=3.0, local_steps=local_steps)
+
+    assert meter.measure_steps().longest_step_seconds == seconds

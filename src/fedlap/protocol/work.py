@@ -5,6 +5,8 @@ from fedlap.protocol.job import JobSpec
 EXAMPLE_TOKENS = 128
 TARGET_SHARE = 0.5
 """Of the budget's tokens, those with a loss."""
+MIN_BUDGET_SHARE = 0.25
+"""Of local_steps, the smallest budget that the leader asks for."""
 
 
 def count_step_tokens(spec: JobSpec) -> int:

@@ -10,12 +10,14 @@ import torch
 
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.work import count_step_tokens
+from fedlap.protocol.work import MIN_BUDGET_SHARE, count_step_tokens
 from fedlap.training.loss import MAX_PASS_TOKENS
 
 MIN_STEP_TOKENS = 8
-# A step that starts at a round's end may still be this long, so that a typical chat is not cut.
-_LONGEST_STEP_FACTOR = 2.0
+# A step that starts at a round's end may be this many steps longer, so that a typical chat is not cut.
+_STEP_TOLERANCE = 1.0
+# Equal steps vary by about 15%, so their mean lies this far above the shorter of two.
+_MEAN_STEP_FACTOR = 1.1
 _BENCHMARK_SIZE, _BENCHMARK_PRODUCT_COUNT = 256, 24
 _BENCHMARK_HISTORY_LENGTH = 5
 
@@ -42,7 +44,13 @@ class StepMeter:
         self._benchmark_seconds.append(_time_benchmark())
         self._relative_costs = costs = self._relative_costs or self._measure_relative_costs()
         step_seconds = max(costs) * statistics.median(self._benchmark_seconds)
-        longest_seconds = max(_LONGEST_STEP_FACTOR * step_seconds, step_seconds + self._restart_seconds)
+        # A restart only has to leave a round one step, so the shortest budget covers a part of it.
+        min_round_seconds = (
+            MIN_BUDGET_SHARE * self._job.spec.local_steps * step_seconds * min(costs) / max(costs)
+        )
+        longest_seconds = step_seconds + max(
+            _STEP_TOLERANCE * step_seconds, self._restart_seconds - min_round_seconds
+        )
         return StepTimes(step_seconds, longest_seconds, tuple(cost / max(costs) for cost in costs))
 
     def _measure_relative_costs(self) -> list[float]:
@@ -54,5 +62,5 @@ class StepMeter:
         for block in (0, block_count - 1) * 2:
             durations.append(self._time_step(block, token_count) * step_tokens / token_count)
             self._benchmark_seconds.append(_time_benchmark())
-        seconds = np.linspace(min(durations[::2]), min(durations[1::2]), block_count)
+        seconds = _MEAN_STEP_FACTOR * np.linspace(min(durations[::2]), min(durations[1::2]), block_count)
         return [float(item) for item in seconds / statistics.median(self._benchmark_seconds)]

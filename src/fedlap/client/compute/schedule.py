@@ -71,7 +71,7 @@ class Schedule:
         max_step_count = plan.step_count
         if self.spec.round_seconds is not None:
             step_seconds = (self.spec.round_seconds - lead_seconds - self.write_seconds) / plan.step_count
-        elif self.is_extensible:
+        elif self.is_extensible and plan.round > 1:  # The first deadline is loose, and version 1 is awaited.
             max_step_count = round(_MAX_EXTENSION_FACTOR * plan.step_count)
         step_seconds = max(step_seconds, call_seconds / plan.step_count)
         min_step_count = 1 if self.is_extensible else math.ceil(min_seconds / step_seconds)

@@ -8,6 +8,7 @@ from fedlap.aggregation.masked_format import FULL_TIME_SHARE
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.protocol.statistics import Estimate
+from fedlap.protocol.work import MIN_BUDGET_SHARE
 
 # Of the scheduled tokens, the share that chats should fill. A higher one would leave most chats untrained.
 _TARGET_UTILISATION = 0.8
@@ -20,7 +21,6 @@ _MAX_MARGIN = 0.2
 _BUDGET_EXPONENT = 2.5
 # Even if all clients have the same number of chats, a new budget holds this share of the trained tokens.
 _MIN_KEPT_SHARE = 0.85
-_MIN_BUDGET_SHARE = 1 / 4
 _MAX_POOLED_ROUNDS = 64
 
 
@@ -60,7 +60,7 @@ def choose_step_budget(
     value = min(max(value, 0.0), 1.0)
     factor = max((value / _TARGET_UTILISATION) ** _BUDGET_EXPONENT, _MIN_KEPT_SHARE * value)
     share = step_budget / local_steps
-    share = max(share * min(factor, 1 / _TARGET_UTILISATION), min(min_budget_share, share), _MIN_BUDGET_SHARE)
+    share = max(share * min(factor, 1 / _TARGET_UTILISATION), min(min_budget_share, share), MIN_BUDGET_SHARE)
     # A masked update states its time in sixteenths.
     budgets = {max(round(local_steps * (index + 1) / FULL_TIME_SHARE), 1) for index in range(FULL_TIME_SHARE)}
     candidates = [budget for budget in sorted(budgets) if factor < 1 or budget > step_budget]
