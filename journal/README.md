@@ -78,6 +78,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The roofline of a masked update](masked-roofline.md) |
 | Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
 |  | [Election, with and without etcd](replication-election.md) |
+|  | [Restarting beside a dead replica](replica-exclusion.md) |
 |  | [Which blobs a directory may delete, and one repair path](blob-ownership.md) |
 |  | [Timings of commits and failovers](replication-timings.md) |
 |  | [Restarting all servers](cold-start.md) |
