@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from fedlap.client import events
+from fedlap.client.store.model_files import ModelFiles
 from fedlap.model.importer import import_checkpoint
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import compute_chunks_digest, compute_digest
@@ -107,3 +108,32 @@ async def check_exports(cluster, job_id):
     async with OperatorClient(viewer) as client:
         with pytest.raises(FedlapError, match="viewer"):
             await client.sign_file(job_id, 6, "0" * 64)
+
+
+async def test_continuation_of_a_job_on_all_values_uses_the_file_and_exports_a_delta_from_it(
+    cluster, tmp_path, monkeypatch
+):
+    write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "assistant.gguf")
+    Path("job.toml").write_text(
+        'model = "assistant.gguf"\nrounds = 3\nclients_per_round = 2\nlocal_steps = 2\n'
+    )
+    devices, options = [Device(cluster.create_profile("device", name), tmp_path / name) for name in "ab"], ()
+    for device in devices:
+        device.trainer = TransformersTrainer(write_chats(tmp_path / f"{device.client_id}.jsonl"))
+    monkeypatch.setattr(
+        ModelFiles, "_verify_revision", lambda *_: pytest.fail("an intact store was verified")
+    )
+    for _ in range(2):
+        job_id = (await run_command("job", "submit", "job.toml", *options)).strip()
+        async with run_devices(*devices):
+            await asyncio.gather(*(device.wait_for_event(events.JobCompleted) for device in devices))
+        for device in devices:
+            assert all(item.kind != "full" for item in list_downloads(device))
+            device.events.clear()
+        options = ("--from", job_id)
+    await run_command("job", "export", job_id, "tuned.delta", "--delta", "--type", "F32")
+    await run_command("apply", "assistant.gguf", "tuned.delta", "tuned.gguf")
+    models = ("assistant.gguf", job_id, "tuned.gguf")
+    output = await run_command("eval", *models, "--data", "a.jsonl", "--samples", 0, "--json")
+    base_loss, final_loss, exported_loss = (item["loss"] for item in json.loads(output).values())
+    assert 0 < base_loss - exported_loss == pytest.approx(base_loss - final_loss, rel=0.02)

@@ -24,5 +24,7 @@ async def test_job_and_spent_budget_survive_the_migration_and_updates_are_droppe
             assert (job.installed_version, record.ledger.spent_cost) == (expected_version, expected_cost)
             assert not await store.load_updates()
             assert not [path for path in (directory / "updates").rglob("*") if path.is_file()]
+            for digest in job.chain.manifests[expected_version].blocks:
+                assert digest in store.get_blob_digests() and await store.verify_blob(digest)
             await store.save_job(job)
             await store.save_record(record)

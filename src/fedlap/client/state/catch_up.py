@@ -96,9 +96,9 @@ def plan_reference(chain: ManifestChain, version: int, stored: Set[str]) -> Bloc
 
 
 def list_bases(chain: ManifestChain) -> list[tuple[str, ...]]:
-    """Return the block digests of the models from which every version differs in only some stripes."""
+    """Return the block digests of a GGUF file, and of the models that supply values which no job trains."""
     job, base = chain.descriptor, chain.descriptor.layout.base
-    bases = [base.blocks] if base is not None and base.stripe_count < STRIPE_COUNT else []
+    bases = [base.blocks] if base is not None and (base.file or base.stripe_count < STRIPE_COUNT) else []
     has_own_base = job.stripe_count < STRIPE_COUNT and job.spec.download != "raw"
     return bases + [manifest.blocks for manifest in chain.manifests[:1] if has_own_base]
 
