@@ -137,7 +137,7 @@ async def test_entries_expire_with_their_tokens_only_by_both_clocks(
     assert list(read_entries(tmp_path)) == [*entries[: None if caller_offset_days else 4], "subject:c"]
 
 
-async def test_replacement_that_has_joined_excludes_its_predecessor_through_a_restore(tmp_path):
+async def test_replacement_that_has_joined_excludes_its_predecessor_through_a_restore(tmp_path, caplog):
     provision_cluster(deployed := tmp_path / "deployed", key_holder_count=0)
     coordinator, old_machine = (
         get_node_directory(deployed, name) for name in ("coordinator-1", "aggregator-1")
@@ -158,6 +158,8 @@ async def test_replacement_that_has_joined_excludes_its_predecessor_through_a_re
     async with open_node(coordinator) as node:
         await RevocationReceiver(node).store.load_files()
         assert not is_admitted(node, old_machine) and is_admitted(node, new_machine)
+    async with run_nodes(deployed, "coordinator-1", "aggregator-1"):
+        await wait_until(lambda: "refuses this machine: the token of aggregator-1 is revoked" in caplog.text)
 
 
 async def test_revocation_reports_a_machine_that_a_fast_clock_has_dated_later(tmp_path):

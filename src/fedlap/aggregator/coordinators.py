@@ -12,7 +12,13 @@ import aiohttp
 
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import compute_digest
-from fedlap.protocol.errors import FedlapError, IntegrityError, NotFoundError, UnavailableError
+from fedlap.protocol.errors import (
+    FedlapError,
+    IntegrityError,
+    NotFoundError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from fedlap.protocol.node_messages import ENDED_JOB_PATH, NODE_BLOB_PATH, REGISTER_PATH, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout, Backoff
@@ -181,6 +187,10 @@ class CoordinatorClient:
                 )
             except FedlapError as error:
                 timeout.record_duration(time.monotonic() - start_time)
+                if isinstance(error, UnauthenticatedError) and self._registration_errors.get(node_id) != str(
+                    error
+                ):
+                    logger.error("%s refuses this machine: %s", node_id, error)
                 self._registration_errors[node_id] = str(error)
                 await backoff.sleep()
             else:

@@ -48,7 +48,7 @@ def write_file_durably(
 ) -> None:
     """Replace `path` atomically: after a crash it holds either its previous content or `data`."""
     create_directory_durably(path.parent)
-    replace_file(path, data, mode=mode, is_synced=True, before_rename=before_rename)
+    replace_file(path, data, mode=mode, before_rename=before_rename)
     sync_directory(path.parent)
 
 
@@ -93,12 +93,7 @@ def _get_temporary_path(path: Path) -> Path:
 
 
 def replace_file(
-    path: Path,
-    data: bytes,
-    *,
-    mode: int,
-    is_synced: bool = False,
-    before_rename: Callable[[], None] | None = None,
+    path: Path, data: bytes, *, mode: int, before_rename: Callable[[], None] | None = None
 ) -> None:
     """Readers see either the previous content of `path` or `data`.
 
@@ -109,9 +104,8 @@ def replace_file(
     try:
         with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             file.write(data)
-            if is_synced:
-                file.flush()
-                os.fsync(file.fileno())
+            file.flush()
+            os.fsync(file.fileno())
         if before_rename is not None:
             before_rename()
         os.replace(temporary_path, path)

@@ -79,8 +79,6 @@ class MemorisationGuard:
         """A failure is only logged, because the round's update is valid without the file."""
         try:
             if self._path is not None:
-                replace_file(
-                    self._path, encode_with_checksum(self._draws), mode=SECRET_FILE_MODE, is_synced=True
-                )
+                replace_file(self._path, encode_with_checksum(self._draws), mode=SECRET_FILE_MODE)
         except OSError as error:
             logger.warning("%s was not saved: %s", self._path, error)
