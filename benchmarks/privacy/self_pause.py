@@ -17,9 +17,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedlap.aggregation.evaluation_sets import compute_set_index
-from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
+from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
 from fedlap.aggregation.noise import generate_noise
-from fedlap.aggregation.range_check import compute_max_statistics_norm
+from fedlap.aggregation.range_check import compute_max_sum_rms
 from fedlap.aggregation.statistics import (
     FIELD_COUNT,
     SET_WORD_COUNT,
@@ -104,7 +104,9 @@ def encode_rows(fleet, round_number):
 def forge_words(job, rows, sign):
     """Return words of the largest norm that passes the range check, for (+1) or against (-1) a pause."""
     direction = rows[GRID_SIZE - 1] - rows[GRID_SIZE // 2] + rows[DIVERGED_ROW] - rows[UNEVALUATED_ROW]
-    factor = sign * compute_max_statistics_norm(job.masking) / np.linalg.norm(direction)
+    factor = (
+        sign * math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(job.masking) / np.linalg.norm(direction)
+    )
     return np.rint(factor * direction).astype(np.int64)
 
 

@@ -104,11 +104,6 @@ def compute_min_half_ring(masking: MaskingParameters) -> float:
     return _COMMITTED_RING_FACTOR * _MIN_HALF_RING_DEVIATIONS * deviation
 
 
-def compute_max_statistics_norm(masking: MaskingParameters) -> float:
-    """Return the L2 norm of forged statistics words that pass half of the time if nothing is blinded."""
-    return math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(masking)
-
-
 def compute_worst_rms(sums: Words, group_size: int) -> tuple[float, float]:
     """Return the largest RMS that a selection gives the single sums, and the groups' normalised totals."""
     groups = sums.astype(np.float64).reshape(len(sums), -1, group_size)

@@ -168,17 +168,6 @@ class RoundMachine:
         seconds = self.deadline - self.opened_at - self.plan.compute_seconds
         return round(min(max(seconds, 0.0), self.plan.period_seconds), 3)
 
-    def list_present_ids(self) -> set[str]:
-        """Return the members, but no absent one once the round waits past its deadline for clients."""
-        if self.phase != "extended" or self._outage is not None:
-            return set(self.client_ids)
-        clients = self._clients
-        return set(self.client_ids) & {
-            *clients.active_ids,
-            *clients.stalled_ids,
-            *self.progress.delivered_ids,
-        }
-
     def get_end_time(self, now: float) -> float:
         """Return the time of the last delivery if the round is complete, else the deadline."""
         return min(now, self.deadline or now, self._last_delivery_at if self._is_complete() else now)
