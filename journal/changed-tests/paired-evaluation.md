@@ -11,7 +11,7 @@ The [design](../paired-evaluation.md) removes the detectors, the histogram and t
 | The same: sustained, slow and initial rises; scatter; a diverged majority; resumption; the final reason; the default noise | The same | `test_quality.py`, and `benchmarks/privacy/self_pause.py` for the rates |
 | The same: a rise of the training loss alone | **No longer pauses** | It is only displayed: `test_training_loss_is_the_mean_and_is_only_displayed`. The diverging trainers of `test_service.py` and `test_dashboard.py` now raise the held-out loss |
 | The same: a job that 0.3.0 found diverged stays so | **Verdict dropped** | It was recomputed by the detectors, never stored. `upgrade/test_recorded_losses.py` checks the losses |
-| `coordinator/test_losses.py`, five tests of `test_feedback.py`, one of `test_report_retention.py`: medians of late, repeated, inherited or uninvited reports; absent members in an open round | Cannot arise | Statistics are part of a counted update, so they count once, in its commit. A plain update that weighs more than one client is refused (`test_statistics.py`) |
+| `coordinator/test_losses.py`, five tests of `test_feedback.py`, one each of `test_report_retention.py` and `test_scheduler.py`: medians of late, repeated, inherited or uninvited reports; absent or stalled members in an open round | Cannot arise | Statistics are part of a counted update, so they count once, in its commit. A plain update that weighs more than one client is refused (`test_statistics.py`) |
 | `coordinator/test_failover.py`: seven tests of losses across a pause or failover, two of them expected failures | The same | One test with five interruptions, plain and masked. None is expected to fail |
 | `test_job_view.py`: eleven tests of trends in the training loss | Trends | `test_the_quality_follows_the_gains_that_exceed_their_errors`, `test_privacy_noise_is_named_and_is_no_trend` |
 | `test_dashboard.py`: a late rise; a member that stops reporting | "Not clear" | "No, diverged"; "No clear change". The page has five charts |

@@ -100,17 +100,6 @@ def test_stalled_member_of_only_the_next_round_becomes_ready_for_the_oldest():
     assert stalled_id in {client.client_id for client in invitations.readiness.ready}
 
 
-def test_members_that_are_online_but_stalled_count_as_present():
-    fleet = ScheduledFleet(13)
-    fleet.advance_time(0)
-    scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]
-    scheduler.invitations.refresh_readiness(0.0, set(), oldest.client_ids[3:], fleet.now)
-    scheduler.refresh_plans(fleet.now, is_forced=True)
-    oldest.phase = "extended"
-    assert scheduler.invitations.readiness.stalled
-    assert oldest.list_present_ids() == set(oldest.client_ids)
-
-
 def test_planning_changes_nothing_before_its_commit():
     fleet = ScheduledFleet(40)
     for _ in range(5):
