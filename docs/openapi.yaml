@@ -665,7 +665,6 @@ components:
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
         statistics_share: {type: number, minimum: 0.001, maximum: 0.5, default: 0.5}
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
-        inherited_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
       required: [epsilon]
     Manifest:

@@ -43,6 +43,8 @@ A row is 20 bytes: 64 bits of the subject's hash, the entry's index and the cost
 Rows are in sorted runs, which are ordinary replicated blobs. A release writes one run of its cohort. The leader merges the latest runs in the background when they reach a quarter of the one before,
 copies the result to a majority, and only then takes the lock. A run has a CRC-32 for each bucket of 64 to 128 rows, so a lookup verifies what it reads without hashing 600 MB.
 
+None of the alternatives was built.
+
 | Option | Why not |
 |---|---|
 | SQLite on each replica, derived from the log | It has no checksums, so a flipped bit lowers a cost silently. An empty disk must rebuild it before it may lead, and an uncommitted record must be undone |
@@ -51,3 +53,23 @@ copies the result to a majority, and only then takes the lock. A run has a CRC-3
 | Fixed shards, of which each release rewrites a few | With a bounded tail, a release writes in proportion to the fleet |
 
 [The earlier design](key-holder-records.md) rejected merged runs for their spikes. That assumed that the merge is part of a commit.
+
+## Measurements
+
+`python -m benchmarks.cost_ledger --subjects N`: three key holders and their load on three cores, with a machine load near 30. Each of three jobs has charged N clients.
+The 1M columns are one run each, the new one with 2,600 updates a round instead of 8,450. The last column is two runs.
+
+| | 0.4.0, 1M | Runs, 1M | Runs, 10M |
+|---|---|---|---|
+| From the leader's kill to the next verdict | 6.3-7.6 s | 0.8-1.2 s | 0.9-1.4 s |
+| Longest stall of an event loop | 1.19 s | 0.03 s | 0.12 s, in a round |
+| Peak RSS | 763 MB | 258 MB | 310 MB; 225 MB after a start |
+| Costs for a plan | 3.2 s | 0.07 s | 0.11 s, from a sample that counted 0.4% too many |
+| First start, with the migration | | 7.8 s | 63-68 s |
+| Merge of a fourth job; compaction of all 40M rows | | | 18 s; 7.7 s |
+
+With 100,000 entries in memory, a new leader loads them in 0.6 s, and the next release writes 8 kB besides its rows.
+
+The last verdict of 8,450 updates now comes 2.3 to 5.2 s after the deadline, instead of 1.4 s. I blamed the lookups, and planned a cache. But with the pricing stubbed out, 4,000 updates took
+0.99 s against 1.04 s (means of eight rounds, alternating, on a small ledger). Pricing takes 11 µs for a new subject and 40 µs for one with 30 rows. An envelope's check takes 108 µs instead of 45,
+because the benchmark's updates used to have no tags. The cache was not built.

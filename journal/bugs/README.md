@@ -217,7 +217,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Round 1 stayed in `measuring` after its cohort had left](new-deserted-round-stays-measuring.md)
 - [Clients that the key holders had revoked still counted as budget supply](new-refused-credentials-count-as-supply.md)
 - [Round 1 stayed `measuring` while refused credentials blocked it](new-measuring-hides-refused-credentials.md)
-- [A continuation that the fleet could not pay for was accepted](new-continuation-never-starts.md) (partly open)
+- [A continuation that the fleet could not pay for was accepted](new-continuation-never-starts.md) (closed by the [fleet's sample](../fleet-sample.md))
 - [An emulated client's repeated upload had another digest](new-emulated-padding.md)
 - [Noise alone was shown as diverged clients, and paused a tiny job](new-noise-shown-as-diverged.md)
 - [A member of only the next round was never added to the oldest](new-next-round-member-never-added.md)
@@ -258,7 +258,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [The dashboard showed a gradual change of the reporting members as a trend](new-dashboard-gradual-reporter-change.md)
 - [The dashboard took a real trend for a change of the reporting members](new-dashboard-subtracts-trend.md) (closed by [paired evaluation](../paired-evaluation.md))
 - [The self-pause misjudged which reporters had been absent](new-idle-evaluation-counts-as-absence.md) (closed by [paired evaluation](../paired-evaluation.md))
-- [A resumption or a failover during a pause lost the reported costs](new-pause-loses-reported-costs.md) (partly open)
+- [A resumption or a failover during a pause lost the reported costs](new-pause-loses-reported-costs.md) (closed by the [fleet's sample](../fleet-sample.md))
 - [A false reported cost refused jobs after its sender's revocation](new-false-cost-outlives-revocation.md)
 - [Check-ins during a pause enlarged the job's record](new-pause-accumulates-cost-quantiles.md)
 - [A new leader planned without a paused job's stored costs](new-paused-job-ignores-stored-costs.md)
@@ -283,7 +283,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A read error during a node's download started no repair](new-download-read-error-starts-no-repair.md)
 - [A transient read error reset a client's state](new-read-error-resets-client-state.md)
 - [A merge revoked the new key holders' own credentials](new-merge-revokes-new-key-holders.md)
-- [A restored backup of 0.2.0 left a dropped job's key live](new-early-backup-leaves-job-key.md) (partly open)
+- [A restored backup of 0.2.0 left a dropped job's key live](new-early-backup-leaves-job-key.md) (closed by the [keys' lifetime](../key-lifetime.md))
 - [Set-up misread another program's `cluster.toml`, and took `localhost` for another host](new-set-up-on-shared-hosts.md)
 - [A key holder's transient read error paused the job as `key_lost`](new-read-error-pauses-as-key-lost.md)
 - [A follower of another branch looked healthy and stored nothing](new-reused-epoch-hides-other-branch.md)

@@ -1,4 +1,4 @@
-# Tests that the cost ledger and the key lifetime changed
+# Tests that the cost ledger, the key lifetime and the fleet's sample changed
 
 Paths are below `tests/`. [The ledger](../cost-ledger.md) and [the lifetime](../key-lifetime.md) have the designs.
 
@@ -37,3 +37,21 @@ Paths are below `tests/`. [The ledger](../cost-ledger.md) and [the lifetime](../
 | `test_key_holder_read_errors.py`: `lost_blob_pauses_the_job` | A lost descriptor is repaired. Lost envelopes pause the job, and the next job must finish |
 | `aggregation/test_planning.py` | A joint epsilon is expected only with the ledger's evidence |
 | `upgrade/test_release_0_4_0.py`: `exports_verify_with_their_statements` | The old continuation's export verifies, and states no epsilon |
+
+## Budget planning
+
+`coordinator/test_budget_planning.py` now connects the key holders' leader to the planner without a network. [The design](../fleet-sample.md) has the reasons.
+
+| Former test | Now |
+|---|---|
+| The total limit, reservations, cancelled jobs, spending above the mean, absent clients, the id of a lost job | The same file. "The job finishes" became: its cost fills the budget without exceeding it, or the key holders accept every round |
+| `a_job_without_budget_says_so_after_a_wipe_...` | Unchanged, in `test_budget_shortage.py` |
+| Three tests of `updates_that_no_key_holder_saw`; in `aggregation/test_planning.py`, two of a cancelled job's open rounds | `a_plan_fits_clients_that_paid_for_updates_which_no_key_holder_saw`. A report includes the account's earlier jobs. The plan uses reports instead of assuming that a cancelled cohort has paid |
+| `a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw` | Deleted with `earlier_total_cost`. Unseen costs of two accounts are no longer added; the plan takes the larger, and round 1 waits if that was too hopeful |
+| `reported_costs_outlast_...`, the expected failure `reported_costs_of_offline_clients_outlast_a_failover`, `a_new_leader_counts_the_offline_clients_...`, `a_new_leader_plans_with_the_stored_costs_of_a_paused_job` | `test_budget_shortage.py`: `offline_clients_and_their_budgets_outlast_a_restart_of_every_server`. The sample does not belong to a runner, so a pause does not touch it |
+| Unit tests of the census, of `ClientCharges` and of stored counts; `reports_during_a_pause_do_not_accumulate_quantiles` | `aggregation/test_fleet_sample.py`. No count or quantile is in the record |
+| `a_job_spends_nothing_until_...`, `revoked_clients_do_not_open_round_1`, `clients_that_are_revoked_while_a_job_waits_...` | `round_1_waits_until_enough_unrevoked_clients_have_checked_in` |
+| `test_report_retention.py`: `a_revoked_subjects_false_costs_refuse_no_job` | `a_revoked_subjects_false_budget_refuses_no_job` |
+| `aggregation/test_planning.py`: origins that have not ended, are spent, or spent less than planned | Moved here, because costs no longer follow from a descriptor. `count_absent_clients` has one count of present clients, without the revoked |
+| `test_feedback.py`: `every_refusing_client_is_counted_...` | 11,000 refusals are estimated within 10%. Up to 2,048 are exact |
+| `test_fleet_model.py` | Its two expected failures pass. A harder case is the new one |

@@ -38,7 +38,6 @@ class _Budget(NamedTuple):
     client_count: int
     remaining_cost: float
     """The least that one of these clients has left."""
-    account_cost: float
 
 
 class _NoisePlan(NamedTuple):
@@ -89,7 +88,7 @@ def _choose_budget(
         )
     is_eligible = (client_counts >= cohort_size) & (client_counts <= paying_count)
     index = np.argmax(client_counts * remainders * is_eligible)
-    return _Budget(int(client_counts[index]), float(remainders[index]), float(spent_costs[index]))
+    return _Budget(int(client_counts[index]), float(remainders[index]))
 
 
 def _describe_shared_budget(job: JobDescriptor, epsilon: float) -> str:
@@ -167,7 +166,6 @@ def plan_guarantee(
         noise_correlation=correlation,
         statistics_share=choose_statistics_share(job, noise_multiplier),
         fleet_size=fleet_size,
-        inherited_cost=budget.account_cost,
         mean_round_cost=budget.remaining_cost * round_share,
     )
     return guarantee, noise_multiplier

@@ -137,7 +137,7 @@ def describe_expected_gain(job: JobDescriptor) -> str:
         share = min(math.log1p(distance * block_rate) / math.log1p(distance * choose_block_rate(job, 0.0)), 1)
     elif (gain := estimate_gain_nats(job)) < _GAIN_ERROR_NATS:
         outcome = "the model to get worse" if gain < 0 else "no clear gain, and the model may get worse"
-        return f"expect {outcome}, because of the noise. Raise clients_per_round or privacy_epsilon"
+        return f"expect {outcome}, because of the noise. Raise clients_per_round or the privacy budget"
     else:
         share = estimate_gain_share(job)
     return f"expect about {share:.0%} of the learning without noise"

@@ -45,6 +45,7 @@ PIN_SECONDS = 3600.0
 """Protects a run from garbage collection until the record names it, which a large merge delays."""
 
 _MAX_OPEN_RUN_COUNT = 256
+_ENTRIES_PER_SLICE = 4096
 
 ResultT = TypeVar("ResultT")
 
@@ -93,8 +94,10 @@ class LedgerReader:
             return
         root = decode_message(await self._blob_reader.read_blob(digest), IndexBlob[_Root]).content
         log = await self._log_loader.load_log(root.entries, LedgerEntry)
-        for entry in log[len(self._log) :]:
+        for count, entry in enumerate(log[len(self._log) :], start=1):
             self.entry_set.add_entry(entry)
+            if count % _ENTRIES_PER_SLICE == 0:
+                await asyncio.sleep(0)
         self._digest, self._log, self.runs = digest, log, root.runs
         self._bucket_indexes = {
             run: self._bucket_indexes[run] for run in root.runs if run in self._bucket_indexes

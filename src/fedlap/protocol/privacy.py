@@ -106,9 +106,8 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.5)] = 0.5
     """The part of an update's cost that pays for its statistics."""
     fleet_size: Count = 0
-    inherited_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
-    """The plan's estimates: clients, their cost before this job, and its mean growth per round."""
+    """The plan's estimates: the clients, and their mean cost per round."""
 
 
 class BudgetReport(Message, frozen=True):
