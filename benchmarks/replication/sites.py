@@ -30,13 +30,14 @@ WRITES = {
     "version, 22 MB behind 1 index": ((16_000_000, 6_000_000, 5000), 1),
 }
 """The sizes of the new blobs, and their index depth, for 2,000 clients and 200 MB blocks."""
-PAYLOAD_BYTES = 50_000
+PAYLOAD_FIELD_COUNT = 2000
+"""Client ids of a cohort. They make a record of 50 kB."""
 TRIAL_COUNT = 8
 
 
 async def measure_writes(cluster, idle_seconds):
     await wait_until_settled(cluster)
-    await cluster.append_entry(secrets.token_hex(PAYLOAD_BYTES // 2))
+    await cluster.append_entry(",".join(secrets.token_hex(12) for _ in range(PAYLOAD_FIELD_COUNT)))
     for name, (sizes, index_depth) in WRITES.items():
         durations, byte_counts = [], []
         for _ in range(TRIAL_COUNT):

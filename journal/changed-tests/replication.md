@@ -39,3 +39,9 @@ Paths are in `tests/replication/` unless stated.
 | `deterministic/test_lineages.py`: `undo_a_restore` | Four elections give the restored lineage the higher epoch, which the wall clock did before |
 | The mutation `clock_identifies_descendants` | Epochs no longer come from a clock, so it could not fire. `minority_continues` makes the same edit without that condition |
 | The mutation `restore_contains_later_records` | Terms usually mask it, and one seed of 30 caught it. Its new schedule restores a backup without terms |
+
+## Distant peers
+
+| Test | Change |
+|---|---|
+| The mutation `takeover_ignores_peers` | A directed schedule replaces the search of random seeds, which took 54 s |

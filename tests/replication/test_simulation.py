@@ -181,7 +181,51 @@ async def damage_both_followers_of_a_commit(is_wiped=False):
     return await finish_schedule(cluster)
 
 
+async def wipe_the_leader_before_its_accept_arrives():
+    """The record then reaches only one disk, so it is not committed."""
+    cluster, leader, (follower, other) = await start_cluster(3)
+    network, held_requests = leader.participant.replica.network, asyncio.Queue()
+    send_request = network.send_request
+
+    async def hold_accept(peer_id, request):
+        if isinstance(request, Accept) and len(request.commit_tokens) == 2:
+            held_requests.put_nowait(request)
+            await asyncio.Event().wait()
+        return await send_request(peer_id, request)
+
+    network.send_request, network.get_round_trip_seconds = hold_accept, lambda peer_id: 0.15
+    request = await held_requests.get()
+    follower.image.blobs |= leader.image.blobs
+    follower.participant._wait_for_turn = other.participant._wait_for_turn = lambda: asyncio.sleep(60.0)
+    replace_disk(leader, DiskImage())
+    while not leader.participant.replica.is_recovered:
+        await asyncio.sleep(0.001)
+    cluster.blocked_links = {
+        link for each in (leader, other) for link in [(follower, each), (each, follower)]
+    }
+    await follower.start_checked_task(follower.participant.replica.handle_request(request))
+    assert follower.image.record == request.record
+    return await finish_schedule(cluster)
+
+
+async def elect_an_outdated_follower():
+    cluster, leader, (outdated, current) = await start_cluster(3)
+    cluster.blocked_links = {(leader, outdated)}
+    while cluster.committed_position <= outdated.image.record.position:
+        await asyncio.sleep(0.001)
+    leader.process.kill()
+    current.participant._wait_for_turn = lambda: asyncio.sleep(60.0)
+    # Its saved commit would be a second defence.
+    with mock.patch("fedlap.replication.replica.lacks_commit", return_value=False):
+        await asyncio.sleep(3.0)
+    leader.start_process()
+    return await finish_schedule(cluster)
+
+
 SCHEDULES_BY_MUTATION = {
+    "takeover_ignores_peers": elect_an_outdated_follower,
+    "recovery_keeps_the_token": wipe_the_leader_before_its_accept_arrives,
+    "recovery_of_five_keeps_the_token": wipe_one_of_five_before_the_second_acknowledgement,
     "recovery_counts_recovering_peers": damage_both_followers_of_a_commit,
     "recovery_skips_promise": wipe_a_promise_before_the_candidate_has_written,
     "trusts_inherited_blobs": leave_a_corrupt_blob_that_no_record_references,

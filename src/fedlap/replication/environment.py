@@ -8,6 +8,9 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.messages import Record, ReplicaState, Request
 from fedlap.replication.storage.blob_graph import Links
 
+MIN_DISTANT_SECONDS = 0.02
+"""From this round-trip time, a peer is worth more writes and connections for fewer round trips."""
+
 
 @dataclass(frozen=True)
 class Membership:
@@ -86,10 +89,13 @@ class PeerStoppedError(UnavailableError):
 
 
 class Network(Protocol):
-    """Both calls raise UnavailableError when the peer is unreachable or refuses."""
+    """Requests and downloads raise UnavailableError when the peer is unreachable or refuses."""
 
     async def send_request(self, peer_id: str, request: Request) -> ReplicaState:
         """The caller applies the timeout."""
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
         """Store the peer's blob durably. Raise NotFoundError, IntegrityError, or OSError of the disk."""
+
+    def get_round_trip_seconds(self, peer_id: str) -> float:
+        """Return the shortest of the latest exchanges with the peer, or 0 before the first."""

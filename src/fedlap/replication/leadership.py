@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Mapping
 from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
-from fedlap.replication.environment import PeerStoppedError
+from fedlap.replication.environment import MIN_DISTANT_SECONDS, PeerStoppedError
 from fedlap.replication.exclusion import plan_next_stage
 from fedlap.replication.followers import FollowerWatch
 from fedlap.replication.lineage import append_term
@@ -51,6 +51,7 @@ MAX_FAILED_PROBE_HEARTBEATS = 10
 MAX_SKEWED_HEARTBEATS = 15
 """Intervals for which the leader's clock may be far from a majority's. All clocks may be stepping."""
 _STOP_NOTICE_SECONDS = 2.0
+_MAX_ANNOUNCED_BLOBS = 256
 
 MIN_STAGGERED_BYTES = 32 * 2**20
 """Followers share the leader's link, so new blobs of this size go first to only as many as a commit needs."""
@@ -113,11 +114,6 @@ class Leadership:
         self._loss_reason: str | None = None
         self._lost = asyncio.Event()
         self._write_lock = asyncio.Lock()
-
-    @property
-    def term_id(self) -> str:
-        """Random, unlike the epoch, which replicas on outdated disks use again."""
-        return self._terms[-1].id
 
     async def write(self, payload: bytes, blobs: Collection[str], indexes: Collection[str] = ()) -> None:
         """Commit `payload`. `blobs`, and `indexes` with all that they reference, are durable locally.
@@ -317,19 +313,28 @@ class Leadership:
         def is_applied(reply: ReplicaState) -> bool:
             return reply.position == record.position
 
-        replies = await self._collect_majority(Accept(record), is_applied, is_deferred)
+        replies = await self._collect_majority(self._create_accept(record), is_applied, is_deferred)
         self._preferred_ids = [peer_id for peer_id, reply in replies.items() if is_applied(reply)]
         self._committed_index = record.index
         # Nothing is announced before a majority of the disks would refuse a history that lacks it.
-        await run_until_first_exit(
-            run_all(
-                self._replica.confirm_commit(record),
-                self._collect_majority(Accept(record, is_committed=True), is_applied),
-            ),
-            self.wait_until_lost(),
-        )
+        saves: list[Coroutine[None, None, object]] = [self._replica.confirm_commit(record)]
+        if sum(replies[key].is_commit_saved for key in self._preferred_ids) < self._required_peer_count:
+            saves.append(self._collect_majority(Accept(record, is_committed=True), is_applied))
+        await run_until_first_exit(run_all(*saves), self.wait_until_lost())
         self._check_not_lost()
         self.payload = record.payload
+
+    def _create_accept(self, record: Record) -> Accept:
+        """One follower of three completes the majority, unless this leader has since lost its disk."""
+        tokens = tuple(
+            reply.recovery_token
+            for peer_id, reply in self._heartbeat_replies.items()
+            if self._required_peer_count == 1
+            and peer_id not in record.exclusion.node_ids
+            and self._replica.network.get_round_trip_seconds(peer_id) >= MIN_DISTANT_SECONDS
+        )
+        added_blobs = tuple(sorted(self._replica.added_blobs)[:_MAX_ANNOUNCED_BLOBS])
+        return Accept(record, commit_tokens=tokens, added_blobs=added_blobs)
 
     async def _collect_majority(
         self,
@@ -360,7 +365,11 @@ class Leadership:
         is_known_commit = isinstance(request, Accept) and request.is_committed
         needs_confirmation = self._required_peer_count > 1 and not is_known_commit
         replies = await self._broadcaster.collect_replies(
-            request, is_sufficient, needs_confirmation=needs_confirmation, is_deferred=is_deferred
+            request,
+            is_sufficient,
+            needs_confirmation=needs_confirmation,
+            is_deferred=is_deferred,
+            known_tokens=[reply.recovery_token for reply in self._heartbeat_replies.values()],
         )
         return select_members(replies)
 

@@ -97,6 +97,10 @@ class Accept(Message, frozen=True, tag="accept"):
     record: Record
     is_committed: bool = False
     """A majority has stored `record`. The replica saves that fact durably too."""
+    commit_tokens: tuple[str, ...] = ()
+    """A replica whose `recovery_token` is still one of these completes the majority by storing `record`."""
+    added_blobs: tuple[Digest, ...] = ()
+    """Blobs that the previous record lacks. The network may deliver them with this request."""
 
 
 class Prefetch(Message, frozen=True, tag="prefetch"):
@@ -138,8 +142,20 @@ class VerifyBlob(Message, frozen=True, tag="verify_blob"):
 Request = Query | Prepare | Accept | Prefetch | Heartbeat | Resign | VerifyBlob
 
 
+class RecordDelta(Message, frozen=True):
+    base_digest: Digest
+    parts: tuple[bytes | tuple[Count, Count], ...]
+    """Literal fields, and ranges of the base's fields."""
+
+
 class Envelope(Message, frozen=True):
     request: Request
+    record_delta: RecordDelta | None = None
+    """Stands for the record of an Accept."""
+    blobs: tuple[bytes, ...] = ()
+    """The small ones of its `added_blobs`."""
+    blob_sizes: dict[Digest, Count] = msgspec.field(default_factory=dict)
+    """Of the others, in bytes."""
 
 
 class ReplicaState(Message, frozen=True):
@@ -179,3 +195,7 @@ class ReplicaState(Message, frozen=True):
     has_damaged_state: bool = False
     """The replica has no record, and found a state file that is corrupt or unreadable."""
     exclusion: Exclusion = Exclusion()
+    recovery_token: str = ""
+    """Changes with `incarnation`, and whenever a peer may have recovered from this replica's record."""
+    is_commit_saved: bool = False
+    """The replica has saved durably that its record is committed."""

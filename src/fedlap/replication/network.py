@@ -3,33 +3,44 @@
 import asyncio
 import contextlib
 import errno
+from collections import deque
 from collections.abc import Iterable
 
-import aiohttp
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry
 
 from fedlap.protocol.errors import (
+    ConflictError,
     FedlapError,
-    IntegrityError,
-    NotFoundError,
     UnavailableError,
 )
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
-from fedlap.replication.environment import PeerStoppedError
-from fedlap.replication.messages import REPLICA_PATH, Envelope, Query, ReplicaState, Request
+from fedlap.replication.blob_download import download_rest
+from fedlap.replication.environment import MIN_DISTANT_SECONDS, PeerStoppedError
+from fedlap.replication.messages import (
+    EMPTY_RECORD,
+    REPLICA_PATH,
+    Accept,
+    Envelope,
+    Query,
+    Record,
+    ReplicaState,
+    Request,
+)
+from fedlap.replication.record_delta import apply_delta, create_delta
 from fedlap.runtime.config import NodeConfig, PeerConfig
 from fedlap.runtime.node import NodeContext, create_node_client
 from fedlap.runtime.server import serve_port
+from fedlap.runtime.tasks import run_all
 from fedlap.security.files import has_current_format, load_node_credentials
-from fedlap.storage.blobs import BlobStore, BlobWriter
+from fedlap.storage.blobs import BlobStore
 from fedlap.storage.partial_blobs import PartialBlobs
 
 _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
 _QUERY_TIMEOUT_SECONDS = 3.0
-_CONNECT_TIMEOUT_SECONDS = 3.0
-_STALL_TIMEOUT_SECONDS = 5.0
-_MAX_TIMEOUT_FACTOR = 8
+_ROUND_TRIP_SAMPLE_COUNT = 64
+MAX_ATTACHED_BYTES = 2**20
 
 
 def serve_peers(
@@ -66,46 +77,90 @@ class HttpNetwork:
         self._replication_urls = {peer.node_id: peer.replication_url for peer in node.config.coordinators}
         self._http = node.http
         self.partial_blobs = PartialBlobs(blobs)
+        self._round_trips = {key: deque[float]((), _ROUND_TRIP_SAMPLE_COUNT) for key in self.urls}
+        self._peer_records: dict[str, Record] = {}
+        """The record that each peer last reported or acknowledged."""
+        self._attached_positions: dict[str, tuple[int, int]] = {}
+        self._blob_sizes: dict[str, int] = {}
+
+    def get_round_trip_seconds(self, peer_id: str) -> float:
+        return min(self._round_trips[peer_id], default=0.0)
 
     async def send_request(self, peer_id: str, request: Request) -> ReplicaState:
-        url = self._replication_urls[peer_id] + REPLICA_PATH
         try:
-            return await self._http.request_json(
-                "POST", url, Envelope(request), ReplicaState, timeout_seconds=_CALL_TIMEOUT_SECONDS
-            )
+            if isinstance(request, Accept):
+                return await self._send_record(peer_id, request)
+            return await self._send_envelope(peer_id, Envelope(request))
         except FedlapError as error:
             is_refused = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
             raise (PeerStoppedError if is_refused else UnavailableError)(f"{peer_id}: {error}") from error
+
+    async def unpack_envelope(self, envelope: Envelope, own_record: Record) -> Request:
+        """Return the request, after storing the blobs that it came with."""
+        if isinstance(request := envelope.request, Accept):
+            if envelope.record_delta is not None:
+                request = replace(request, record=apply_delta(own_record, envelope.record_delta))
+            self._blob_sizes = envelope.blob_sizes or self._blob_sizes
+            # The replica downloads what is missing, and reports the disk's error then.
+            with contextlib.suppress(OSError):
+                store = self.partial_blobs.store
+                await run_all(*(asyncio.to_thread(store.write_blob, blob) for blob in envelope.blobs))
+        return request
+
+    async def _send_envelope(self, peer_id: str, envelope: Envelope) -> ReplicaState:
+        url, loop = self._replication_urls[peer_id] + REPLICA_PATH, asyncio.get_running_loop()
+        start_time = loop.time()
+        reply = await self._http.request_json(
+            "POST", url, envelope, ReplicaState, timeout_seconds=_CALL_TIMEOUT_SECONDS
+        )
+        self._round_trips[peer_id].append(loop.time() - start_time)
+        if reply.record != EMPTY_RECORD:
+            self._peer_records[peer_id] = reply.record
+        return reply
+
+    async def _send_record(self, peer_id: str, request: Accept) -> ReplicaState:
+        record, reply = request.record, None
+        envelope = Envelope(replace(request, added_blobs=()))
+        # A retry has no blobs, because only a download resumes on a slow link.
+        is_first_attempt = self._attached_positions.get(peer_id) != record.position
+        if (
+            request.added_blobs
+            and is_first_attempt
+            and self.get_round_trip_seconds(peer_id) >= MIN_DISTANT_SECONDS
+        ):
+            self._attached_positions[peer_id] = record.position
+            envelope = await asyncio.to_thread(self._attach_blobs, envelope, request.added_blobs)
+        if (base := self._peer_records.get(peer_id)) is not None:
+            header = replace(request, record=EMPTY_RECORD, added_blobs=())
+            with contextlib.suppress(ConflictError):
+                reply = await self._send_envelope(
+                    peer_id, replace(envelope, request=header, record_delta=create_delta(base, record))
+                )
+        if reply is None:
+            self._peer_records.pop(peer_id, None)
+            reply = await self._send_envelope(peer_id, envelope)
+        if reply.position == record.position:
+            self._peer_records[peer_id] = record
+        return reply
+
+    def _attach_blobs(self, envelope: Envelope, digests: Iterable[str]) -> Envelope:
+        store, sizes, blobs = self.partial_blobs.store, {}, list[bytes]()
+        with contextlib.suppress(FedlapError, OSError):
+            sizes = {digest: store.get_path(digest).stat().st_size for digest in digests}
+            for digest in sorted(sizes, key=sizes.__getitem__):
+                if sum(map(len, blobs)) + sizes[digest] <= MAX_ATTACHED_BYTES:
+                    blobs.append(store.read_blob(digest))
+                    del sizes[digest]
+        return replace(envelope, blobs=tuple(blobs), blob_sizes=sizes)
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
         url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)
         try:
             async with self.partial_blobs.open_writer(f"{peer_id} {digest}") as writer:
-                await self._copy_blob(url, writer)
+                await download_rest(self._http.bulk_client, url, writer, self._blob_sizes.get(digest, 0))
                 await asyncio.to_thread(writer.finish, digest)
         finally:
             # A part may hold mask seeds, so it must not outlive the blob.
             if await asyncio.to_thread(self.partial_blobs.store.has_blob, digest):
                 for other_id in self.urls:
                     self.partial_blobs.discard_writer(f"{other_id} {digest}")
-
-    async def _copy_blob(self, url: str, writer: BlobWriter) -> None:
-        """Resume after every stall or reset, until an attempt makes no progress.
-
-        A stall doubles the timeouts, because a congested link needs longer for one TLS record.
-        """
-        factor = 1
-        while True:
-            start_offset = writer.size_bytes
-            timeout = aiohttp.ClientTimeout(
-                sock_connect=factor * _CONNECT_TIMEOUT_SECONDS, sock_read=factor * _STALL_TIMEOUT_SECONDS
-            )
-            try:
-                return await self._http.bulk_client.append_download(url, writer, timeout=timeout)
-            except (NotFoundError, IntegrityError):
-                raise
-            except FedlapError as error:
-                if writer.size_bytes == start_offset:
-                    raise UnavailableError(str(error)) from error
-                if isinstance(error.__cause__, TimeoutError):
-                    factor = min(2 * factor, _MAX_TIMEOUT_FACTOR)

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
+from fedlap.replication.environment import MIN_DISTANT_SECONDS
 from fedlap.replication.exclusion import FINAL_STAGE
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.messages import Accept, Query, ReplicaState, Resign
 from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
 from fedlap.replication.recovery import UNUSED_PROMISE, backfill_blobs, recover_replica
 from fedlap.replication.replica import Replica
-from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.runtime.tasks import run_all, run_until_first_exit
 
 TICK_SECONDS = 0.1
 PROBE_TICK_COUNT = 4
@@ -34,6 +35,8 @@ PROBE_PAUSE_RATIO = 4
 """A commit waits for a probe, so the pause after a slow one is this multiple of it, within those limits."""
 LINK_PROBE_SECONDS = 1.0
 """The interval of a follower's requests to the leader, and their least timeout."""
+CONNECTION_PROBE_SECONDS = 5.0
+_SPARE_CONNECTION_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +55,7 @@ class Participant:
     async def run(self) -> None:
         await self.replica.load_state()
         probes = [self._watch_disk(), self._watch_link()] if self._membership.peer_ids else []
+        probes += map(self._keep_connections, self._membership.peer_ids)
         try:
             await run_until_first_exit(self._watch_leader(), self._recover_and_campaign(), *probes)
         finally:
@@ -142,6 +146,22 @@ class Participant:
                 replica.network, leader_id, Query(), timeout_seconds
             )
             replica.unreachable_epoch = epoch if has_failed else None
+
+    async def _keep_connections(self, peer_id: str) -> None:
+        """A new connection takes three round trips, and an election uses several at once."""
+        network = self.replica.network
+        while True:
+            await asyncio.sleep(CONNECTION_PROBE_SECONDS)
+            if not 0 < network.get_round_trip_seconds(peer_id) < MIN_DISTANT_SECONDS:
+                await run_all(
+                    *(try_request(network, peer_id, Query()) for _ in range(_SPARE_CONNECTION_COUNT))
+                )
+
+    def _get_short_timeout(self, peer_id: str) -> float:
+        """Allow for a request on a new connection."""
+        return SHORT_TIMEOUT_SECONDS + min(
+            4 * self.replica.network.get_round_trip_seconds(peer_id), LINK_PROBE_SECONDS
+        )
 
     def _list_awaited_peers(self) -> tuple[str, ...]:
         poll = None if self._broadcaster is None else self._broadcaster.poll
@@ -319,7 +339,7 @@ class Participant:
             request = Resign(epoch, self._leadership.successor_id)
             await asyncio.gather(
                 *(
-                    try_request(self.replica.network, peer_id, request, SHORT_TIMEOUT_SECONDS)
+                    try_request(self.replica.network, peer_id, request, self._get_short_timeout(peer_id))
                     for peer_id in self._membership.peer_ids
                 )
             )

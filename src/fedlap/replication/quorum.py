@@ -1,7 +1,7 @@
 """Sending one request to all peers until a sufficient set of them has answered."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager, suppress
 
 from fedlap.protocol.errors import UnavailableError
@@ -28,10 +28,15 @@ class Poll:
     A replica can acknowledge, lose its disk, and recover from peers that the request has not reached
     yet. Replies therefore count together only if their incarnations were alive at one instant: each was
     first heard before that instant and answered a request sent after it. See journal/replication-protocol.md.
+    Replies with `known_tokens`, from before the request, need no such proof: no peer recovered from them.
     """
 
     def __init__(
-        self, request: Request, needs_confirmation: bool, is_deferred: DeferralRule | None = None
+        self,
+        request: Request,
+        needs_confirmation: bool,
+        is_deferred: DeferralRule | None = None,
+        known_tokens: Collection[str] = (),
     ) -> None:
         self.request = request
         self.is_deferred = is_deferred
@@ -39,6 +44,7 @@ class Poll:
         self.time = 0
         self.is_open = True
         self._needs_confirmation = needs_confirmation
+        self._known_tokens = known_tokens
         self._first_heard_times: dict[str, int] = {}
         self._last_sent_times: dict[str, int] = {}
 
@@ -53,12 +59,12 @@ class Poll:
     def is_confirmation_due(self, peer_id: str) -> bool:
         return (
             self.is_open
-            and self._needs_confirmation
+            and self._may_span_recovery()
             and self._last_sent_times[peer_id] < max(self._first_heard_times.values())
         )
 
     def list_simultaneous_replies(self) -> list[Replies]:
-        if not (self._needs_confirmation and self.replies):
+        if not self._may_span_recovery():
             return [dict(self.replies)]
         return [
             {
@@ -68,6 +74,11 @@ class Poll:
             }
             for instant in self._first_heard_times.values()
         ]
+
+    def _may_span_recovery(self) -> bool:
+        return self._needs_confirmation and any(
+            reply.recovery_token not in self._known_tokens for reply in self.replies.values()
+        )
 
 
 class Broadcaster:
@@ -89,9 +100,10 @@ class Broadcaster:
         *,
         needs_confirmation: bool,
         is_deferred: DeferralRule | None = None,
+        known_tokens: Collection[str] = (),
     ) -> Replies:
         """Repeat `request` until `is_sufficient` accepts a set of replies, and return that set."""
-        self.poll = poll = Poll(request, needs_confirmation, is_deferred)
+        self.poll = poll = Poll(request, needs_confirmation, is_deferred, known_tokens)
         self._changes.notify()
         try:
             while True:

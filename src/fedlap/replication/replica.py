@@ -85,7 +85,9 @@ class Replica:
         self.leader_timeout_seconds = 0.0
         self.has_leader_progress = False
         self.lateness = LatenessWatch()
-        self._incoming_blobs: set[str] = set()
+        self.added_blobs: set[str] = set()
+        """Those that the latest record adds, from before it is stored."""
+        self._record_query_count = 0
         self._incoming_links: dict[str, Links] = {}
         """Index blobs that are not in `live_blobs` yet. A retry of a long catch-up resumes from them."""
         self._prefetched_blobs: dict[str, float] = {}
@@ -122,6 +124,10 @@ class Replica:
         """While `record` is lost, what the disk is known to have held. It keeps older data from winning."""
         return self.known_commit if self.record == EMPTY_RECORD else EMPTY_RECORD
 
+    @property
+    def _recovery_token(self) -> str:
+        return f"{self._incarnation}.{self._record_query_count}"
+
     def may_hold_other_history(self, record: Record) -> bool:
         """Return whether a file that failed to load may hold a commit that `record` lacks."""
         if self.known_commit != EMPTY_RECORD:
@@ -156,6 +162,7 @@ class Replica:
             match request:
                 case Query():
                     includes_record, queried_blobs = request.includes_record, request.blobs
+                    self._record_query_count += includes_record
                     if request.is_stopping:
                         self.stop_notice_time = asyncio.get_running_loop().time()
                 case Prepare(epoch, lineage_id):
@@ -171,7 +178,8 @@ class Replica:
                     self._require_same_term(record)
                     if record.epoch >= self.promised_epoch:
                         await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
-                    if is_committed:
+                    is_stored = self.record.position == record.position
+                    if is_committed or (is_stored and self._recovery_token in request.commit_tokens):
                         await self.confirm_commit(record)
                 case Prefetch(epoch, blobs):
                     await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
@@ -220,6 +228,8 @@ class Replica:
             suspects_leader=self.lateness.is_leader_suspected(),
             has_damaged_state=self.has_damaged_state,
             exclusion=self.record.exclusion,
+            recovery_token=self._recovery_token,
+            is_commit_saved=self.saved_commit is self.record,
         )
 
     def _is_excluded(self, epoch: int) -> bool:
@@ -354,7 +364,7 @@ class Replica:
             self.fetcher.denied_blobs if is_recovery else self.missing_blobs
         )
         change = await self._plan_change(record, source_id, deferred_blobs)
-        self._incoming_blobs = change.added
+        self.added_blobs = change.added
         if change.added:
             await self._disk.verify_inherited_blobs(change.added)
         needed_blobs = await self._find_missing_blobs(change) - deferred_blobs
@@ -444,7 +454,7 @@ class Replica:
         """Until recovery ends, the local record says nothing about which blobs are live."""
         if self._prefetched_blobs.get(digest, 0.0) > asyncio.get_running_loop().time():
             return True
-        needed_sets = (self.live_blobs, self._incoming_blobs, self._incoming_links)
+        needed_sets = (self.live_blobs, self.added_blobs, self._incoming_links)
         is_graph_known = self.is_recovered and not self.live_blobs.unread_indexes
         # A backup decodes `committed_record`, which may be one behind `record` for long.
         return not is_graph_known or any(

@@ -156,7 +156,11 @@ class ReplicationService:
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         envelope = await read_message(request, Envelope, max_size_bytes=MAX_REQUEST_SIZE_BYTES)
-        response = create_response(await self._replica.handle_request(envelope.request))
+        response = create_response(
+            await self._replica.handle_request(
+                await self._network.unpack_envelope(envelope, self._replica.record)
+            )
+        )
         # Without a proof it grants nothing, and needs no address of the caller, which may have changed.
         response.headers[SENDER_TOKEN_HEADER] = self._node.credentials.token
         return response

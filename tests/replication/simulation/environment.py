@@ -6,7 +6,7 @@ import zlib
 from dataclasses import dataclass, field
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
-from fedlap.replication.environment import PeerStoppedError
+from fedlap.replication.environment import MIN_DISTANT_SECONDS, PeerStoppedError
 from fedlap.replication.leadership import MIN_STAGGERED_BYTES
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.blob_graph import Links
@@ -135,6 +135,10 @@ class SimulatedNetwork:
         self._process = process
         self._disk = disk
         self._cluster = machine.cluster
+
+    def get_round_trip_seconds(self, peer_id):
+        """The protocol's choices for near and for distant peers alternate at random."""
+        return self._cluster.random.choice([0.001, MIN_DISTANT_SECONDS])
 
     async def send_request(self, peer_id, request):
         async def handle_request(peer):

@@ -48,6 +48,10 @@ MUTATIONS = {
     "no_commit_confirmation": Mutation(
         Leadership, "_collect_majority", "self._required_peer_count > 1", "False", replica_count=5
     ),
+    "recovery_keeps_the_token": Mutation(Replica, "handle_request", "+= includes_record", "+= 0"),
+    "recovery_of_five_keeps_the_token": Mutation(
+        Replica, "handle_request", "+= includes_record", "+= 0", replica_count=5
+    ),
     "minority_commits": Mutation(
         Leadership, "_collect_majority", "return applied_count", "return 1 + applied_count", replica_count=5
     ),
