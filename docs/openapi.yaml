@@ -30,7 +30,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/CheckInReply"}
-        "409": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /v1/blobs/{digest}:
@@ -217,9 +216,8 @@ components:
           - {type: number, minimum: 0, maximum: 10000000.0}
           - {type: 'null'}
           default: null
-        format_version:
-          enum: [5]
-      required: [format_version]
+        format_version: {type: integer}
+      required: []
     JobRefusal:
       description: Why the client cannot take part in CheckIn.job_id.
       type: object
@@ -295,6 +293,11 @@ components:
           - {type: 'null'}
           default: null
         is_refusal_deferred: {type: boolean, default: false}
+        message:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
       required: [is_invited]
     RecordPosition:
       description: The committed record that a reply describes. (epoch, sequence) orders the replies of one lineage.

@@ -56,14 +56,13 @@ The task's end is a duration, like every time in the protocol.
 
 ## Refusing an old client
 
-| Option | What a client of 0.4.0 does, by reading |
+| Option | What a client of 0.4.0 does |
 |---|---|
-| Invite it | It takes an invitation, and fails on the descriptor |
-| 503 with a message | It retries for ever, and logs only at debug level once it has known an aggregator |
-| 409 from aggregators | With one aggregator it never has the two refusals at which it stops |
-| **409 from every server** | It asks each coordinator, and stops with the message |
+| Invite it | By reading: it takes an invitation, and fails on the descriptor |
+| 409 from every server | Built first. The Python client exited with the message after 4 s. The JavaScript client was still running after 90 s, and monitors that probe a token with a check-in broke |
+| **200, not invited, with a `message` and a long retry time** | It stays idle. It ignores the new field, so its own log says nothing |
 
-So the leader sees every refused client itself, and no report is needed. The count is in its memory, and a failover resets it.
+The operator learns it from the job's status, which counts those clients. The count is in the leader's memory, and is complete again 20 minutes after a failover.
 
 ## The JavaScript ledger
 

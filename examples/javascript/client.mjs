@@ -156,6 +156,7 @@ export class Client extends EventEmitter {
       writeRecord(`${this.#ledgerPath}.position`, { position: reply.position });
       this.#position = reply.position;
     }
+    if (reply.message) throw new Error(reply.message);
     const isDeferred = request.budget && (reply.is_invited || reply.is_refusal_deferred);
     if (request.refusal && !isDeferred && request.refusal.message !== EXPIRED_MESSAGE) {
       throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);

@@ -12,9 +12,9 @@ from fedlap.client.device import DeviceDescription
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.attributes import create_attributes
-from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn
+from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn, CheckInReply
 from fedlap.protocol.encoding import decode_message, encode_message
-from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.transport.http_client import HttpClient, create_client_context
 from tests.deterministic import clients
 from tests.deterministic.cluster import Settings, run_simulation
@@ -93,21 +93,31 @@ def test_leader_gets_the_attributes_and_the_task_end_from_the_first_contact_on(m
     assert not run_simulation(run_schedule, settings=Settings(aggregator_count=1)).checker.violations
 
 
-def test_client_of_another_format_is_refused_everywhere_and_counted_until_its_upgrade():
-    async def send_old_check_ins(profile):
+def test_client_of_another_format_is_refused_and_counted_until_its_upgrade():
+    check_ins = {
+        "client-0": ({}, "client"),
+        "newer": ({"format_version": 6, "pace": []}, "servers"),
+        "monitor": ({"is_available": False}, "client"),
+    }
+
+    async def send_check_in(profile, body):
         async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
-            for url in (*profile.coordinator_urls, "https://aggregator-1:7400"):
-                for body, side in (({}, "client"), ({"format_version": 6, "job_id": []}, "servers")):
-                    with pytest.raises(ConflictError, match=f"upgrade the {side}"):
-                        await http.request_json("POST", url + CHECK_IN_PATH, body, timeout_seconds=10)
+            url = "https://aggregator-1:7400" + CHECK_IN_PATH
+            return await http.request_json("POST", url, body, CheckInReply, timeout_seconds=10)
 
     async def run_schedule(cluster):
         await cluster.start_servers()
         await cluster.start_job()
         await asyncio.sleep(2)
-        for client_id in ("client-0", "never-upgraded"):
+        for client_id, (body, side) in check_ins.items():
             profile = create_access_profile(cluster.directory, "device", client_id)
-            await cluster.run_as_operator(send_old_check_ins(profile))
+            reply = await cluster.run_as_operator(send_check_in(profile, body))
+            assert (
+                not reply.is_invited
+                and reply.retry_after_seconds >= 600
+                and f"upgrade the {side}" in reply.message
+            )
+        await asyncio.sleep(1)
         status = await cluster.get_status()
         assert [(item.reason, item.client_count) for item in status.client_refusals] == [("format", 2)]
         assert "2 clients cannot take part" in status.reason

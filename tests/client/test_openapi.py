@@ -35,9 +35,8 @@ def create_schemas() -> dict[str, Any]:
         del schema["title"]
         # A job file refuses unknown keys, but a client must accept those of a later release.
         schema.pop("additionalProperties", None)
-    # The servers check it before they decode a CheckIn.
-    schemas["CheckIn"]["properties"]["format_version"] = {"enum": [CheckIn().format_version]}
-    schemas["CheckIn"]["required"] = ["format_version"]
+    # Aggregators read it before they decode a CheckIn, and it has no default on the wire.
+    schemas["CheckIn"]["properties"]["format_version"] = {"type": "integer"}
     return msgspec.json.decode(msgspec.json.encode(schemas))
 
 

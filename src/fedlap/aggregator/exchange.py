@@ -89,5 +89,12 @@ class ExchangeService:
                 unix_seconds=time.time(),
             )
             return create_response(
-                ExchangeReply(status, job_reports, first_contacts, idle_count, fleet_snapshot=snapshot)
+                ExchangeReply(
+                    status,
+                    job_reports,
+                    first_contacts,
+                    idle_count,
+                    fleet_snapshot=snapshot,
+                    outdated_ids=self._check_ins.format_gate.pop_refused_ids(),
+                )
             )

@@ -37,7 +37,6 @@ from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY
-from fedlap.transport.check_ins import read_check_in
 from fedlap.transport.middleware import create_error_response
 from fedlap.transport.server import create_response, get_identity, read_message
 
@@ -122,12 +121,6 @@ class Coordinator:
 
     async def _redirect_check_in(self, request: web.Request) -> web.Response:
         """Send the client to an aggregator, in the way in which a follower names the leader."""
-        try:
-            await read_check_in(request)
-        except ConflictError:
-            if (leader := self._terms.leader) is not None:
-                leader.pool.outdated_clients.add_client(get_identity(request).subject)
-            raise
         if (address := self._registry.choose_address()) is None:
             raise UnavailableError(
                 "no aggregator is running to answer check-ins", _NO_AGGREGATOR_RETRY_SECONDS

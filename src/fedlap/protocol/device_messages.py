@@ -186,6 +186,8 @@ class CheckInReply(Message, frozen=True):
     """The descriptor of the job that the request refuses, unless that job has ended."""
     is_refusal_deferred: bool = False
     """The request reports a spent budget, but a round that the client has paid for is not committed."""
+    message: str | None = None
+    """Why the service can never invite this client: the request has another format_version."""
 
 
 class Ticket(Message, frozen=True):

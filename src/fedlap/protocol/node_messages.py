@@ -153,4 +153,6 @@ class ExchangeReply(Message, frozen=True):
     """Of the other clients, which any job may invite."""
     idle_count: int = 0
     """Uninvited clients that are due to return to this aggregator."""
+    outdated_ids: frozenset[str] = frozenset()
+    """The clients that were refused for their format since the previous reply."""
     fleet_snapshot: FleetSnapshot | None = None

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.aggregator.catalog import get_only_job
+from fedlap.aggregator.check_in.format_gate import FormatGate
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import RequestAdmission
@@ -20,14 +21,15 @@ from fedlap.protocol.device_messages import (
     CheckInReply,
     Ticket,
 )
+from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.access import PACER_KEY
-from fedlap.transport.check_ins import read_check_in
-from fedlap.transport.server import create_response, get_identity
+from fedlap.transport.server import create_response, get_identity, read_body
 
+_MAX_CHECK_IN_SIZE_BYTES = 8192
 # Beyond this many undecided clients per batch, further ones are refused without asking the leader.
 _MAX_CANDIDATE_COUNT = 5000
 _DECISION_TIMEOUT_SECONDS = 0.75
@@ -60,6 +62,7 @@ class CheckInService:
         self._schedules = {False: RetrySchedule(), True: RetrySchedule()}
         self._announced, self._exchanged = ChangeSignal(), ChangeSignal()
         self._resumptions = asyncio.Semaphore(_RESUMPTIONS_PER_ITERATION)
+        self.format_gate = FormatGate()
         self.routes = [web.post(CHECK_IN_PATH, self._handle_check_in)]
 
     @property
@@ -288,8 +291,11 @@ class CheckInService:
     async def _handle_check_in(self, request: web.Request) -> web.Response:
         identity = get_identity(request)
         with self._admission.admit_request(client_id := identity.subject):
-            check_in = await read_check_in(request)
-            reply = await self.answer_check_in(client_id, identity.token_id, check_in)
+            body = await read_body(request, _MAX_CHECK_IN_SIZE_BYTES)
+            if (reply := self.format_gate.find_refusal(client_id, body)) is None:
+                reply = await self.answer_check_in(
+                    client_id, identity.token_id, decode_message(body, CheckIn)
+                )
         response = create_response(reply)
         request.app[PACER_KEY].charge_reply(client_id, response.content_length or 0)
         if reply.job is not None and len(reply.job.manifests) > 2:

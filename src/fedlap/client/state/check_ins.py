@@ -87,6 +87,8 @@ class CheckIns:
             logger.log(logging.DEBUG if is_routine else logging.INFO, "retrying: %s", error)
             self._choose_next_server(error, aggregator_urls)
             return None
+        if self.reply.message:
+            logger.warning("not invited: %r", self.reply.message)
         self.position = self.reply.position or self.position
         self._failed_urls, self._refusals, self._backoff, self._timeout_factor = (), (), None, 1.0
         # A client without an open connection chooses again, so that a restarted aggregator gets its share.

@@ -199,6 +199,7 @@ class AggregatorChannels:
             return 0.0
         pool.record_status(address, reply.status)
         reports = list(itertools.chain(reply.first_contacts, *reply.job_reports.values()))
+        pool.outdated_clients.add_clients(reply.outdated_ids)
         pool.outdated_clients.remove_clients(report.client_id for report in reports)
         runner, sample = self._supervisor.runner, pool.get_fleet_sample()
         if reply.fleet_snapshot is not None:

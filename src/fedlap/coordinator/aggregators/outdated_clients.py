@@ -1,7 +1,4 @@
-"""Counts the clients that the leader has refused for their format. No I/O.
-
-A refused client asks every coordinator before it stops, so the leader sees each one.
-"""
+"""Counts the clients that aggregators have refused for their format. No I/O."""
 
 from collections.abc import Iterable
 
@@ -9,16 +6,16 @@ from fedlap.protocol.job import FORMAT_VERSION
 from fedlap.protocol.operator_messages import RefusalSummary
 
 MAX_CLIENT_COUNT = 100_000
-"""The count stops here, which bounds the memory."""
+"""The count stops near this, which bounds the memory."""
 
 
 class OutdatedClients:
     def __init__(self) -> None:
         self._client_ids: set[str] = set()
 
-    def add_client(self, client_id: str) -> None:
+    def add_clients(self, client_ids: Iterable[str]) -> None:
         if len(self._client_ids) < MAX_CLIENT_COUNT:
-            self._client_ids.add(client_id)
+            self._client_ids.update(client_ids)
 
     def remove_clients(self, client_ids: Iterable[str]) -> None:
         self._client_ids.difference_update(client_ids)
