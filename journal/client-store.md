@@ -77,3 +77,6 @@ For the large model that is all verification, since a write only replaces the ti
 The `gguf` library dequantises 0.11 to 0.23 G values a second, which would be up to 25 s a pass. Numba kernels give the same bits at 2.7 (Q4_0), 3.3 (Q8_0), 2.0 (Q4_K) and 0.9 (Q6_K).
 The descriptor declares each tensor's offset, so a running client parses no header. On 35,163 tokens of chats and Markdown, the tokenizer built from SmolLM2's file gave the ids of `llama-tokenize`;
 no other real vocabulary was compared.
+
+One job of three rounds at epsilon 8 ran on real processes, with the 3B layout as a Q4_0 file of 1.8 GB and two seeded clients at `max_length` 64. A client's main process peaked at 1.26 GB, and its directory at 12 MB.
+`job submit` took 174 s, `client seed` 3 s, `job export --delta` 101 s for 4.6 MB, and `apply` 12 s. A step on this base was not timed against the 16-bit one.
