@@ -32,6 +32,24 @@ The client now exempts an upload that an aggregator lost. Moving the announced d
 | The round waits | 13 | 1.10 |
 | And the client sends the lost upload first | 0, 0 | 0.88, 0.83 |
 
+The wait is now also limited to twice the planned transfer time, because a dead connection looks like an active upload.
+
+## Result
+
+`restarts.toml`, three alternating runs of one commit, with the drain and both crash changes switched off and on. Each cell has the uncounted updates, then the longest delay in periods.
+
+| | Off | On |
+|---|---|---|
+| Rolling restart of nine servers | 27, 20, 12; 0.91, 0.84, 0.33 | 0, 0, 0; 0.09, 0.18, 0.08 |
+| Crash at the seal | 19, 17, 19; 0.32, 0.41, 0.30 | 0, 0, 0; 0.54, 0.73, 0.68 |
+| Crash during the uploads | 3, 9, 0; 0.12, 0.09, 0.06 | 0, 0, 0; 0.05, 0.07, 0.17 |
+| `effective_ratio` | 1.041, 1.056, 1.045 | 1.035, 1.026, 1.037 |
+
+So a crash near a round's end now delays it about twice as long, and the job still gains. A rolling restart took 26 s instead of 17 s.
+
+One pair of runs had default updates, 150 clients a round, T = 12 s, 6% dropouts and two aggregators. Three crashes left 28, 21 and 21 updates uncounted before, and 12, 7 and 13 after; about 2 a round are late without a fault.
+Their delays went from 0.24, 0.24 and 0.26 periods to 0.46, 0 and 0.45. Most of the remaining clients made no further request for their update, as those do that have dropped out.
+
 ## A failover of the key holders
 
 Two threads sum masks ahead, because more delay the envelope checks. A new leader used the same two for all recorded masks. It now uses every thread for those, and for a release.

@@ -25,6 +25,7 @@ A selection also prefers a client's merged update to another of that client.
 |---|---|---|---|
 | 0.4.0 | 57 | 26 | 19 |
 | The leader names the updates | 56 | 2 | 1, the first attempt of a new leader |
+| And waits after a takeover | 57 | 0 | 0 |
 
-The remaining case led to the wait after a takeover. I did not see 14 failures in a row, as the tester had; the cycle above has no bound.
+I did not see 14 failures in a row, as the tester had; the cycle above has no bound.
 An aggregator that is cut off for longer than a stall timeout can still return with a second merged copy, which costs one cycle. Waiting for it would halt the job.

@@ -105,7 +105,7 @@ class PendingUpdate:
     ticket: str
     payload: UpdatePayload
     credential_digest: str | None = None
-    """Of the credential in its envelope. None for a plain update, and one from before release 0.4.0."""
+    """Of the credential in its envelope. None for a plain update."""
 
 
 @dataclass(frozen=True, slots=True)
