@@ -111,6 +111,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The first masked run of the main job](main-job.md) |
 |  | [The four runs on separate machines, with noise](release-runs.md) |
 |  | [The README's job on real input](real-input.md) |
+|  | [The README's job with paired evaluation](readme-job.md) |
 |  | [Three collapses under 20,000 clients](overload.md) |
 |  | [20,000 phones on one machine](fleet-scale.md) |
 |  | [Shaping thousands of links](link-shaping.md) |
