@@ -2,18 +2,20 @@
 
 import itertools
 import time
+from types import SimpleNamespace
 
 import pytest
 
+from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
 from fedlap.client import events
-from fedlap.client.interfaces import PendingRound
+from fedlap.client.interfaces import ClientRecord, JobCharges, PendingRound, PrivacyLedger
 from fedlap.client.state import operations as ops
 from fedlap.client.state.pacing import StepProgress
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.errors import IntegrityError
 from tests.client.machine import Driver
 from tests.client.scheduled_client import LOCAL_STEPS, CancellableTrainer, MeasuredTrainer, load_client
-from tests.client.test_privacy import ENROLMENT, create_private_chain
+from tests.client.test_privacy import ENROLMENT, RESULT, create_private_chain
 from tests.client.virtual_threads import use_virtual_clock
 
 
@@ -111,6 +113,24 @@ def test_skipped_round_is_not_charged_and_is_trained_again():
 
     assert driver.record.ledger == ledger and not driver.list_actions(events.UpdateEncoded)
     assert driver.train_round() == 1
+
+
+@pytest.mark.parametrize("is_refused_meanwhile", [False, True])
+def test_round_that_awaits_its_collection_counts_against_the_budget(is_refused_meanwhile):
+    driver = Driver(chain := create_private_chain(), enrolment=ENROLMENT)
+    cost = compute_max_cost(8.0) - (1.1 + is_refused_meanwhile) * compute_round_cost(chain.descriptor, (), 1)
+    driver.record = ClientRecord(
+        ledger=PrivacyLedger(cost, {chain.descriptor_digest: JobCharges("job", cost)})
+    )
+    driver.start().announce(0, {1: None, 2: None})
+    start_collection(driver)
+    assert bool(driver.list_running(ops.TrainRound)) == is_refused_meanwhile
+    driver.end(ops.CollectRound, SimpleNamespace(**RESULT))
+    if is_refused_meanwhile:
+        driver.machine.job.privacy.record_budget_refusal(1)
+        driver.train_round()
+
+    assert [event.update.round for event in driver.list_actions(events.UpdateEncoded)] == [1]
 
 
 def test_corruption_that_a_collection_reports_discards_the_running_round_too():

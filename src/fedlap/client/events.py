@@ -10,7 +10,7 @@ from fedlap.protocol.device_messages import CheckInReply, JobRefusal, UploadRepl
 from fedlap.protocol.manifest import Manifest
 
 ResyncReason = Literal["stale", "invalid", "checksum"]
-DiscardReason = Literal["round_closed", "no_steps", "no_examples", "corrupt_model"]
+DiscardReason = Literal["round_closed", "no_steps", "no_examples", "no_budget", "corrupt_model"]
 
 
 @dataclass(frozen=True, slots=True)

@@ -117,7 +117,8 @@ class ScheduledCalls:
         except asyncio.CancelledError:
             cancel_round()
             raise
-        return PendingRound(started_count, collect_result)
+        result = future.result() if future.done() else None
+        return PendingRound(result.step_count if result else started_count, collect_result)
 
     def _take_result(
         self, plan: RoundPlan, clock: RoundClock, collection_time: float, future: Future[RoundOutput | None]

@@ -248,7 +248,11 @@ class JobState:
     def find_assignment(self, now: float) -> Assignment | None:
         if now < self.credential_retry_at:
             return None
-        return self.assignments.find_next(self.pacer, self.chain.latest_version, self.privacy.can_afford, now)
+        pending_rounds = [
+            item.round for item in self._uploads if isinstance(item.operation, ops.CollectRound)
+        ]
+        can_afford = partial(self.privacy.can_afford, pending_rounds=pending_rounds)
+        return self.assignments.find_next(self.pacer, self.chain.latest_version, can_afford, now)
 
     def _find_ready_assignment(self, snapshot: ops.Snapshot) -> Assignment | None:
         assignment = self.find_assignment(snapshot.now)
@@ -335,6 +339,8 @@ class JobState:
             return "corrupt_model"
         if round_number <= self.announced_version:
             return "round_closed"
+        if not self.privacy.can_afford(round_number):
+            return "no_budget"
         # Under a guarantee the absence of an update must not depend on the client's examples.
         return None if self.chain.descriptor.guarantee or _has_examples(result) else "no_examples"
 

@@ -1,6 +1,7 @@
 """The client's own judgement of a job: its policy, and the privacy budget over all jobs."""
 
 import math
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -72,10 +73,13 @@ class PrivacyAccount:
     def compute_credential_digest(self, credential: str) -> str | None:
         return compute_digest(credential.encode()) if self._job.masking else None
 
-    def can_afford(self, round_number: int) -> bool:
+    def can_afford(self, round_number: int, pending_rounds: Iterable[int] = ()) -> bool:
+        """`pending_rounds` are trained, and will be charged first."""
         if self._charges is None:
             return True
-        cost = compute_round_cost(self._job, self._charges.rounds, round_number)
+        cost, rounds = 0.0, self._charges.rounds
+        for number in (*pending_rounds, round_number):
+            cost, rounds = cost + compute_round_cost(self._job, rounds, number), add_round(rounds, number)
         return cost <= max(self._remaining_cost, 0.0) and round_number not in self._refused_rounds
 
     def find_exhaustion(self) -> str | None:
