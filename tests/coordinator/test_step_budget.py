@@ -23,8 +23,9 @@ def list_budgets(chat_counts_by_round, error, seed=0, job=PRIVATE_JOB, min_budge
     generator, history, budgets = np.random.default_rng(seed), [], [20, 20]
     for index, chat_counts in enumerate(chat_counts_by_round):
         step_count = min(budgets[index], max_steps)
-        share = np.mean(np.minimum(chat_counts, step_count)) / 20 + error * generator.standard_normal()
-        sums = StatisticsFields(client_count=CLIENT_COUNT, token_share=CLIENT_COUNT * (2 * share - 1))
+        share = np.mean(np.minimum(chat_counts, step_count)) / 20 + error * generator.standard_normal(2)
+        steps, tokens = CLIENT_COUNT * (2 * share - 1)
+        sums = StatisticsFields(client_count=CLIENT_COUNT, step_share=steps, token_share=tokens)
         history.append(
             create_summary(
                 index + 1,
@@ -39,8 +40,9 @@ def list_budgets(chat_counts_by_round, error, seed=0, job=PRIVATE_JOB, min_budge
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_budget_shrinks_until_chats_fill_most_of_it(seed):
-    budgets = list_budgets([FEW_CHATS] * 100, 0.04, seed)
+@pytest.mark.parametrize("error", [0.04, 0.1])
+def test_budget_shrinks_until_chats_fill_most_of_it(seed, error):
+    budgets = list_budgets([FEW_CHATS] * 100, error, seed)
     real_steps = [np.minimum(FEW_CHATS, budget).mean() for budget in budgets]
 
     assert sum(real_steps) / sum(budgets) > 0.75

@@ -1,6 +1,7 @@
 """Sizes the rounds of a private job from the noisy token counts. No I/O. See journal/fixed-work.md."""
 
 import itertools
+import math
 from collections.abc import Sequence
 
 from fedlap.aggregation.estimates import PooledStatistics
@@ -11,8 +12,8 @@ from fedlap.protocol.statistics import Estimate
 from fedlap.protocol.work import MIN_BUDGET_SHARE
 
 # Of the scheduled tokens, the share that chats should fill. A higher one would leave most chats untrained.
-_TARGET_UTILISATION = 0.8
-_MAX_UTILISATION = 0.85
+_TARGET_UTILISATION = 0.82
+_MAX_UTILISATION = 0.87
 # The test is repeated in every round. At 3, one job in 20 shrank its budget to half of the right one.
 _SIGNIFICANT_ERRORS = 4.0
 # With a wider interval, a significant value is mostly the noise's tail.
@@ -28,14 +29,14 @@ def estimate_utilisation(summaries: Sequence[RoundSummary], local_steps: int) ->
     """Return the real tokens / those for which the counted updates had time."""
     statistics = [summary.statistics for summary in summaries if summary.statistics]
     scheduled_steps = sum(summary.scheduled_steps or 0 for summary in summaries)
-    if not (
-        statistics
-        and scheduled_steps
-        and (share := PooledStatistics(statistics).estimate_share("token_share"))
-    ):
+    if not (statistics and scheduled_steps):
         return None
-    factor = local_steps * sum(summary.counted_count for summary in summaries) / scheduled_steps
-    return Estimate(factor * share.value, factor * share.error)
+    # Under a guarantee a step is a number of tokens, so the two fields differ only in their noise.
+    pool = PooledStatistics(statistics)
+    if not ((steps := pool.estimate_share("step_share")) and (tokens := pool.estimate_share("token_share"))):
+        return None
+    factor = local_steps * sum(summary.counted_count for summary in summaries) / scheduled_steps / 2
+    return Estimate(factor * (steps.value + tokens.value), factor * math.hypot(steps.error, tokens.error))
 
 
 def choose_step_budget(
