@@ -107,6 +107,7 @@ async def measure_rounds(directory: Path, parameter_count: int, block_count: int
             parameter_count=parameter_count,
         )
         await learner.load_model(job, [download.source_digest] * block_count)
+        learner._schedule = None  # It would hide the time of each call.
         for number, block in enumerate(job.schedule, 1):
             terms = UpdateTerms(round=number, base_digest="0" * 64)
             metadata = UpdateMetadata(terms=terms, width=scheme.widths[0], step_count=1, weight=1)

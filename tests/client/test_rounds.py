@@ -15,7 +15,8 @@ from fedlap import failpoints
 from fedlap.aggregation.update_hash import hash_update
 from fedlap.client import ModelLoadError, events
 from fedlap.client.availability import PolledAvailability
-from fedlap.client.compute import learner
+from fedlap.client.compute.payload import MemoryPayload
+from fedlap.client.compute.round_output import RoundOutput
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.update import UpdateHeader, encode_update
@@ -252,12 +253,11 @@ async def test_client_with_one_example_shows_the_pace_and_steps_of_any_other(job
             self.step_count += 1
             if self.step_count > self.step_limit:
                 return False
-            time.sleep(0.05)
             return super().train_step()
 
     await job.submit_job(rounds=1, local_steps=8, privacy_epsilon=8.0)
     device, peer = job.create_devices()
-    device.trainer, peer.trainer, times = SlowTrainer(), SlowTrainer(), {}
+    device.trainer, peer.trainer, times = SlowTrainer(100, 0.05), SlowTrainer(100, 0.05), {}
     device.trainer.step_limit = 1
     device.on_event = lambda event: times.setdefault(type(event), time.monotonic())
     async with run_devices(device, peer):
@@ -289,13 +289,13 @@ async def test_load_error_and_policy_refusal_reach_the_job_status(job: TinyJob) 
 async def test_learner_that_ignores_the_scheme_sends_nothing_in_a_masked_job(
     job: TinyJob, monkeypatch
 ) -> None:
-    async def encode_plain_update(result, metadata) -> learner.MemoryPayload:
+    async def encode_plain_update(result, metadata) -> MemoryPayload:
         data = encode_update(
             result.delta, UpdateHeader(4, result.delta.size, result.plan.base_digest, 1, 1), 0
         )
-        return learner.MemoryPayload(data, hash_update(data).digest)
+        return MemoryPayload(data, hash_update(data).digest)
 
-    monkeypatch.setattr(learner._TrainedRound, "encode_update", encode_plain_update)
+    monkeypatch.setattr(RoundOutput, "encode_update", encode_plain_update)
     await job.submit_job(rounds=1)
     devices = job.create_devices()
     with pytest.raises(InvalidInputError, match="masked update of format 5"):

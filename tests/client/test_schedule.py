@@ -47,8 +47,11 @@ async def test_client_sends_zeros_in_every_round_while_its_trainer_is_blocked(jo
     device.trainer, release = create_blocked_trainer(method_name)
     async with run_devices(device, peer):
         try:
-            first_index = 2 if method_name == "evaluate_held_out" else 0  # Round 3 evaluates first.
-            assert {item.weight for item in (await wait_for_uploads(job, device))[first_index:]} == {0}
+            # Round 3 evaluates first. A client that has skipped round 2 trains it afterwards.
+            first_round = 3 if method_name == "evaluate_held_out" else 1
+            uploads = await wait_for_uploads(job, device)
+            first_index = [item.terms.round for item in uploads].index(first_round)
+            assert {item.weight for item in uploads[first_index:]} == {0}
         finally:
             release.set()
         # The store has deleted the blobs of earlier versions, and the late corrections still end at the last.

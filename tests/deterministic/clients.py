@@ -32,7 +32,7 @@ class CodeTrainer(TinyTrainer):
 
     def train_step(self):
         self._step_count += 1
-        return self._step_count <= self._settings.example_count
+        return self._step_count - 1 < self._settings.example_count
 
     def finish_round(self):
         return RoundResult(create_update(self._client_index, self._start.size), 1, 1.0)

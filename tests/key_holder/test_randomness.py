@@ -1,6 +1,5 @@
 """No mask, blinding value or noise is missing, repeated, or derivable by the party that it hides from."""
 
-from concurrent.futures import Future
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,7 +10,7 @@ from fedlap.aggregation.keystream import generate_normals
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
 from fedlap.aggregation.noise import generate_noise
 from fedlap.aggregation.range_check import sample_mask
-from fedlap.client.compute.learner import _TrainedRound
+from fedlap.client.compute.round_output import RoundOutput
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, create_segments
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -26,7 +25,7 @@ ZEROS = np.zeros(3000, np.float32)
 async def test_learner_masks_the_same_update_with_a_new_seed():
     job = MaskedJob(3000)
     plan = SimpleNamespace(scheme=job.scheme, metadata=job.create_metadata())
-    trained_round = _TrainedRound(1, 1, None, True, np.zeros(3000, np.float32), plan, Future())
+    trained_round = RoundOutput(plan, delta=np.zeros(3000, np.float32))
     payloads = [await trained_round.encode_update(plan.metadata) for _ in range(2)]
     assert len({job.open_envelope(payload.data).mask_seed for payload in payloads}) == 2
 

@@ -305,7 +305,12 @@ def test_text_that_would_be_lost_is_refused_by_name(record, name):
 
 
 def test_an_ignored_label_is_named_and_metadata_is_not(tmp_path, caplog):
-    record = {"messages": EXCHANGE, "category": "Customer Service", "createdAt": "1 May 2024", "id": 1}
+    record = {
+        "messages": create_messages("Hi", "Yes?"),
+        "category": "Customer Service",
+        "createdAt": "1 May 2024",
+        "id": 1,
+    }
     (tmp_path / "chats").write_text(json.dumps(record))
 
     assert list(ChatFile(tmp_path / "chats").index["reply_count"]) == [1]
