@@ -15,6 +15,9 @@ second job, and spent the clients' budget twice. Over HTTP, a late copy of a com
 The last needs no new state: the cluster already remembers every ended id, and the key holders keep an account under it. A repetition is compared with the
 job by its settings, origin and blob digests. It used to be compared by the whole layout, which holds the directory's name and measured sensitivities.
 
+At first the hash was the whole id. A model tester repeated a submission after a restore that had dropped its job, and clients were told other digests for the same
+`JOB@VERSION`. The hash is now the account and the id's prefix, and the lineage that creates the job supplies the rest.
+
 ## Commands
 
 Requiring `command_id` closes the known case. Reading the code for others found three:

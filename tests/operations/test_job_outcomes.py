@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import shutil
 import sys
 from pathlib import Path
 
@@ -10,13 +11,15 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import operations
+from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobStatus, JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.revocations.test_list import SERVERS, run_nodes
 from tests.support.checkpoints import create_checkpoint
-from tests.support.cluster import wait_until
+from tests.support.cluster import provision_cluster, wait_until
 from tests.support.trainer import TinyTrainer, create_tiny_model, submit_tiny_job
 
 PAGE = (Path(__file__).parents[2] / "docs" / "operations-api.md").read_text()
@@ -111,6 +114,39 @@ async def test_one_key_creates_one_job(tmp_path):
                 await submit_job("invalid", key)
         assert len((await operator.list_jobs()).jobs) == 1
         assert (await submit_job("next", "February")).job_id != job_id
+
+
+async def test_the_repetition_of_a_job_that_a_restore_dropped_has_its_account_and_a_new_id(tmp_path):
+    blobs = BlobStore(tmp_path / "model", is_durable=False)
+    spec = replace(SPEC, privacy_epsilon=8.0, fleet_size=2)
+    submission = JobSubmission("ignored", spec, create_tiny_model(blobs), None, "January")
+    provision_cluster(directory := tmp_path / "cluster")
+    coordinator = get_node_directory(directory, "coordinator-1")
+
+    async def submit_job(backup_name):
+        """Back up, submit, and return the job's id and account."""
+        async with (
+            run_nodes(directory, *SERVERS),
+            operations.open_operator_client(directory / "operator.toml") as operator,
+        ):
+            await operator.list_jobs()
+            await asyncio.to_thread(operations.create_backup, coordinator, tmp_path / backup_name)
+            status = await operator.submit_job(submission, blobs.get_path)
+            await operator.download_blob(status.descriptor_digest, blobs)
+        descriptor = json.loads(blobs.read_blob(status.descriptor_digest))
+        return status.job_id, descriptor["masking"]["guarantee"]["account"]
+
+    def restore_coordinator(backup_name):
+        shutil.rmtree(coordinator / "data")
+        operations.restore_backup(tmp_path / backup_name, coordinator)
+
+    dropped_id, dropped_account = await submit_job("without_job")
+    assert await submit_job("with_job") == (dropped_id, dropped_account)
+    restore_coordinator("without_job")
+    job_id, account = await submit_job("unused-1")
+    assert job_id != dropped_id and account == dropped_account
+    restore_coordinator("with_job")
+    assert await submit_job("unused-2") == (dropped_id, dropped_account)
 
 
 async def test_an_http_submission_needs_a_key_or_a_job_id(tmp_path):

@@ -13,7 +13,7 @@ from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.planning_inputs import fetch_policy
 from fedlap.coordinator.api.staging import BlobStaging
-from fedlap.coordinator.api.submission import Submission
+from fedlap.coordinator.api.submission import Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState, control_job
@@ -27,7 +27,6 @@ from fedlap.protocol.accountability import (
     AuditLogPage,
     SignatureReply,
 )
-from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
 from fedlap.runtime.node import NodeContext
@@ -213,12 +212,10 @@ class OperatorApi:
 
 
 async def _read_submission(request: web.Request, leader: Leader) -> api.JobSubmission:
-    """The id that a key stands for is never used again, and names the job's budget also after a restore."""
     message = await read_message(request, api.ReceivedSubmission, api.MAX_SUBMISSION_SIZE_BYTES)
     api.validate_idempotency_key(message.idempotency_key)
     if message.idempotency_key is not None:
-        digest = compute_digest(encode_message((leader.store.state.cluster_id, message.idempotency_key)))
-        return replace(message, job_id=f"job-{digest[:16]}")
+        return replace(message, job_id=derive_job_id(leader.store, message.idempotency_key))
     if not message.job_id:
         raise InvalidInputError("a submission needs a job_id or an idempotency_key")
     return message

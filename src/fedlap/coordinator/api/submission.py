@@ -19,9 +19,10 @@ from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS
 from fedlap.coordinator.state.service_state import JobRecord, add_job, require_queue_slot
+from fedlap.coordinator.state.store import StateStore
 from fedlap.model.history import create_continued_model, find_delta_chain, rebuild_revision
 from fedlap.protocol.accountability import Actor
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.log import BlobLog
@@ -36,6 +37,17 @@ class _CheckedJob:
     planned_descriptor: JobDescriptor
     model: ImportedModel
     origin_chain: ManifestChain | None
+
+
+def _derive_account(store: StateStore, idempotency_key: str) -> str:
+    return f"job-{compute_digest(encode_message((store.state.cluster_id, idempotency_key)))[:16]}"
+
+
+def derive_job_id(store: StateStore, idempotency_key: str) -> str:
+    """Return the id of the key's job. That of a job which a restore has dropped is not used again."""
+    prefix = _derive_account(store, idempotency_key)
+    known_ids = (*(job.job_id for job in store.state.jobs), *store.state.ended_job_ids)
+    return next((item for item in known_ids if item.startswith(prefix)), f"{prefix}-{store.lineage_id[:8]}")
 
 
 class Submission:
@@ -124,12 +136,18 @@ class Submission:
     async def _plan_job(self, descriptor: JobDescriptor) -> tuple[JobDescriptor, tuple[str, ...]]:
         """Return the planned job, and the ledger's entries on which its privacy statement relies."""
         origin, policy = await self._load_origin(), None
+        # The key holders keep the account of a job that a restore has dropped, and its repetition shares it.
+        key = self._message.idempotency_key
+        account = descriptor.job_id if key is None else _derive_account(self._store, key)
+        account = origin.guarantee.account if origin and origin.guarantee else account
         if self._leader.key_holders.is_configured:
-            # The key holders keep the account of a job that a restore has dropped, under the job's id.
-            account = origin.guarantee.account if origin and origin.guarantee else descriptor.job_id
             policy = await fetch_policy(self._leader, account, origin.job_id if origin else None)
         entry_digests = policy.costs.origin_entry_digests if policy else None
-        return await asyncio.to_thread(plan_job, descriptor, policy, origin), entry_digests or ()
+        job = await asyncio.to_thread(plan_job, descriptor, policy, origin)
+        if job.guarantee is not None:
+            guarantee = replace(job.guarantee, account=account)
+            job = replace(job, masking=replace(job.get_masking(), guarantee=guarantee))
+        return job, entry_digests or ()
 
     async def _load_origin(self) -> JobDescriptor | None:
         if (origin := self._message.origin) is None:
