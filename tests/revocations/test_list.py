@@ -137,6 +137,21 @@ async def test_entries_expire_with_their_tokens_only_by_both_clocks(
     assert list(read_entries(tmp_path)) == [*entries[: None if caller_offset_days else 4], "subject:c"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two clocks decide that a token has expired")
+async def test_entry_outlasts_a_fast_clock_that_the_leader_and_the_caller_share(tmp_path, monkeypatch):
+    provision_cluster(tmp_path, key_holder_count=0)
+    token = create_access_profile(tmp_path, "viewer", "a", DAY_SECONDS).token
+    entries, get_true_time = [f"token:{read_unverified_claims(token).jti}", "subject:b"], time.time
+    for entry in entries:
+        async with (
+            run_nodes(tmp_path, "coordinator-1"),
+            open_operator_client(tmp_path / "operator.toml") as operator,
+        ):
+            await operator.add_revocation(entry)
+        monkeypatch.setattr(time, "time", lambda: get_true_time() + 30 * DAY_SECONDS)
+    assert list(read_entries(tmp_path)) == entries
+
+
 async def test_replacement_that_has_joined_excludes_its_predecessor_through_a_restore(tmp_path, caplog):
     provision_cluster(deployed := tmp_path / "deployed", key_holder_count=0)
     coordinator, old_machine = (
@@ -178,6 +193,39 @@ async def test_revocation_reports_a_machine_that_a_fast_clock_has_dated_later(tm
         with pytest.raises(ConflictError, match="still admitted") as error:
             await replace_aggregator(archive)
         await replace_aggregator(archive, int(re.search(r"--min-serial (\d+)", str(error.value))[1]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their clocks order two unknown machines")
+async def test_revocation_covers_an_unknown_machine_that_a_fast_clock_has_dated_later(tmp_path):
+    provision_cluster(deployed := tmp_path / "deployed", key_holder_count=0)
+    current, archive = (shutil.copytree(deployed, tmp_path / name) for name in "ab")
+    replace_node(current, "aggregator-1", min_serial=time.time_ns() + DAY_SECONDS * 10**9)
+    steps = replace_node(archive, "aggregator-1")
+    async with (
+        run_nodes(deployed, "coordinator-1"),
+        open_operator_client(deployed / "operator.toml") as operator,
+    ):
+        await operator.add_revocation(re.search(r"revoke (\S+)`", " ".join(steps))[1])
+    async with open_node(get_node_directory(deployed, "coordinator-1")) as node:
+        await RevocationReceiver(node).store.load_files()
+        assert not is_admitted(node, get_node_directory(current, "aggregator-1"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the confirmation awaits no second copy")
+async def test_single_key_holder_keeps_a_revocation_that_no_coordinator_has_copied(tmp_path):
+    provision_cluster(tmp_path)
+    profile = create_access_profile(holders := tmp_path / "key-holders", "operator", "program")
+    async with run_nodes(tmp_path, "key-holder-1"), OperatorClient(profile) as client:
+        await client.add_revocation("subject:stolen")
+    shutil.rmtree(get_node_directory(tmp_path, "key-holder-1") / "data")
+    replace_node(holders, "key-holder-1")
+
+    async def is_serving():
+        return await request_status(tmp_path, "key-holder-1", "other") == 200
+
+    async with run_nodes(tmp_path, "coordinator-1", "key-holder-1"):
+        await wait_until(is_serving)
+        assert await request_status(tmp_path, "key-holder-1", "stolen") == 401
 
 
 async def test_single_key_holder_regains_a_revocation_that_its_directory_lacks(tmp_path):
