@@ -95,6 +95,25 @@ def test_sentencepiece_vocabulary_merges_by_score_and_falls_back_to_bytes(checkp
     assert tokenizer.decode(tokenizer.encode("ab é").ids) == "ab é"
 
 
+@pytest.mark.parametrize("prefix", ["", "{{ bos_token }}", "<|im_start|>"])
+@pytest.mark.parametrize(
+    ("pre_tokenizer", "add_bos_token", "is_bos_added"),
+    [("gpt-2", None, False), ("gpt-2", True, True), ("llama-bpe", None, True), ("llama-bpe", False, False)],
+)
+def test_prompt_starts_with_one_bos_token_if_llama_cpp_adds_it(
+    checkpoint, tmp_path, prefix, pre_tokenizer, add_bos_token, is_bos_added
+):
+    def change_writer(writer):
+        writer.add_chat_template(prefix + "{{ messages[0].content }}")
+        if add_bos_token is not None:
+            writer.add_add_bos_token(add_bos_token)
+
+    path = write_gguf(checkpoint, tmp_path / "model.gguf", "Q4_0", pre_tokenizer, change_writer)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(convert_to_directory(path, tmp_path / "model"))
+    prompt = tokenizer.apply_chat_template([{"role": "user", "content": "Hi"}], tokenize=False)
+    assert prompt == ("<|im_start|>Hi" if prefix or is_bos_added else "Hi")
+
+
 def add_two_bit_tensor(writer):
     writer.add_tensor("output.weight", np.zeros((4, 84), np.uint8), raw_dtype=gguf.GGMLQuantizationType.Q2_K)
 

@@ -89,6 +89,19 @@ def read_token_ids(header: GgufHeader) -> dict[str, int | None]:
     return {name: None if token_id < 0 else token_id for name, token_id in token_ids.items()}
 
 
+def _create_chat_template(header: GgufHeader, bos_token: str) -> str:
+    """llama.cpp adds the BOS token to a prompt that lacks it. Transformers leaves that to the template."""
+    template = header.get_value("tokenizer.chat_template", str, DEFAULT_CHAT_TEMPLATE)
+    is_default = (
+        header.get_value("tokenizer.ggml.model", str) == "llama"
+        or header.get_value("tokenizer.ggml.pre", str, "default") in _LLAMA3_NAMES
+    )
+    has_bos_token = "bos_token" in template or bos_token in template
+    if header.get_value("tokenizer.ggml.add_bos_token", bool, is_default) and not has_bos_token:
+        return "{{ bos_token }}" + template
+    return template
+
+
 def create_tokenizer_files(header: GgufHeader) -> dict[str, bytes]:
     creators = {"gpt2": _create_byte_level_definition, "llama": _create_sentencepiece_definition}
     if (kind := header.get_value("tokenizer.ggml.model", str)) not in creators:
@@ -116,5 +129,5 @@ def create_tokenizer_files(header: GgufHeader) -> dict[str, bytes]:
     return {
         "tokenizer.json": json.dumps(definition, ensure_ascii=False, separators=(",", ":")).encode(),
         TOKENIZER_CONFIG_FILE_NAME: json.dumps(settings, indent=2).encode(),
-        TEMPLATE_FILE_NAME: header.get_value("tokenizer.chat_template", str, DEFAULT_CHAT_TEMPLATE).encode(),
+        TEMPLATE_FILE_NAME: _create_chat_template(header, str(settings.get("bos_token", ""))).encode(),
     }
