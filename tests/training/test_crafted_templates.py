@@ -52,7 +52,7 @@ def load_private_trainer(directory, statement, *questions, **options):
     checkpoint = create_crafted_checkpoint(directory / "model", statement)
     job = ImportedJob(checkpoint, directory, PrivacyPolicy(min_sum_size=2))
     trainer = TransformersTrainer(write_questions(directory / "chats.jsonl", *questions), **options)
-    assert job.load_trainer(trainer) == len(set(questions) - set(HELD_OUT_QUESTIONS))
+    assert job.load_trainer(trainer) == len(set(questions))
     return job, trainer
 
 

@@ -18,6 +18,7 @@ from fedlap.training.trainer import TransformersTrainer
 from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.clients import Device, run_devices
 from tests.support.gguf_files import write_gguf
+from tests.support.imported_job import ImportedJob
 from tests.training import test_job_commands
 from tests.training.test_job_commands import run_command
 
@@ -137,3 +138,20 @@ async def test_continuation_of_a_job_on_all_values_uses_the_file_and_exports_a_d
     output = await run_command("eval", *models, "--data", "a.jsonl", "--samples", 0, "--json")
     base_loss, final_loss, exported_loss = (item["loss"] for item in json.loads(output).values())
     assert 0 < base_loss - exported_loss == pytest.approx(base_loss - final_loss, rel=0.02)
+
+
+def test_change_of_a_streamed_frozen_tensor_before_its_first_use_is_detected(tmp_path, monkeypatch):
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
+    monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
+    path = write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "assistant.gguf")
+    job = ImportedJob(path, tmp_path)
+    (job.asset_directory / "base.gguf").symlink_to(path)
+    job.load_trainer(trainer := TransformersTrainer(write_chats(tmp_path / "chats.jsonl")))
+    embedding = next(item for item in job.descriptor.layout.base.tensors if "embed" in item.name)
+    with path.open("r+b") as file:
+        file.seek(embedding.offset)
+        file.write(bytes(1000))
+
+    trainer.start_round(0, 0)
+    with pytest.raises(IntegrityError, match="embed_tokens"):
+        trainer.train_step()

@@ -147,3 +147,13 @@ def test_template_formats_a_constant_date_like_strftime(date_format, is_named):
     reply = ChatTemplate(tokenizer).render_reply(create_messages("a", "b"), {"tools": []} if is_named else {})
 
     assert reply.prompt.startswith(f"\n[{datetime(2024, 7, 26).strftime(date_format)}]<|im_start|>")
+
+
+def test_example_count_of_a_private_job_does_not_show_which_chats_are_held_out(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, PrivacyPolicy(min_sum_size=2))
+    trainer = TransformersTrainer(write_questions(tmp_path / "chats.jsonl", HELD_OUT_QUESTIONS[0]))
+
+    assert job.load_trainer(trainer) == 1 and trainer.evaluate_held_out() > 0
+    trainer.start_round(0, 0)
+    assert not trainer.train_step() and not trainer.finish_round().delta.any()
+    assert trainer.count_examples() == 1

@@ -148,9 +148,6 @@ class ChatFile:
                 self.index = self.index[:0].copy()
             self._signature, self._converted_content = _STALE_SIGNATURE, None
 
-    def count_training_chats(self) -> int:
-        return int(np.count_nonzero(self.index["reply_count"][self.index["is_held_out"] == 0]))
-
     def read_chat(self, row: np.void) -> Chat | None:
         line = self.read_line(row)
         return None if line is None else _parse_line(self._path, line, int(row["line_number"]))
@@ -205,7 +202,7 @@ class ChatFile:
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
         self.index = np.frombuffer(values, _INDEX_DTYPE)
         skipped.log_causes()
-        if self.index["is_held_out"].any() and not self.count_training_chats():
+        if np.count_nonzero(self.index["reply_count"]) == self.index["is_held_out"].sum() > 0:
             logger.warning("every chat with a reply is held out, so training waits for more chats")
         if error_count:
             logger.warning("skipped %d invalid lines, the first: %s", error_count, first_error)

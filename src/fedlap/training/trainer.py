@@ -161,7 +161,7 @@ class TransformersTrainer:
 
     def _build_model(self, asset_directory: Path, read_block: Callable[[int], BlockBits | Revision]) -> None:
         job = self._job
-        tensors = map_tensors(list_frozen_tensors(job.layout, asset_directory))
+        tensors = map_tensors(frozen_tensors := list_frozen_tensors(job.layout, asset_directory))
         for block in range(len(job.layout.blocks)):
             tensors |= split_block(job.layout.blocks[block], self._block_dtype, read_block(block))
         compute_dtype = choose_compute_dtype(job.layout.dtype)
@@ -171,16 +171,21 @@ class TransformersTrainer:
             self.model.module.set_attn_implementation("eager")
         for tensor in (tensor for layout in job.layout.blocks for tensor in layout.tensors):
             self.model.get_parameter(tensor.name)  # Refuses a block that the model does not use.
+        # A tile's first read sets its checksums, so it must precede the caller's verification of the assets.
+        for name in (tensor.name for tensor in frozen_tensors if tensor.source is not None):
+            for _ in self.model.iterate_bits(name, self._block_dtype):
+                pass
 
     def count_examples(self) -> int:
         """Return the number of usable examples in the chat file as it is now. Not during a round.
 
-        Under a guarantee it counts the chats with a reply to train on, whatever the template drops.
+        Under a guarantee it counts the chats with a reply, even if they are held out or the template drops
+        them: both depend on their text, and the operator sees a count of 0.
         """
         if self._job.guarantee is None:
             return self.dataset.count_examples()
         self._chat_file.refresh_index()
-        return self._chat_file.count_training_chats()
+        return int(np.count_nonzero(self._chat_file.index["reply_count"]))
 
     def write_block(self, block: int, bits: BlockBits | Revision) -> None:
         for name, tensor in split_block(self._job.layout.blocks[block], self._block_dtype, bits).items():
