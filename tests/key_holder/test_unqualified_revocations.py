@@ -6,7 +6,7 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.operations.operator_client import OperatorClient
+from fedlap.operations.operator_client import OperatorClient, open_operator_client
 from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.security.tokens import read_unverified_claims
@@ -31,3 +31,15 @@ async def test_token_revoke_rejects_the_node_id_of_an_earlier_release(deployment
     async with deployment.run_coordinator():
         result = await asyncio.to_thread(CliRunner().invoke, app, arguments)
     assert "Revoked" not in result.output and "cluster replace aggregator-1" in str(result.exception)
+
+
+async def test_cluster_rejects_the_machine_ids_of_another_authority(deployment):
+    grant = ProfileIssuer(deployment.directory / "key-holders").create_grant()
+    grant_id = read_unverified_claims(grant.coordinator_token).jti
+    async with (
+        deployment.run_coordinator(),
+        open_operator_client(deployment.directory / "operator.toml") as client,
+    ):
+        for entry in (f"token:{grant_id}", f"before:{grant_id}", "before:aggregator-1.0123abcd.5"):
+            with pytest.raises(InvalidInputError, match=r"not revoked.*key-holder revoke"):
+                await client.add_revocation(entry)

@@ -11,11 +11,14 @@ from fedlap.coordinator.state.audit_log import SERVICE_ACTOR
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.accountability import Actor
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.log import Log
 from fedlap.protocol.revocation_messages import Lease
 from fedlap.runtime.revocations.owner import RevocationOwner, compute_lease_seconds
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.tasks import run_all
+from fedlap.security.machines import parse_machine_id
+from fedlap.security.tokens import read_unverified_claims
 
 # Aggregators register every second.
 _REGISTRATION_SECONDS = 2.0
@@ -28,6 +31,7 @@ class ClusterRevocations(RevocationOwner):
         self._pool = pool
         self._store = store
         self._collected_ids: set[str] = set()
+        self._own_id = parse_machine_id(read_unverified_claims(self._node.credentials.token).jti)
 
     async def run(self) -> None:
         await run_all(super().run(), self._follow_registrations())
@@ -53,6 +57,15 @@ class ClusterRevocations(RevocationOwner):
 
     async def _commit_log(self, log: Log[str], actor: Actor | None) -> None:
         await self._store.update_state(lambda state: replace(state, revocations=log), actor or SERVICE_ACTOR)
+
+    def _validate_entry(self, entry: str) -> None:
+        super()._validate_entry(entry)
+        machine_id = None if entry.startswith("subject:") else parse_machine_id(entry.partition(":")[2])
+        if machine_id and self._own_id and machine_id.authority_id != self._own_id.authority_id:
+            raise InvalidInputError(
+                f"{entry} is not revoked, because this cluster's ids have the authority "
+                f"{self._own_id.authority_id}. For a key holder or a grant, use `fedlap key-holder revoke`"
+            )
 
     def _list_urls(self) -> Mapping[str, str | None]:
         urls = {address.node_id: address.url for address in self._pool.registry.list_addresses()}

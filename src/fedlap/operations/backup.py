@@ -102,7 +102,7 @@ def format_jobs(state: ServiceState) -> str:
 def _load_coordinator_config(node_directory: Path) -> NodeConfig:
     config = load_node_config(node_directory)
     if config.role != "coordinator":
-        raise InvalidInputError(f"{config.node_id} is not a coordinator, and has no durable state")
+        raise InvalidInputError(f"{config.node_id} is not a coordinator, and only those have backups")
     return config
 
 

@@ -87,6 +87,9 @@ class RevocationOwner(abc.ABC):
     @abc.abstractmethod
     async def _commit_log(self, log: Log[str], actor: Actor | None) -> None: ...
 
+    def _validate_entry(self, entry: str) -> None:
+        validate_revocation(entry)
+
     def _list_urls(self) -> Mapping[str, str | None]:
         """Return every node that may have a lease, with None if its address is unknown."""
         return {**dict.fromkeys(self._sessions), **self._replica_urls}
@@ -133,7 +136,7 @@ class RevocationOwner(abc.ABC):
         message = await read_message(request, api.Revocation, api.MAX_MESSAGE_SIZE_BYTES)
         if not (entries := message.entries + (() if message.entry is None else (message.entry,))):
             raise InvalidInputError("a revocation needs `entry` or `entries`")
-        await asyncio.to_thread(list, map(validate_revocation, entries))
+        await asyncio.to_thread(list, map(self._validate_entry, entries))
         await self._confirm_leadership()
         expiry_time = None if message.unix_seconds is None else min(message.unix_seconds, time.time())
         await self.add_entries(entries, Actor(*get_identity(request)), expiry_time)
