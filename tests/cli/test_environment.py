@@ -52,6 +52,12 @@ def test_no_file_gets_the_descriptor_of_a_closed_standard_stream():
     assert subprocess.run(["sh", "-c", '"$0" -c "$1" <&- >&- 2>&-', sys.executable, program]).returncode == 0
 
 
+def test_no_umask_lets_other_users_change_a_cluster_directory(tmp_path):
+    command = [sys.executable, "-m", "fedlap", "cluster", "init", "--cluster", tmp_path / "cluster"]
+    subprocess.run(command, umask=0, check=True)
+    assert [path for path in tmp_path.rglob("*") if path.stat().st_mode & 0o002] == []
+
+
 def test_a_full_temporary_directory_is_named():
     with pytest.raises(OSError, match="TMPDIR") as caught, open_scratch_directory():
         raise OSError(errno.ENOSPC, "No space left on device")

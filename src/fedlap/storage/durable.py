@@ -34,7 +34,7 @@ def create_directory_durably(path: Path) -> None:
     if not path.is_dir():
         path = Path(os.path.realpath(path))  # It may be a dangling symbolic link.
         create_directory_durably(path.parent)
-        path.mkdir(exist_ok=True)
+        path.mkdir(0o775, exist_ok=True)  # Whatever the umask, other users must not replace its files.
         sync_directory(path.parent)
 
 

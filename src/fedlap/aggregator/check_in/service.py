@@ -36,6 +36,7 @@ _DECISION_TIMEOUT_SECONDS = 0.75
 # Without an exchange for this many stall timeouts, this aggregator may be the one that is cut off.
 _LEADER_TIMEOUT_STALL_TIMEOUTS = 2
 _MIN_LEADER_TIMEOUT_SECONDS = 3.0
+_MAX_SITE_LEADER_TIMEOUT_SECONDS = 10.0
 _RETRY_AFTER_SECONDS = 0.25
 _PREVIOUS_JOB_RETRY_RANGE_SECONDS = (0.5, 2.0)
 # Bounds the time for which an announcement blocks the event loop, and with it the downloads.
@@ -48,6 +49,7 @@ class CheckInService:
         self.fleet_sample = fleet_sample
         self._admission = RequestAdmission(state.load)
         self._replies: ReplyBuilder | None = None
+        self._has_sites = False
         self._idle_rate = 1.0
         self._exchanged_at = 0.0
         self._batch_count = 0
@@ -130,7 +132,7 @@ class CheckInService:
                 request.state_tag == replies.state_tag
                 and check_in.manifest_version >= replies.job.latest_version
             ):
-                await self._hold_request(hold_seconds)
+                await self._hold_while_led(hold_seconds)
         elif replies.job.state == "running" and has_leader and client_id in self._new_reports:
             # The next exchange takes the report, and the one after it brings the decision.
             batch_count = self._batch_count + 2
@@ -159,6 +161,7 @@ class CheckInService:
         """Return the job_reports, first_contacts and idle_count of the ExchangeReply."""
         if (announcement := request.announcement) is not None:
             self._adopt_announcement(ReplyBuilder(announcement, self._get_chain(announcement), received_at))
+            self._has_sites = len({item.site for item in announcement.aggregators}) > 1
         job_id = self._replies.job_id if self._replies else None
         if self._replies is not None and job_id is not None and self._replies.job.state == "running":
             self._invited_ids.update(request.invited_ids.get(job_id, ()))
@@ -280,8 +283,24 @@ class CheckInService:
         self._announced.notify()
 
     def _has_leader(self) -> bool:
+        return time.monotonic() < self._get_leader_deadline()
+
+    def _get_leader_deadline(self) -> float:
         timeout_seconds = _LEADER_TIMEOUT_STALL_TIMEOUTS * self.stall_timeout_seconds
-        return time.monotonic() < self._exchanged_at + max(timeout_seconds, _MIN_LEADER_TIMEOUT_SECONDS)
+        if self._has_sites:
+            timeout_seconds = min(self.stall_timeout_seconds, _MAX_SITE_LEADER_TIMEOUT_SECONDS)
+        return self._exchanged_at + max(timeout_seconds, _MIN_LEADER_TIMEOUT_SECONDS)
+
+    async def _hold_while_led(self, seconds: float) -> None:
+        """If a whole site is cut off, only the end of this request sends its clients to the others."""
+        replies, end_time = self._replies, time.monotonic() + seconds
+        while self._replies is replies:
+            deadline = min(end_time, self._get_leader_deadline()) if self._has_sites else end_time
+            if deadline <= time.monotonic():
+                return
+            await self._hold_request(deadline - time.monotonic())
+            if deadline == end_time:
+                return
 
     def _require_replies(self) -> ReplyBuilder:
         if self._replies is None:
