@@ -77,6 +77,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [One channel, and one verdict on links](link-verdict.md) |
 |  | [Keeping single plain updates out of partial sums](partial-sum-privacy.md) |
 |  | [The roofline of a masked update](masked-roofline.md) |
+|  | [Sites: the reduce, patches, the phones' choice and TCP](sites.md) |
 | Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
 |  | [Election, with and without etcd](replication-election.md) |
 |  | [Restarting beside a dead replica](replica-exclusion.md) |

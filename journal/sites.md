@@ -1,0 +1,45 @@
+# Sites
+
+**Problem.** Nothing knew where a node was. At three sites, two thirds of the uploads went to another one, every aggregator sent its sums across and fetched every patch from the
+leader, and a commit at 150 ms took about 10 s instead of 1.
+
+## The emulation
+
+Not every kernel has netem. The router's policy rules send packets for another site to TUN devices, and one process writes them back after half the round trip. GSO
+packets pass whole. Each ordered pair of sites has its own device, whose `tbf` queue shapes and counts the servers' bytes. A phone's site is the first byte of its address,
+so the rules do not grow with the fleet.
+
+## What each change gained
+
+Three sites, 100 ms, 200 Mbit/s, six aggregators, 36 phones a round, blocks of 4M parameters at 4 bits, on three cores. Medians of one run each, of 6 or 10 rounds.
+
+| | Commit | Reduce | Store sums | Unmask | Replicate | MB between sites per round |
+|---|---|---|---|---|---|---|
+| Labels only | 6.2 s | 2.03 | 1.05 | 0.91 | 1.14 | 50 |
+| One sum and one patch per site, and phones at their own site | 5.4 s | 0.86 | 1.06 | 0.83 | 1.09 | 25 |
+| BBR between distant nodes | 3.3 s | 0.28 | 0.55 | 0.55 | 0.55 | 30 |
+
+With 200 MB blocks at 150 ms and 1 Gbit/s, 18 phones and default settings (updates of 3.9 MB), the median commit then took 5.1 s, and 4.4 s with separate connections
+for blobs and mask sums. The three replicated writes, of five round trips each, were still 2.4 s of that. The first commit of a leader has cold connections, and took 7 to 8 s.
+
+**The wrong guess was that bytes matter.** Halving them saved 0.8 s. The time was TCP's slow start: Linux closes the window of a connection that has been idle for one
+retransmission timeout, so each of five transfers took seven to eleven round trips. `tcp_slow_start_after_idle` needs root, but BBR is a socket option and keeps its rate estimate. A node sets it on a
+connection from or to another node whose round trip is at least 10 ms. Unmasking then still alternated between 0.3 and 1.3 s, because aiohttp's pool hands out connections in
+turn, and most had carried only status requests. Nodes also keep idle connections for 230 s instead of 60, which is longer than a real round; these runs were too short to measure that.
+
+## Decisions
+
+- **The reduce is a tree.** The root is an aggregator at the leader's site. It asks its own site's holders directly, and one holder of each other site, which adds its neighbours. The
+  root names those neighbours, and each sum still carries its sender's token, so a leader cannot count one part twice to pass `min_updates`.
+- **A patch comes from the site's coordinator,** which replication serves anyway. A version is announced once a majority has it, so the aggregator waits up to 2 s for its coordinator, and
+  after a failure avoids it for 30 s. Fetching from a neighbouring aggregator would cover sites without a coordinator; it is not built.
+- **A phone measures.** At each invitation it sends one request to each site, on new connections, and takes the first to answer. The others are cancelled, usually before their TLS handshake. The next
+  choices are not ordered by distance, so a lost site's phones spread over all others.
+- **Distance is a floor on the stall timeout:** 20 times the shortest exchange with the farthest site. Seals, probes and exchanges all derive their limits from that timeout. Comparing only
+  links between the same two sites would never evict a site whose whole link is too slow. A probe sends one sum's share between two sites, however many aggregators they have.
+- **A small plain job ignores sites,** because its weights must predict each client's aggregator ([routing](../src/fedlap/coordinator/aggregators/routing.py)).
+
+## Not done
+
+- The key holders' leader may be at another site than the coordinators', which costs a commit two to four round trips.
+- Weights balance aggregators only within a site. A site with too many phones sheds them only through failures and slow transfers.
