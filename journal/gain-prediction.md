@@ -20,5 +20,6 @@ Below 0.04 nats the statement names no share, and says that the model may get wo
 which the old rule ignored; no run checks that. The fitted cost, 0.064 nats, is below the 0.11 that the two smallest cohorts alone suggest, so the rule is optimistic for tiny ones.
 
 The fit did not use the [job of 100 real clients](real-input.md), which gained 0.324 nats. The rule gives 0.285 for its rate.
+For a later run of the benchmark with 100 clients it had predicted 0.202, and the run gained 0.196.
 
 Exports store the sentence, and `verify` compares it, so jobs of earlier formats keep the old rule.

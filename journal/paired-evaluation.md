@@ -53,4 +53,10 @@ Jobs that paused after a rise of 0.2 nats at 2,000 of 20,000 clients, without an
 - A loss that is not finite has its own field. As the upper clip value, a tenth of the clients would add 0.2 nats and pause the job. It costs no budget, because such a client sends no difference.
 - Without noise a field is a fixed-point number over several words. One word has 17 values in the smallest ring, which is no loss to display.
 
-[quality.md](../docs/quality.md#the-self-pause) has the final rates.
+[quality.md](../docs/quality.md#the-self-pause) has the final rates. An earlier run of the same rule, with another draw of the sets, was worse at 100 of 300 with a forger:
+one healthy job of 200 paused where 15% evaluate, and 95% needed a rise of 1.0. At 100 of 1,000 it needed 0.8. The gradual rise at 2,000 paused 194 jobs instead of 188, so that case is on the edge of 95%.
+
+## On real processes
+
+Five shipped clients trained SmolLM2 for 30 rounds of 8 steps, masked and without noise, on Schema-Guided Dialogue chats. The job reported a gain of 0.825 ±0.524 for version 28, and
+`fedlap eval --held-out` measured 0.865. The interval is wide because it is for the population that five unequal clients come from. Their spread was 0.42 nats, above the 0.3 that a noisy job assumes.
