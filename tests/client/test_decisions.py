@@ -102,6 +102,13 @@ def test_a_slow_processor_reserves_the_time_for_the_width_that_the_round_hides()
     assert (pacer.choose_width(0, wide, 15.0), pacer.choose_width(0, narrow, 10.0)) == (4, 2)
 
 
+def test_the_delay_of_a_schedule_lowers_the_width_instead_of_costing_steps() -> None:
+    pacer = measure_pacer(create_pacer())
+    expected_stop_time = pacer.compute_stop_time(0, 100.0, 10.0)
+    pacer.pace = PaceReport(1, 20.0, delay_seconds=5.0)
+    assert pacer.compute_stop_time(0, 100.0, 15.0) == expected_stop_time
+
+
 def test_an_upload_ends_before_the_next_one_starts() -> None:
     pacer = measure_pacer(create_pacer())
     pacer.pace = PaceReport(1, 8.0)

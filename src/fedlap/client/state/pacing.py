@@ -185,7 +185,8 @@ class Pacer:
         lowers a larger width, so that gets back the steps' allowance for it. See journal/idle-clients.md.
         """
         download_seconds = self._patch_size_bytes / (self.download_rate.bytes_per_second or math.inf)
-        width = self._find_width(block, (transfer_seconds or 0.0) - download_seconds)
+        delay_seconds = self.pace.delay_seconds if self.pace else 0.0
+        width = self._find_width(block, (transfer_seconds or 0.0) - download_seconds - delay_seconds)
         jitter_seconds = add_jitter(self.step_seconds, self._step_budget) - self.step_seconds
         reserved_seconds = max(
             self._estimate_delivery_seconds(block, width) - jitter_seconds,
