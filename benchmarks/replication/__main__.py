@@ -36,7 +36,7 @@ def print_range(name, values, unit):
 async def wait_until_settled(cluster):
     await cluster.wait_for_states(lambda state: state.status.role != "recovering" and state.status.leader_id)
     if len(cluster.node_ids) > 1:
-        await asyncio.sleep(1.0)
+        await asyncio.sleep(3.0)
 
 
 async def measure_commit(directory):

@@ -35,7 +35,6 @@ PROBE_PAUSE_RATIO = 4
 """A commit waits for a probe, so the pause after a slow one is this multiple of it, within those limits."""
 LINK_PROBE_SECONDS = 1.0
 """The interval of a follower's requests to the leader, and their least timeout."""
-CONNECTION_PROBE_SECONDS = 5.0
 _SPARE_CONNECTION_COUNT = 3
 
 logger = logging.getLogger(__name__)
@@ -149,13 +148,18 @@ class Participant:
 
     async def _keep_connections(self, peer_id: str) -> None:
         """A new connection takes three round trips, and an election uses several at once."""
-        network = self.replica.network
+        network, start_id = self.replica.network, None
         while True:
-            await asyncio.sleep(CONNECTION_PROBE_SECONDS)
-            if not 0 < network.get_round_trip_seconds(peer_id) < MIN_DISTANT_SECONDS:
+            await asyncio.sleep(LINK_PROBE_SECONDS)
+            is_near = 0 < network.get_round_trip_seconds(peer_id) < MIN_DISTANT_SECONDS
+            if is_near or self.get_leader_id() in (peer_id, self._membership.own_id):
+                continue
+            # The pool uses its connections in turn, so one request per interval keeps all of them open.
+            if (reply := await try_request(network, peer_id, Query())) and reply.start_id != start_id:
                 await run_all(
                     *(try_request(network, peer_id, Query()) for _ in range(_SPARE_CONNECTION_COUNT))
                 )
+            start_id = reply.start_id if reply else None
 
     def _get_short_timeout(self, peer_id: str) -> float:
         """Allow for a request on a new connection."""
