@@ -16,6 +16,8 @@ from safetensors.torch import load_file
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
+from fedlap.client.events import UpdateEncoded
+from fedlap.client.runner import serve_client
 from fedlap.operations.job_file import load_job_file
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
@@ -58,6 +60,26 @@ def compute_regression_loss(directory):
     model.load_state_dict(load_file(directory / "model.safetensors"))
     inputs = torch.randn(512, 16, generator=torch.Generator().manual_seed(0))
     return torch.nn.functional.mse_loss(model(inputs), inputs.flip(1)).item()
+
+
+async def test_the_custom_trainer_example_trains_in_a_private_job_without_measure_steps(cluster, tmp_path):
+    await run_example("save", "model")
+    Path("job.toml").write_text(
+        'model = "model"\ntrainer = "custom"\nrounds = 4\nclients_per_round = 2\nprivacy_epsilon = 8'
+    )
+    await run_command("job", "submit", "job.toml")
+    create_trainer, history = (
+        runpy.run_path(EXAMPLES_DIRECTORY / "custom_trainer.py")["RegressionTrainer"],
+        [],
+    )
+
+    async def run_client(name):
+        profile, trainer = cluster.create_profile("device", name), create_trainer(*torch.randn(2, 256, 16))
+        await serve_client(profile, tmp_path / name, trainer, observer=history.append, stop_after_job=True)
+
+    await asyncio.gather(run_client("a"), run_client("b"))
+
+    assert [event.weight > 0 for event in history if isinstance(event, UpdateEncoded)] == [True] * 8
 
 
 async def test_the_custom_trainer_example_trains_exports_and_rolls_back(cluster, tmp_path):

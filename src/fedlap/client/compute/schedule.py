@@ -63,18 +63,18 @@ class Schedule:
         """`probe_seconds` is the time of a measurement that precedes the steps."""
         real_step_seconds = step_seconds = self.steps.get_step_seconds(plan.block)
         lead_seconds, call_seconds = probe_seconds + self.write_seconds, self.longest_call_seconds
-        # A shorter round could spend privacy budget on zeros, so the device misses its deadline instead.
-        min_seconds = self.steps.longest_step_seconds
         if plan.reference_blocks is not None:
             lead_seconds += self.steps.step_seconds + (len(plan.reference_blocks) + 2) * self.write_seconds
-            min_seconds = call_seconds  # With the overrun, this suffices for three longest calls.
         max_step_count = plan.step_count
         if self.spec.round_seconds is not None:
             step_seconds = (self.spec.round_seconds - lead_seconds - self.write_seconds) / plan.step_count
         elif self.is_extensible and plan.round > 1:  # The first deadline is loose, and version 1 is awaited.
             max_step_count = round(_MAX_EXTENSION_FACTOR * plan.step_count)
         step_seconds = max(step_seconds, call_seconds / plan.step_count)
-        min_step_count = 1 if self.is_extensible else math.ceil(min_seconds / step_seconds)
+        # A shorter round could spend privacy budget on zeros, so the device misses its deadline instead.
+        min_step_count = (
+            1 if self.is_extensible else math.ceil(self.steps.longest_step_seconds / step_seconds)
+        )
         return RoundTimes(
             correction_seconds=self.write_seconds,
             lead_seconds=lead_seconds,

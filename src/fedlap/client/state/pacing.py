@@ -134,7 +134,7 @@ class Pacer:
         self.step_seconds = 0.0
         self._step_budget = job.spec.local_steps
         self._min_lead_seconds = 0.0
-        """Under a schedule, the time before the last step of the shortest round."""
+        """Under a schedule, the time of the shortest round without its last step."""
         self._previous_step_seconds, self._previous_overhead_seconds = math.inf, 0.0
         """As measured in the last round, with any suspension."""
         self._finish_seconds = 0.0
@@ -231,7 +231,7 @@ class Pacer:
     def _apply_schedule(self, round_number: int, times: RoundTimes) -> None:
         """The operator sees the pace, and the data can delay any measured time. So this reads no clock."""
         self.step_seconds, self._step_budget = times.step_seconds, times.step_count
-        self._min_lead_seconds = times.lead_seconds + (times.min_step_count - 1) * times.step_seconds
+        self._min_lead_seconds = max(times.min_step_count - 1, 0) * times.step_seconds
         self._finish_seconds = times.grace_seconds
         seconds = times.correction_seconds + times.lead_seconds + times.step_count * times.step_seconds
         seconds *= self._job.spec.local_steps / times.step_count
