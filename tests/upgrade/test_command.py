@@ -28,8 +28,9 @@ def read_files(directory):
 @pytest.mark.parametrize("release", ["0_1_0", "0_2_0", "0_3_0", "0_4_0"])
 def test_only_the_first_upgrade_writes(release, tmp_path, monkeypatch):
     directory = extract_archive(f"release_{release}.tar.xz", tmp_path, monkeypatch) / "cluster"
-    data_files = read_files(data_directory := directory / "nodes" / "coordinator-1" / "data")
-    (data_directory / "etcd" / "member").mkdir(parents=True)
+    data_directory = directory / "nodes" / "coordinator-1" / "data"
+    (data_directory / "etcd" / "member").mkdir(parents=True)  # It may belong to the operator's own etcd.
+    data_files = read_files(data_directory)
     files, check = read_files(directory), run_upgrade(directory, "--check")
     assert check.exit_code == 1 and "cancels job running" in check.output and "finished" not in check.output
     assert read_files(directory) == files

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import shutil
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,9 +43,7 @@ def upgrade_directory(directory: Path, *, is_check: bool = False) -> UpgradeRepo
     """Convert the directory of a cluster, of key holders or of one node. `is_check` writes nothing."""
     root = _find_root(directory)
     configs = [load_node_config(directory)] if root is None else _load_node_configs(root)
-    credential_changes = [] if root is None else list_credential_changes(root)
-    obsolete_paths = [path for config in configs if (path := config.data_directory / "etcd").exists()]
-    changes = [*credential_changes, *(f"{path}: delete" for path in obsolete_paths)]
+    changes = [] if root is None else list_credential_changes(root)
     notices, steps = list(_describe_cancellations(configs)), []
     is_current = not (is_check and changes)
     if root is None:
@@ -59,14 +56,12 @@ def upgrade_directory(directory: Path, *, is_check: bool = False) -> UpgradeRepo
     elif len(topologies := provisioning.list_topologies(root)) == 1:
         has_key_holders = topologies[0].key_holder_policy or provisioning.load_grant(root)
         steps += [] if has_key_holders else [_KEY_HOLDER_STEP]
-    if root is not None and credential_changes:
+    if root is not None and changes:
         _validate_files(root)
     if not is_check:
         with _lock_nodes(configs if changes else ()):
-            for path in obsolete_paths:
-                shutil.rmtree(path)
             steps += [] if root is None else upgrade_credentials(root)
-        steps += [_DEPLOYMENT_STEP] if credential_changes else []
+        steps += [_DEPLOYMENT_STEP] if changes else []
     return UpgradeReport(is_current, changes, notices, steps)
 
 
