@@ -60,6 +60,8 @@ VALID_CASES = {
     "BOM and CRLF": {name: b"\xef\xbb\xbf" + data.replace(b"\n", b"\r\n") for name, data in CONTENTS.items()},
     "bag attributes": {name: BAG_ATTRIBUTES + data for name, data in CONTENTS.items()},
     "joined without newlines": {"certificate.pem": b"".join(item.strip() for item in CHAIN)},
+    "indented as in YAML": {name: b"  " + data.replace(b"\n", b"\n  ") for name, data in CONTENTS.items()},
+    "key on one line": {"key.pem": encode_key(KEY).replace(b"\n", b" ")},
     "SEC 1 key": {"key.pem": EC_PARAMETERS + encode_key(KEY, PrivateFormat.TraditionalOpenSSL)},
     "RSA": list_contents(*create_chain(rsa.generate_private_key(65537, 2048))),
     "P-521": list_contents(*create_chain(ec.generate_private_key(ec.SECP521R1()))),
@@ -77,6 +79,7 @@ UNUSABLE_CASES = {
 UNTRUSTED_CASES = {
     "needs its intermediate": {"certificate.pem": CHAIN[0]},
     r"ca\.pem their root": {"ca.pem": CHAIN[2]},
+    "labelled CERTIFICATE": {"ca.pem": CHAIN[2] + CHAIN[3].replace(b" CERT", b" TRUSTED CERT")},
     "expired": list_contents(*create_chain(remaining_days=-1)),
     "mismatch": list_contents(*create_chain(host="192.0.2.1")),
     "too small": list_contents(*create_chain(rsa.generate_private_key(65537, 1024))),

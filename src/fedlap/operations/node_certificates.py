@@ -43,6 +43,7 @@ def validate_certificate_files(
                 cause = getattr(error, "verify_message", str(error))
                 if getattr(error, "verify_code", None) in _UNTRUSTED_CODES:
                     cause += f". It needs its intermediate certificates, and {path} their root"
+                    cause += ", each in a block labelled CERTIFICATE"
                 raise InvalidInputError(
                     f"no node could connect to {host} with {config.certificate_path}: {cause}"
                 ) from error

@@ -11,6 +11,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.security.signing_keys import encode_public_key
 
 _PARSING_ERRORS = (ValueError, UnsupportedAlgorithm, x509.InvalidVersion)
+_PRIVATE_KEY_PATTERN = re.compile(r"-----BEGIN ([A-Z ]*PRIVATE KEY)-----(.*?)-----END", re.DOTALL)
 MAX_CHAIN_LENGTH = 10
 """The nginx files verify chains of this length."""
 
@@ -51,6 +52,13 @@ def read_server_chain(certificate_path: Path, key_path: Path) -> list[x509.Certi
             f"{certificate_path} has a chain of {len(chain)} certificates; the limit is {MAX_CHAIN_LENGTH}"
         )
     return chain
+
+
+def read_private_key_block(path: Path) -> str:
+    """Return the private key that read_server_chain has accepted, in the layout that OpenSSL requires."""
+    # Serialising the parsed key instead would turn an RSA-PSS key into one that its certificate lacks.
+    label, body = _PRIVATE_KEY_PATTERN.findall(path.read_text("latin-1"))[0]
+    return "\n".join((f"-----BEGIN {label}-----", *body.split(), f"-----END {label}-----\n"))
 
 
 def _create_format_error(path: Path, expected_label: str, openssl_command: str) -> InvalidInputError:

@@ -6,7 +6,7 @@ import functools
 import logging
 import os
 import ssl
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
 
 from aiohttp import web
@@ -19,7 +19,7 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.security.certificates import encode_certificates
-from fedlap.security.pem_files import read_server_chain
+from fedlap.security.pem_files import read_private_key_block, read_server_chain
 from fedlap.security.tokens import Identity
 from fedlap.transport.access import IDENTITY_KEY, PACER_KEY
 from fedlap.transport.header_limit import HeaderLimitingHandler
@@ -104,19 +104,26 @@ def create_response(message: object = None) -> web.Response:
     return web.Response(body=encode_message(message), content_type="application/json")
 
 
-def create_server_context(certificate_path: Path, key_path: Path) -> ssl.SSLContext:
-    chain = encode_certificates(read_server_chain(certificate_path, key_path))
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    # `ssl` loads a chain only from a path. A pipe has one, and needs no writable disk.
+@contextlib.contextmanager
+def _open_pipe(text: str) -> Iterator[str]:
+    """`ssl` loads a chain or a key only from a path. A pipe has one, and needs no writable disk."""
     read_descriptor, write_descriptor = os.pipe()
     try:
         with open(write_descriptor, "w") as pipe:
-            pipe.write(chain)
-        context.load_cert_chain(f"/dev/fd/{read_descriptor}", key_path)
-    except ssl.SSLError as error:
-        raise InvalidInputError(f"TLS cannot use {certificate_path} with {key_path}: {error}") from error
+            pipe.write(text)
+        yield f"/dev/fd/{read_descriptor}"
     finally:
         os.close(read_descriptor)
+
+
+def create_server_context(certificate_path: Path, key_path: Path) -> ssl.SSLContext:
+    chain = encode_certificates(read_server_chain(certificate_path, key_path))
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        with _open_pipe(chain) as chain_pipe, _open_pipe(read_private_key_block(key_path)) as key_pipe:
+            context.load_cert_chain(chain_pipe, key_pipe)
+    except ssl.SSLError as error:
+        raise InvalidInputError(f"TLS cannot use {certificate_path} with {key_path}: {error}") from error
     # Session tickets add CPU time to every handshake, and a client's connections are long-lived.
     context.num_tickets = 0
     return context
