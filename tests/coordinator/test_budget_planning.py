@@ -103,7 +103,7 @@ async def test_a_spent_total_limit_refuses_a_job_until_more_clients_are_enrolled
     async with run_planner(TOTAL_POLICY) as planner:
         # The plan expects each client in half of the rounds, and both take part in all.
         await planner.run_job("first", fleet_size=4)
-        with pytest.raises(InvalidInputError, match=r"max_total_epsilon = 8 .* only 0 clients"):
+        with pytest.raises(InvalidInputError, match=r"max_total_epsilon = 8 .* only 0 of fleet_size"):
             await planner.plan_job("second")
         await planner.enrol_clients(4)
         assert_budget_is_filled(compute_cost(await planner.plan_job("second")))
@@ -161,7 +161,7 @@ async def test_a_revoked_subjects_false_budget_refuses_no_job():
     async with run_planner() as planner:
         first = await planner.run_job("first", released_count=1)
         planner.record_check_ins([9], CheckIn("first", 0, 0, budget=BudgetReport(0.0)))
-        with pytest.raises(InvalidInputError, match="only 1 clients"):
+        with pytest.raises(InvalidInputError, match="only 1 of fleet_size"):
             await planner.plan_job("second", first)
         planner.sample.apply_revocations({"subject:client-9"}, 1)
         await planner.run_job("second", first)

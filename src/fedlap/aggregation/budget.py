@@ -81,7 +81,7 @@ def _choose_budget(
             "checked in: start them, or state fleet_size. "
         )
         raise InvalidInputError(
-            f"{cause}, so only {paying_count:,} clients of fleet_size = {fleet_size:,} have privacy budget "
+            f"{cause}, so only {paying_count:,} of fleet_size = {fleet_size:,} clients have privacy budget "
             f"left, and clients_per_round is {cohort_size:,}: cancel the jobs that are no longer needed, "
             f"enrol more clients and count them in fleet_size, or raise {option}. "
             f"{absent_note if absent_count else ''}See {_RUNBOOK_LINK}"

@@ -15,7 +15,8 @@ def explain_restore_wait(unregistered_ids: Sequence[str]) -> Problem:
         f"{' and '.join(unregistered_ids) or 'its aggregators'}.",
         "Start each aggregator where the leader reaches it, with its data directory if that survives. If its "
         "machine is lost, run `fedlap cluster replace NODE_ID`; if this cluster lacks it, "
-        "`fedlap cluster add-aggregator`. Revoke old tokens once all these aggregators run.",
+        "`fedlap cluster add-aggregator`. Revoke old tokens once all these aggregators run. If they run, "
+        "they may refuse a coordinator from an old copy of the cluster directory: replace that coordinator.",
     )
 
 
