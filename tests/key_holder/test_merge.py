@@ -263,7 +263,7 @@ async def test_command_reaches_the_leader_and_refuses_other_directories(deployme
     async with run_key_holders(POLICY, **SETTINGS) as former:
         await spend_budgets(former)
         save_history(former, tmp_path / "former")
-    assert "costs of 1 jobs" in await deployment.run_command("merge", str(tmp_path / "former"))
+    assert "costs of 1 job," in await deployment.run_command("merge", str(tmp_path / "former"))
     async with deployment.run_coordinator():
         await deployment.submit_job("other")
         assert (await deployment.operator.get_policy("job")).costs.account_costs.quantiles[-1].last_rank == 2

@@ -63,7 +63,7 @@ async def test_merge_replaces_the_operator_token_that_it_revokes(deployment, tmp
     entry = template.format(read_unverified_claims(profiles[0].token))
     data_directory = await save_revocation(tmp_path / "data", entry)
     for _ in range(2):
-        assert "costs of 1 jobs" in await deployment.run_command("merge", data_directory)
+        assert "costs of 1 job," in await deployment.run_command("merge", data_directory)
         profiles.append(load_access_profile(profile_path))
     assert profiles[1] == profiles[2]
     assert [await is_profile_accepted(profile) for profile in profiles] == [False, True, True]

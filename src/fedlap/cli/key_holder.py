@@ -22,6 +22,7 @@ from fedlap.cli.options import (
     run_operator_call,
     send_enrolled_count,
 )
+from fedlap.protocol.wording import format_count
 
 app = typer.Typer(help="Run the key holders of secure aggregation, and enrol clients.", no_args_is_help=True)
 
@@ -135,12 +136,13 @@ def enrol_devices(
 
     if devices and output and not profiles:
         write_enrolments(directory, client_ids := read_client_ids(devices), output, days * 86_400)
-        typer.echo(f"Enrolled {len(client_ids)} clients. Their files must not pass through the operator.")
+        clients = format_count(len(client_ids), "client")
+        typer.echo(f"Enrolled {clients}. Their files must not pass through the operator.")
     elif profiles and not (devices or output):
         paths = [
             item for path in profiles for item in (sorted(path.glob("*.toml")) if path.is_dir() else [path])
         ]
-        typer.echo(f"Enrolled {enrol_profiles(directory, paths)} profiles.")
+        typer.echo(f"Enrolled {format_count(enrol_profiles(directory, paths), 'profile')}.")
     else:
         raise typer.BadParameter("give either --devices and --output, or PROFILES")
     send_enrolled_count(directory)
@@ -268,7 +270,8 @@ def merge_history(
         _DIRECTORY_HINT,
     )
     _synchronise_registry(directory)
-    typer.echo(f"Merged the costs of {job_count} jobs, and {revocation_count} revocations.")
+    jobs, revocations = format_count(job_count, "job"), format_count(revocation_count, "revocation")
+    typer.echo(f"Merged the costs of {jobs}, and {revocations}.")
     typer.echo(
         "Also merge the other key holders' directories of that history, because this one may lack its latest "
         "changes. Then delete them all, since they may hold keys."

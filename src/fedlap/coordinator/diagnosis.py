@@ -14,6 +14,7 @@ from fedlap.coordinator.problems.wording import WORDINGS
 from fedlap.protocol.errors import TokenRefusedError, UnavailableError
 from fedlap.protocol.operator_messages import AggregatorHealth, CoordinatorStatus, ReplicaReport
 from fedlap.protocol.privacy import PLAIN_PRIVACY
+from fedlap.protocol.wording import format_count
 
 __all__ = ["ClusterReport", "NodeRow", "Problem", "diagnose_cluster", "list_node_rows"]
 
@@ -167,5 +168,5 @@ def _describe_aggregator(health: AggregatorHealth) -> NodeRow:
         if health.is_live
         else ("evicted" if health.eviction_reason else "unreachable", "drained")
     )
-    load = f"{health.held_update_count} updates, {health.spool_bytes / 1e6:.1f} MB spooled"
+    load = f"{format_count(health.held_update_count, 'update')}, {health.spool_bytes / 1e6:.1f} MB spooled"
     return NodeRow(health.node_id, states[health.is_draining], health.url, load if health.is_live else "")

@@ -13,6 +13,7 @@ from fedlap.protocol.operator_messages import (
     ReplicaReport,
     ReplicaStatus,
 )
+from fedlap.protocol.wording import format_count
 
 _MIN_REPORTED_STALL_SECONDS = 2.0
 # A follower may be deferred for most of this while a majority copies a large commit.
@@ -21,7 +22,9 @@ _CERTIFICATE_ERROR = "CERTIFICATE_VERIFY_FAILED"
 """OpenSSL's reason code."""
 GRANT_FIX = (
     "Deploy that node's current directory and restart it. If the grant in it has expired or was revoked, "
-    "first run `fedlap cluster renew`, or `fedlap cluster add-key-holders --grant FILE` with a new grant."
+    "first run `fedlap cluster renew`, or `fedlap cluster add-key-holders --grant FILE` with a new grant. "
+    "If the node has been replaced since that copy of the cluster directory, run `fedlap cluster replace` "
+    "for it."
 )
 _SPACE_FIX = "Free space on that node's disk, or enlarge it; see docs/runbook.md#a-disk-fills-up."
 _RESIGNATION_FIXES = {
@@ -97,7 +100,7 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
             yield Problem(
                 "catching_up",
                 node_id,
-                f"{node_id} is catching up and lacks {replica.missing_blob_count} blobs.",
+                f"{node_id} is catching up and lacks {format_count(replica.missing_blob_count, 'blob')}.",
                 "Wait. If the count does not fall, check its log and its free disk space.",
             )
 

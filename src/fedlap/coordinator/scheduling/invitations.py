@@ -24,6 +24,7 @@ from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import MAX_WAIT_SECONDS, CheckIn
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.wording import format_count
 
 # Clients report this often, as a share of the period. The second report after a commit is then recent
 # enough to reveal most dropouts before the next cohort is selected.
@@ -125,13 +126,16 @@ class Invitations:
     def describe_readiness(self) -> str:
         readiness = self.readiness
         parts = [
-            f"{len(readiness.ready)} invited clients are ready, {len(readiness.catching_up)} are loading the "
-            f"model, {len(readiness.stalled)} make no progress and {len(readiness.absent)} are absent"
+            f"{format_count(len(readiness.ready), 'invited client is', 'invited clients are')} ready, "
+            f"{format_count(len(readiness.catching_up), 'is', 'are')} loading the "
+            f"model, {format_count(len(readiness.stalled), 'makes', 'make')} no progress "
+            f"and {format_count(len(readiness.absent), 'is', 'are')} absent"
         ]
         if exhausted_count := self._exhausted.estimate_count():
-            parts.append(f"{exhausted_count} clients have too little privacy budget left")
+            clients = format_count(exhausted_count, "client has", "clients have")
+            parts.append(f"{clients} too little privacy budget left")
         if refused_count := self._refused.estimate_count():
-            parts.append(f"the key holders refuse the credentials of {refused_count} clients")
+            parts.append(f"the key holders refuse the credentials of {format_count(refused_count, 'client')}")
         if self.budget.saturation:
             parts.append("busy aggregators limit the catch-up traffic")
         return "; ".join(parts)
