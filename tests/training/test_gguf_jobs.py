@@ -109,6 +109,14 @@ async def check_exports(cluster, job_id):
     async with OperatorClient(viewer) as client:
         with pytest.raises(FedlapError, match="viewer"):
             await client.sign_file(job_id, 6, "0" * 64)
+    async with OperatorClient(cluster.create_profile("submitter", "other")) as client:
+        with pytest.raises(FedlapError, match="other did not submit"):
+            await client.sign_file(job_id, 6, "0" * 64)
+        entries = [entry for entry in await client.read_audit_log() if entry.action == "sign"]
+    assert [(entry.actor.role, entry.target) for entry in entries] == [("operator", job_id)] * 3
+    assert entries[0].detail == f"file {compute_digest(data)} as version 6"
+    output = await run_command("verify", "tuned.gguf", "--authority", "ca.pem")
+    assert "tensors are NOT checked" in output and compute_digest(data) in output
 
 
 async def test_continuation_of_a_job_on_all_values_uses_the_file_and_exports_a_delta_from_it(

@@ -34,7 +34,10 @@ def _format_verification(export: "Verification") -> str:
 
     content = "the provenance and the file's digest" if export.file_digest else "all tensors and all assets"
     if export.file_digest:
-        history = "Its tensors are rounded, so only whoever exported it could compare them with the manifest."
+        history = (
+            "Its rounded tensors are NOT checked. The job's submitter or an operator declared them to be "
+            f"this version, and `cluster audit-log` shows who signed the file {export.file_digest}."
+        )
     elif export.replayed_patch_count is None:
         history = "Earlier versions' weights were not replayed; `job export --history` includes them."
     else:

@@ -10,7 +10,7 @@ SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/signature"  # GE
 FILE_SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/files/{digest}/signature"
 
 AuditAction = Literal[
-    "submit", "expire", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore"
+    "submit", "expire", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore", "sign"
 ]
 
 

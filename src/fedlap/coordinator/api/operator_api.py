@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import time
 from collections.abc import Callable, Iterator
 
 import msgspec
@@ -16,7 +17,7 @@ from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.api.submission import Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import ServiceState, control_job
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job
 from fedlap.model.provenance import compute_signed_digest
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import (
@@ -24,6 +25,7 @@ from fedlap.protocol.accountability import (
     FILE_SIGNATURE_PATH,
     SIGNATURE_PATH,
     Actor,
+    AuditEntry,
     AuditLogPage,
     SignatureReply,
 )
@@ -61,7 +63,7 @@ class OperatorApi:
             web.get(api.COMMANDS_PATH, self._count_commands, roles=USER_ROLES),
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
-            web.post(FILE_SIGNATURE_PATH, self._sign_version, roles=_JOB_ROLES),
+            web.post(FILE_SIGNATURE_PATH, self._sign_file, roles=_JOB_ROLES),
             web.post(api.JOBS_PATH, self._submit_job, roles=_JOB_ROLES),
             web.post(api.SUBMISSION_CHECK_PATH, self._check_submission, roles=_JOB_ROLES),
             web.post(api.JOB_ACTION_PATH, self._control_job, roles=_JOB_ROLES),
@@ -123,9 +125,7 @@ class OperatorApi:
         actor = _get_actor(request)
 
         def apply_action(state: ServiceState) -> ServiceState:
-            job = state.get_job(job_id)
-            if actor.role != "operator" and actor.subject != job.submitter:
-                raise ForbiddenError(f"{actor.subject} did not submit job {job_id}, and is not an operator")
+            job = _get_controlled_job(state, job_id, actor)
             return state.replace_job(control_job(job, action, controller=actor.subject))
 
         await apply_command(leader.store, apply_action, actor, request.query, request.path)
@@ -205,10 +205,28 @@ class OperatorApi:
         digest = compute_signed_digest(job.manifest_digests[version], request.match_info.get("digest"))
         return create_response(SignatureReply(None if key is None else sign_manifest(key, digest)))
 
+    async def _sign_file(self, request: web.Request) -> web.Response:
+        """The leader never sees the file, so it commits who declared it before it returns the signature."""
+        response, actor = await self._sign_version(request), _get_actor(request)
+        job_id, version, digest = (request.match_info[name] for name in ("job_id", "version", "digest"))
+        leader = self._require_leader()
+        leader.blobs.store.get_path(digest)  # Refuses a malformed digest.
+        _get_controlled_job(leader.store.state, job_id, actor)
+        entry = AuditEntry(time.time(), actor, "sign", job_id, f"file {digest} as version {version}")
+        await leader.store.update_state(lambda state: replace(state, audit_log=state.audit_log.append(entry)))
+        return response
+
     async def _get_audit_log(self, request: web.Request) -> web.Response:
         start = _parse_index("start", request.query.get("start", "0"))
         log = (await self._confirm_leader()).store.state.audit_log
         return create_response(AuditLogPage(log[start : start + _AUDIT_PAGE_LENGTH], len(log)))
+
+
+def _get_controlled_job(state: ServiceState, job_id: str, actor: Actor) -> JobRecord:
+    job = state.get_job(job_id)
+    if actor.role != "operator" and actor.subject != job.submitter:
+        raise ForbiddenError(f"{actor.subject} did not submit job {job_id}, and is not an operator")
+    return job
 
 
 async def _read_submission(request: web.Request, leader: Leader) -> api.JobSubmission:
