@@ -123,7 +123,7 @@ def test_the_limitation_says_when_no_check_is_possible():
     assert "privacy noise, so the self-pause cannot" in get_limitation(small_job, [create_member(2)] * 5)
     large_job = MaskedJob(10**6, PrivacyPolicy(), block_count=30, rounds=30, clients_per_round=100).descriptor
     assert "needs a rise of about 0." in get_limitation(large_job, [create_member(2)] * 100)
-    assert assess_quality([create_summary(1)], 1.05).limitation == "no version has been evaluated"
+    assert assess_quality([create_summary(1)], 1.05).limitation == "no two versions have been compared"
 
 
 @job_parameter

@@ -70,7 +70,9 @@ def assess_quality(
     first = [item for item in recent if item.evaluation and not item.evaluation.reference_version]
     limitation = _describe_limitation(windows, margin)
     if not windows:
-        limitation = f"no version{' since the resumption' if accepted_version else ''} has been evaluated"
+        limitation = (
+            f"no two versions{' since the resumption' if accepted_version else ''} have been compared"
+        )
     return JobQuality(
         gain=_find_latest_gain(total or first),
         divergence=_find_diverged_majority(rounds[max(accepted_version - len(history) + len(rounds), 0) :])
