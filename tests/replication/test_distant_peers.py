@@ -1,5 +1,6 @@
 """The requests and bytes of a write between distant replicas."""
 
+import asyncio
 import os
 import random
 import secrets
@@ -116,3 +117,36 @@ async def test_large_blob_arrives_in_ranges_and_resumes_after_a_failed_one(
         await leadership.write(b"state", [digest := leader.blobs.write_blob(os.urandom(size_bytes))])
         await wait_until(lambda: all(service.blobs.verify_blob(digest) for service in services))
     assert len(range_sizes) > (19 if failing_index is None else failing_index)
+
+
+@pytest.mark.parametrize("is_first_stalled", [False, True])
+async def test_large_blob_crosses_to_a_site_once(tmp_path, monkeypatch, is_first_stalled):
+    """The leader is distant from both followers, which share a site."""
+
+    async def record_and_download(self, peer_id, digest):
+        if is_first_stalled and self is first._network:
+            await asyncio.Event().wait()
+        source_ids.append(peer_id)
+        await download_from(self, peer_id, digest)
+
+    def get_round_trip_seconds(self, peer_id):
+        return 0.15 if self is leader._network or peer_id == leader_id else 0.001
+
+    source_ids, download_from = [], HttpNetwork._download_from
+    monkeypatch.setattr(network, "MAX_ATTACHED_BYTES", 0)
+    monkeypatch.setattr(network, "NEAR_COPY_TIMEOUT_SECONDS", 0.2 if is_first_stalled else 60.0)
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        await leadership.write(b"first", [])
+        await wait_until(lambda: all(item._replica.is_voter and item.get_payload() for item in services))
+        leader_id, (first, second) = (
+            leader.get_status().node_id,
+            (item for item in services if item is not leader),
+        )
+        monkeypatch.setattr(HttpNetwork, "get_round_trip_seconds", get_round_trip_seconds)
+        monkeypatch.setattr(HttpNetwork, "_download_from", record_and_download)
+
+        await leadership.write(b"second", [leader.blobs.write_blob(b"master")])
+
+        await wait_until(lambda: second.get_payload() == b"second")
+        assert source_ids == [leader_id, *([] if is_first_stalled else [first.get_status().node_id])]

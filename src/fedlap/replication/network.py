@@ -13,6 +13,7 @@ from prometheus_client import CollectorRegistry
 from fedlap.protocol.errors import (
     ConflictError,
     FedlapError,
+    NotFoundError,
     UnavailableError,
 )
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
@@ -41,6 +42,8 @@ _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
 _QUERY_TIMEOUT_SECONDS = 3.0
 _ROUND_TRIP_SAMPLE_COUNT = 64
 MAX_ATTACHED_BYTES = 2**20
+NEAR_COPY_TIMEOUT_SECONDS = 2.0
+_NEAR_COPY_POLL_SECONDS = 0.05
 
 
 def serve_peers(
@@ -76,6 +79,7 @@ class HttpNetwork:
         self.urls = {peer.node_id: peer.url for peer in node.config.coordinators}
         self._replication_urls = {peer.node_id: peer.replication_url for peer in node.config.coordinators}
         self._http = node.http
+        self._earlier_ids = list(self.urls)[: list(self.urls).index(node.config.node_id)]
         self.partial_blobs = PartialBlobs(blobs)
         self._round_trips = {key: deque[float]((), _ROUND_TRIP_SAMPLE_COUNT) for key in self.urls}
         self._peer_records: dict[str, Record] = {}
@@ -154,6 +158,30 @@ class HttpNetwork:
         return replace(envelope, blobs=tuple(blobs), blob_sizes=sizes)
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
+        """A distant leader sends a large blob only to the first replica of a site, if that one works."""
+        near_ids = [
+            key for key in self._earlier_ids if 0 < self.get_round_trip_seconds(key) < MIN_DISTANT_SECONDS
+        ]
+        if (
+            near_ids
+            and digest in self._blob_sizes
+            and self.get_round_trip_seconds(peer_id) >= MIN_DISTANT_SECONDS
+        ):
+            with contextlib.suppress(FedlapError, TimeoutError):
+                async with asyncio.timeout(NEAR_COPY_TIMEOUT_SECONDS):
+                    await self._wait_for_blob(near_ids[0], digest)
+                return await self._download_from(near_ids[0], digest)
+        await self._download_from(peer_id, digest)
+
+    async def _wait_for_blob(self, peer_id: str, digest: str) -> None:
+        url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)
+        while True:
+            with contextlib.suppress(NotFoundError):
+                async with self._http.request("HEAD", url):
+                    return
+            await asyncio.sleep(_NEAR_COPY_POLL_SECONDS)
+
+    async def _download_from(self, peer_id: str, digest: str) -> None:
         url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)
         try:
             async with self.partial_blobs.open_writer(f"{peer_id} {digest}") as writer:
