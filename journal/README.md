@@ -81,6 +81,7 @@ demo and the simulation; the README and the performance page were written after 
 | Replication | [The commit and recovery rules, and their simulation](replication-protocol.md) |
 |  | [Election, with and without etcd](replication-election.md) |
 |  | [Restarting beside a dead replica](replica-exclusion.md) |
+|  | [A write between distant replicas](distant-replicas.md) |
 |  | [Which blobs a directory may delete, and one repair path](blob-ownership.md) |
 |  | [Timings of commits and failovers](replication-timings.md) |
 |  | [Restarting all servers](cold-start.md) |

@@ -46,6 +46,7 @@ And a member's uncommitted record can lose its only blob, which the dead replica
 | `simulation.run --outages`: three and five replicas; 6,342 writes of stage 2 and 8,785 of stage 0; 9,553 wiped, old or corrupt disks; 3,267 clean stops | 3,000 | 0 |
 | `restart_survivors`: a dead minority, every kind of damage on the members, then its return | 400 | 0 |
 | The eleven schedules with several lineages | 50 each | 0 |
+| `--outages` again, with the [one-phase commit](distant-replicas.md) | 2,000 | 0 |
 | The whole service with a masked job, both roles at once | 62 | 0 |
 
 Each weaker rule loses a commit in its directed schedule in the suite. Random schedules alone are weak evidence here, as they were [before](replication-protocol.md#mutations):
