@@ -192,3 +192,15 @@ def test_seeded_store_reads_the_file_in_place_and_notices_a_change(checkpoint, t
     path.write_bytes(data)
     files.select_layout(model.layout)
     assert files.blobs.get_path(file_digest).is_symlink()
+
+
+def test_seeded_file_that_can_no_longer_be_opened_counts_as_corrupt(checkpoint, tmp_path):
+    path = write_gguf(checkpoint, tmp_path / "model.gguf")
+    model = import_checkpoint(path, compute_chunks_digest)
+    seed_base_file(tmp_path / "client", path)
+    (files := ModelFiles(tmp_path / "client")).select_layout(model.layout)
+    path.unlink()
+    path.mkdir()  # Unlike a missing permission, this also stops root.
+
+    assert not files.verify_blob(model.layout.base.file.digest)
+    assert not files.verify_blob(model.block_digests[0])

@@ -22,6 +22,7 @@ _RELOCATED_SUFFIX = ".relocated"
 _WRITEBACK_BYTES = 8 * 2**20
 # A bad sector, and the errors of ext4, XFS and Btrfs for a failed checksum or an inconsistent structure.
 CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
+_PATH_ERRORS = (PermissionError, IsADirectoryError, NotADirectoryError)
 
 Fingerprint = tuple[int, int, int]
 
@@ -38,7 +39,9 @@ def convert_read_errors(digest: str) -> Iterator[None]:
     except FileNotFoundError:
         raise NotFoundError(f"blob {digest} does not exist") from None
     except OSError as error:
-        if error.errno not in CORRUPTION_ERRNOS:
+        # The target of a link belongs to another program, which can withdraw it in other ways too.
+        is_target_lost = isinstance(error, _PATH_ERRORS) and os.path.islink(error.filename or "")
+        if error.errno not in CORRUPTION_ERRNOS and not is_target_lost:
             raise
         raise IntegrityError(f"blob {digest} is unreadable: {error.strerror}") from error
 
