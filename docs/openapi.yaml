@@ -275,6 +275,14 @@ components:
           type: array
           items: {type: string}
           default: []
+        cdn:
+          description: A CDN to prefer for downloads, and the signed query that replaces the token there.
+          type: [object, 'null']
+          properties:
+            url: {type: string}
+            query: {type: string}
+          required: [url, query]
+          default: null
         next_announcement_seconds:
           anyOf:
           - {type: number}

@@ -230,7 +230,7 @@ export class Client extends EventEmitter {
   #downloadFile(path, maxBytes, decodeBody) {
     const baseUrls = [...(this.#reply.download_urls ?? []), ...this.#aggregators.map((item) => item.url)];
     const timeoutSeconds = this.#stallSeconds + MAX_SEAL_HOLD_SECONDS;
-    return this.#transport.downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody);
+    return this.#transport.downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody, this.#reply.cdn);
   }
 
   /** Do the most urgent task, or wait for a reply. Return the final manifest when the job has finished. */

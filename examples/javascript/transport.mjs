@@ -2,6 +2,7 @@
 
 import https from "node:https";
 import { buffer } from "node:stream/consumers";
+import { rootCertificates } from "node:tls";
 
 const STALL_MEMORY_SECONDS = 600;
 
@@ -25,8 +26,13 @@ export class RequestError extends Error {
   }
 }
 
+function formatCdnUrl(cdn, path) {
+  return `${cdn.url}/v1/cdn/${path.slice("/v1/".length).replaceAll("/", "_")}?${cdn.query}`;
+}
+
 export class Transport {
   #agent;
+  #cdnAgent;
   /** The servers whose latest download failed, which are tried last. */
   #failedUrls = new Set();
   /** By origin, the time at which the latest request timed out, unless a response has followed. */
@@ -34,6 +40,8 @@ export class Transport {
 
   constructor(profile) {
     this.#agent = new https.Agent({ ca: profile.ca_certificate || undefined, keepAlive: true });
+    const authorities = profile.ca_certificate ? [profile.ca_certificate, ...rootCertificates] : undefined;
+    this.#cdnAgent = new https.Agent({ ca: authorities, keepAlive: true });
     this.token = profile.token;
   }
 
@@ -43,13 +51,13 @@ export class Transport {
   }
 
   /** Return the response, whose body is still to be read. `timeoutSeconds` limits each pause in the traffic. */
-  sendRequest(method, url, { headers, body, timeoutSeconds }) {
+  sendRequest(method, url, { headers, body, timeoutSeconds, isCdn }) {
     return new Promise((resolve, reject) => {
       const { origin } = new URL(url);
       const options = {
         method,
-        agent: this.#agent,
-        headers: { Authorization: `Bearer ${this.token}`, ...headers },
+        agent: isCdn ? this.#cdnAgent : this.#agent,
+        headers: isCdn ? headers : { Authorization: `Bearer ${this.token}`, ...headers },
         timeout: 1000 * timeoutSeconds,
       };
       const request = https.request(url, options, (response) => {
@@ -75,10 +83,10 @@ export class Transport {
   }
 
   /**
-   * Download `path`, in two attempts at each of `baseUrls`. An attempt continues the previous one.
+   * Download `path`, in two attempts at the reply's `cdn` and each of `baseUrls`. An attempt continues the previous one.
    * Return the result of `decodeBody`, which is null for a body that has the wrong digest.
    */
-  async downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody) {
+  async downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody, cdn) {
     let chunks = [];
     let size = 0;
     const appendBody = async (response) => {
@@ -92,18 +100,21 @@ export class Transport {
     };
     let lastError = new RequestError("no download server is known");
     const hasFailed = (url) => this.#failedUrls.has(url) || this.hasStalled(url);
-    const orderedUrls = baseUrls.toSorted((first, second) => hasFailed(first) - hasFailed(second));
+    const allUrls = cdn ? [cdn.url, ...baseUrls] : baseUrls;
+    const orderedUrls = allUrls.toSorted((first, second) => hasFailed(first) - hasFailed(second));
     for (const baseUrl of orderedUrls.flatMap((url) => [url, url])) {
-      const [url, headers] = [baseUrl + path, size ? { Range: `bytes=${size}-` } : {}];
+      const isCdn = baseUrl === cdn?.url;
+      const url = isCdn ? formatCdnUrl(cdn, path) : baseUrl + path;
+      const options = { headers: size ? { Range: `bytes=${size}-` } : {}, timeoutSeconds, isCdn };
       try {
-        const result = decodeBody(await this.#readResponse("GET", url, { headers, timeoutSeconds }, appendBody));
+        const result = decodeBody(await this.#readResponse("GET", url, options, appendBody));
         if (result) {
           this.#failedUrls.delete(baseUrl);
           return result;
         }
         [chunks, size, lastError] = [[], 0, new RequestError(`${url} has the wrong digest`)];
       } catch (error) {
-        if (!error.isRetryable) throw error;
+        if (!error.isRetryable && !isCdn) throw error;
         if (error.status === 416) [chunks, size] = [[], 0];
         lastError = error;
       }
@@ -114,6 +125,7 @@ export class Transport {
 
   closeConnections() {
     this.#agent.destroy();
+    this.#cdnAgent.destroy();
   }
 
   async #readResponse(method, url, options, readBody) {

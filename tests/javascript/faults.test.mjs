@@ -197,3 +197,19 @@ test("only an absent record is empty", OPTIONS, () => {
   symlinkSync("ledger.json", path);
   assert.throws(() => readRecord(path), /ELOOP/);
 });
+
+test("a CDN gets no token, and its failures are retried at an aggregator", OPTIONS, async (context) => {
+  const url = await startServer(context, () => [200, Buffer.from("blob")]);
+  for (const reply of [REFUSAL, FATAL_ERROR, [410, Buffer.from("expired")], [200, Buffer.from("damaged")]]) {
+    const requests = [];
+    const cdnUrl = await startServer(context, (request) => {
+      requests.push([request.url, request.headers.authorization]);
+      return reply;
+    });
+    const transport = new Transport(PROFILE);
+    context.after(() => transport.closeConnections());
+    const decodeBody = (body) => (body.toString() === "blob" ? body : null);
+    await transport.downloadFile([url], "/v1/revisions/ab/full", 100, 10, decodeBody, { url: cdnUrl, query: "q=1" });
+    assert.deepEqual(requests[0], ["/v1/cdn/revisions_ab_full?q=1", undefined]);
+  }
+});

@@ -10,13 +10,15 @@ import socket
 import subprocess
 from collections.abc import AsyncIterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from fedlap.operations.provisioning import get_node_directory, load_authority, load_topology
+from fedlap.protocol.cdn import DEFAULT_LIFETIME_SECONDS, CdnCommand
 from fedlap.security.certificates import issue_certificate
 from fedlap.security.signing_keys import KeyPair
-from tests.support.cluster import wait_until
+from tests.support.cluster import reserve_port, wait_until
 
 _NGINX = shutil.which("nginx", path=f"{os.defpath}:/usr/sbin")
 
@@ -31,7 +33,8 @@ async def run_nginx(
     port: int,
     issuer: KeyPair | None = None,
     dns_port: int | None = None,
-) -> AsyncIterator[None]:
+    cdn_key: str = "",
+) -> AsyncIterator[subprocess.Popen[bytes]]:
     """`issuer` signs nginx's own certificate. The default is the cluster's authority.
 
     With `dns_port` the nodes keep their names, which a DNS server at that loopback port must resolve.
@@ -53,6 +56,7 @@ async def run_nginx(
     (directory / file_name).write_text(text)
     (directory / "certificate.pem").write_text(certificate.public)
     (directory / "key.pem").write_text(certificate.private)
+    (directory / "cdn-key.conf").write_text(f"set $cdn_key {cdn_key};")
     shutil.copy(get_node_directory(cluster_directory, "aggregator-1") / "ca.pem", directory)
     directives = f"daemon off; user {pwd.getpwuid(os.getuid()).pw_name};"
     process = subprocess.Popen(
@@ -66,7 +70,27 @@ async def run_nginx(
 
     try:
         await wait_until(is_listening)
-        yield
+        yield process
     finally:
         process.terminate()
         await asyncio.to_thread(process.wait)
+
+
+@contextlib.asynccontextmanager
+async def run_cdn(cluster, directory, lifetime_seconds=DEFAULT_LIFETIME_SECONDS):
+    """Enable signed URLs, and yield their settings and the process of deploy/cdn.conf."""
+    port = reserve_port()
+    command = CdnCommand("enable", f"https://127.0.0.1:{port}", lifetime_seconds)
+    settings = await cluster.operator.change_cdn(command)
+    async with run_nginx("cdn.conf", directory, cluster.directory, port, cdn_key=settings.key) as process:
+        yield settings, process
+
+
+def read_access_log(directory):
+    rows = [line.split() for line in (directory / "access.log").read_text().splitlines()]
+    return [
+        SimpleNamespace(
+            cache_status=row[1], origin_bytes=int(row[3]) if row[3].isdecimal() else 0, path=row[-1]
+        )
+        for row in rows
+    ]

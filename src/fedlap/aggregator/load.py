@@ -77,9 +77,9 @@ class RequestAdmission:
         self._request_counts: collections.Counter[str] = collections.Counter()
 
     @contextlib.contextmanager
-    def admit_request(self, client_id: str) -> Iterator[None]:
-        if self._request_counts[client_id] >= MAX_REQUESTS_PER_CLIENT:
-            raise UnavailableError(f"this client already has {MAX_REQUESTS_PER_CLIENT} open requests", 1.0)
+    def admit_request(self, client_id: str, limit: int = MAX_REQUESTS_PER_CLIENT) -> Iterator[None]:
+        if self._request_counts[client_id] >= limit:
+            raise UnavailableError(f"this client already has {limit} open requests", 1.0)
         self._request_counts[client_id] += 1
         try:
             yield

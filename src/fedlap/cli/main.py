@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from fedlap.cli import client, cluster, demo, job, key_holder, model, node, simulate, token, upgrade
+from fedlap.cli import cdn, client, cluster, demo, job, key_holder, model, node, simulate, token, upgrade
 from fedlap.protocol.errors import FedlapError
 
 app = typer.Typer(
@@ -18,6 +18,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
+app.add_typer(cdn.app, name="cdn")
 app.add_typer(client.app, name="client")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(job.app, name="job")

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
+from fedlap.coordinator.api.cdn import create_cdn_route
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.metrics import LeaderCollector
 from fedlap.coordinator.api.operator_api import OperatorApi
@@ -85,6 +86,7 @@ class Coordinator:
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
             *OperatorApi(self._node, self._blobs, self._space, self._terms.require_leader).routes,
+            create_cdn_route(self._terms.require_leader),
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
             web.get(REGISTER_PATH, self._list_registrations),

@@ -23,6 +23,7 @@ from fedlap.protocol.accountability import (
     AuditLogPage,
     SignatureReply,
 )
+from fedlap.protocol.cdn import CDN_COMMAND_PATH, CdnCommand, CdnReply, CdnSettings
 from fedlap.protocol.errors import (
     ConflictError,
     FencedError,
@@ -201,6 +202,9 @@ class OperatorClient:
 
     async def drain_aggregator(self, node_id: str, is_draining: bool = True) -> None:
         await self._send_command(api.DRAIN_PATH, api.DrainRequest(node_id, is_draining))
+
+    async def change_cdn(self, command: CdnCommand) -> CdnSettings | None:
+        return (await self._send_command(CDN_COMMAND_PATH, command, CdnReply)).settings
 
     async def get_signature(self, job_id: str, version: int) -> str | None:
         """Return the cluster's signature of a version's manifest, or None if it has no signing key."""

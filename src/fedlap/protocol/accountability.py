@@ -10,7 +10,7 @@ SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/signature"  # GE
 FILE_SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/files/{digest}/signature"
 
 AuditAction = Literal[
-    "submit", "expire", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore", "sign"
+    "submit", "expire", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore", "cdn", "sign"
 ]
 
 
@@ -26,7 +26,7 @@ class AuditEntry(Message, frozen=True):
     actor: Actor
     action: AuditAction
     target: str
-    """A job id, a revocation entry or a node id."""
+    """A job id, a revocation entry, a node id or the URL of a CDN."""
     detail: str = ""
 
 

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedlap.protocol.attributes import Attributes
+from fedlap.protocol.cdn import CdnAccess
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds, SiteName
 from fedlap.protocol.errors import ForbiddenError
 from fedlap.protocol.job import FORMAT_VERSION
@@ -174,6 +175,8 @@ class CheckInReply(Message, frozen=True):
     aggregators: tuple[AggregatorAddress, ...] = ()
     download_urls: tuple[str, ...] = ()
     """Caches to prefer to the aggregators for downloads."""
+    cdn: CdnAccess | None = None
+    """Preferred to those. It gets no token."""
     next_announcement_seconds: float | None = None
     """Longest hold of the next check-in. A client suspects the server only after it."""
     fleet_rates: LinkRates | None = None

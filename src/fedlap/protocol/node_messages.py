@@ -6,6 +6,7 @@ Whatever concerns a job is keyed by its id.
 import msgspec
 
 from fedlap.protocol.announcements import Announcement, ClientReport
+from fedlap.protocol.cdn import CdnSettings
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import Digest, Identifier, Message
 from fedlap.protocol.fleet_messages import FleetSnapshot
@@ -44,6 +45,7 @@ class ClusterView(Message, frozen=True):
     """Finished and cancelled jobs. Their rounds never open again."""
     previous_jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
     """The unexpired jobs that `jobs` have replaced. Their clients may lack the final version."""
+    cdn: CdnSettings | None = None
 
 
 class RoundProgress(Message, frozen=True):

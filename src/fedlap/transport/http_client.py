@@ -55,6 +55,15 @@ def create_client_context(ca_pem: str) -> ssl.SSLContext:
     return context
 
 
+@functools.cache
+def _add_system_authorities(context: ssl.SSLContext) -> ssl.SSLContext:
+    extended_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    extended_context.load_default_certs()
+    for certificate in context.get_ca_certs(binary_form=True):
+        extended_context.load_verify_locations(cadata=certificate)
+    return extended_context
+
+
 def get_origin(url: str | yarl.URL) -> str:
     """Return the scheme, host and port of `url` in canonical form."""
     return str(yarl.URL(url).origin())
@@ -129,16 +138,23 @@ class HttpClient:
             self._session = aiohttp.ClientSession(
                 connector=connector,
                 request_class=self._request_class,
-                middlewares=[
-                    self._add_token,
-                    *([self._proxy_settings.route_request] if self._proxy_settings.is_set else []),
-                ],
+                middlewares=[self._add_token, *self._list_proxy_middlewares()],
                 skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 timeout=_STREAM_TIMEOUT,
                 auto_decompress=False,
             )
         return self._session
+
+    def create_anonymous_options(self) -> dict[str, Any]:
+        """Return the options of a `request` that sends no token, and also trusts the system's authorities."""
+        return {
+            "middlewares": self._list_proxy_middlewares(),
+            "ssl": _add_system_authorities(self._ssl_context),
+        }
+
+    def _list_proxy_middlewares(self) -> list[aiohttp.ClientMiddlewareType]:
+        return [self._proxy_settings.route_request] if self._proxy_settings.is_set else []
 
     async def _add_token(
         self, request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType

@@ -26,6 +26,7 @@ from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.security.signed_urls import create_cdn_access
 from fedlap.transport.access import PACER_KEY
 from fedlap.transport.server import create_response, get_identity, read_body
 
@@ -308,13 +309,15 @@ class CheckInService:
         return self._replies
 
     async def _handle_check_in(self, request: web.Request) -> web.Response:
-        identity = get_identity(request)
+        identity, authorised_unix_seconds = get_identity(request), time.time()
         with self._admission.admit_request(client_id := identity.subject):
             body = await read_body(request, _MAX_CHECK_IN_SIZE_BYTES)
             if (reply := self.format_gate.find_refusal(client_id, body)) is None:
                 reply = await self.answer_check_in(
                     client_id, identity.token_id, decode_message(body, CheckIn)
                 )
+        if reply.job is not None and (view := self._state.view) and view.cdn:
+            reply = replace(reply, cdn=create_cdn_access(view.cdn, authorised_unix_seconds))
         response = create_response(reply)
         request.app[PACER_KEY].charge_reply(client_id, response.content_length or 0)
         if reply.job is not None and len(reply.job.manifests) > 2:

@@ -1,24 +1,31 @@
 """The download endpoints. Devices get only what the current or the just ended job's catalog lists."""
 
 import contextlib
-from collections.abc import Callable
+import time
+from collections.abc import AsyncIterator, Callable
 
 from aiohttp import web
 
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.download.cache import FileCache
 from fedlap.aggregator.download.revisions import Entry, RevisionBuilder
-from fedlap.aggregator.load import RequestAdmission
+from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT, RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.failpoints import reach_step
+from fedlap.protocol.cdn import format_cdn_path
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.security.signed_urls import verify_signed_query
+from fedlap.transport.access import IDENTITY_KEY, PACER_KEY, PUBLIC
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import get_identity
 
 _STRIPE_COUNTS = {f"stripes-{count}": count for count in range(1, STRIPE_COUNT)} | {"full": STRIPE_COUNT}
+# A signature names no client, so all signed requests together have the limits of this many clients.
+_CDN_CLIENT_COUNT = 4
+_MAX_REQUESTS_PER_CDN_CLIENT = 128
 
 
 class DownloadService:
@@ -30,7 +37,9 @@ class DownloadService:
         self._builder = builder
         self._metrics = metrics
         self._admission = RequestAdmission(state.load)
-        self.routes = [web.get(BLOB_PATH, self._handle_blob), web.get(REVISION_PATH, self._handle_revision)]
+        routes = [web.get(BLOB_PATH, self._handle_blob), web.get(REVISION_PATH, self._handle_revision)]
+        signed_routes = [web.get(format_cdn_path(item.path), item.handler, roles=PUBLIC) for item in routes]
+        self.routes = routes + signed_routes
 
     async def prefetch_continuously(self) -> None:
         """Fetch what the whole cohort is about to ask for as soon as a version is announced."""
@@ -53,9 +62,23 @@ class DownloadService:
                 async with entry:
                     pass
 
+    @contextlib.asynccontextmanager
+    async def _admit_request(self, request: web.Request) -> AsyncIterator[str]:
+        """Yield the id whose limits apply. A request without a verified token needs a signature."""
+        if IDENTITY_KEY in request:
+            client_id, limit = get_identity(request).subject, MAX_REQUESTS_PER_CLIENT
+        else:
+            view = self._state.view
+            verify_signed_query(view.cdn if view else None, request.query, time.time())
+            client_id = f"cdn/{hash(request.path) % _CDN_CLIENT_COUNT}"
+            limit = _MAX_REQUESTS_PER_CDN_CLIENT
+            await request.app[PACER_KEY].wait_for_admission(client_id)
+        with self._admission.admit_request(client_id, limit):
+            yield client_id
+
     async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]
-        with self._admission.admit_request(get_identity(request).subject):
+        async with self._admit_request(request):
             catalog = await self._find_catalog(lambda item: digest in item.blob_sizes)
             if digest not in catalog.blob_sizes:
                 raise NotFoundError(f"job {catalog.job.job_id} has no downloadable blob {digest[:64]}")
@@ -69,8 +92,7 @@ class DownloadService:
     async def _handle_revision(self, request: web.Request) -> web.StreamResponse:
         digest, source_name = request.match_info["digest"], request.match_info["source"]
         digests = {digest} if source_name == "raw" or source_name in _STRIPE_COUNTS else {digest, source_name}
-        client_id = get_identity(request).subject
-        with self._admission.admit_request(client_id):
+        async with self._admit_request(request) as client_id:
             catalog = await self._find_catalog(lambda item: digests <= item.revisions.keys())
             if not digests <= catalog.revisions.keys():
                 raise NotFoundError(f"job {catalog.job.job_id} has no revision {request.path[:200]}")

@@ -14,7 +14,8 @@ from fedlap.client.interfaces import DownloadSink
 from fedlap.client.parts import transfer_parts
 from fedlap.client.state.links import ConnectionTuner, RateMonitor
 from fedlap.client.state.operations import FetchBlob, TransferMeasured
-from fedlap.protocol.errors import IntegrityError, UnavailableError
+from fedlap.protocol.cdn import format_cdn_path
+from fedlap.protocol.errors import IntegrityError, UnauthenticatedError, UnavailableError
 from fedlap.transport.http_client import HttpClient
 
 _FIRST_PART_BYTES = 32 * 1024
@@ -55,6 +56,10 @@ class DownloadAttempt:
                 tuner.record_part(self._received_bytes, self._received_at - self._started_at, 1)
             await sink.finish()
             is_complete = True
+        except UnauthenticatedError as error:
+            if fetch.cdn_query is None:
+                raise
+            raise UnavailableError(f"{fetch.url}, which gets no token, requires one: {error}") from None
         finally:
             size_bytes, duration_seconds = self._received_bytes, time.monotonic() - started_at
             report_rate(TransferMeasured(False, size_bytes, self._received_at - self._started_at))
@@ -92,6 +97,9 @@ class DownloadAttempt:
         headers = {"Range": f"bytes={start}-{stop - 1 if stop else ''}"} if start or stop else {}
         timeout = aiohttp.ClientTimeout(connect=fetch.timeout_seconds, sock_read=fetch.timeout_seconds)
         url = fetch.url + fetch.download.path
+        if fetch.cdn_query is not None:
+            url = f"{fetch.url}{format_cdn_path(fetch.download.path)}?{fetch.cdn_query}"
+            options |= self._http.create_anonymous_options()
         return self._http.request("GET", url, headers=headers, timeout=timeout, **options)
 
     async def _copy_body(self, response: aiohttp.ClientResponse, offset: int) -> None:

@@ -212,9 +212,9 @@ class ClientMachine:
                     self._open_job(stored_job, snapshot)
                     self._descriptor_backoff.reset()
                     self._handle_reply(self._check_ins.reply, snapshot)
-                elif url := self._servers.choose_download_url(snapshot.now):
+                elif server := self._servers.choose_aggregator(snapshot.now):
                     download = Download(kind="blob", digest=digest, max_size_bytes=_MAX_DESCRIPTOR_BYTES)
-                    self._operation = ops.FetchBlob(download, url, self._servers.stall_timeout_seconds)
+                    self._operation = ops.FetchBlob(download, server.url, self._servers.stall_timeout_seconds)
                 else:
                     self._operation = ops.Sleep(self._descriptor_backoff.compute_delay())
             case "opening", ops.FetchBlob(url=url) if isinstance(ended.error, FedlapError):

@@ -222,7 +222,7 @@ class ModelSync:
         if self._retry_delay_seconds:
             delay_seconds, self._retry_delay_seconds = self._retry_delay_seconds, 0.0
             return Sleep(delay_seconds)
-        if (url := servers.choose_download_url(snapshot.now)) is None:
+        if (url := servers.choose_download_url(snapshot.now, self._failure_count)) is None:
             return None
         # A server may need longer than the stall timeout to build a jump patch.
         timeout_factor = min(1 + self._failure_count, _MAX_TIMEOUT_FACTOR)
@@ -230,7 +230,13 @@ class ModelSync:
         timeout_seconds = timeout_factor * servers.stall_timeout_seconds
         usual_rate = target.usual_rate if can_move else None
         return FetchBlob(
-            plan.download, url, timeout_seconds, plan.size_bytes, usual_rate, servers.is_cache(url)
+            plan.download,
+            url,
+            timeout_seconds,
+            plan.size_bytes,
+            usual_rate,
+            servers.is_cache(url),
+            servers.get_cdn_query(url),
         )
 
     def _is_useful(self, download: Download, target: SyncTarget, stored: Set[str]) -> bool:

@@ -70,6 +70,8 @@ class FetchBlob(Operation):
     usual_rate: float | None = None
     """In bytes per second. Far below it the operation fails, so that another server takes over."""
     is_from_cache: bool = False
+    cdn_query: str | None = None
+    """If `url` is the CDN: the signature that replaces the token."""
 
 
 class SendUpdate(Operation):

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Collection, Sequence
 
 from fedlap.client.state.operations import FindNearestSite
+from fedlap.protocol.cdn import CdnAccess
 from fedlap.protocol.device_messages import AggregatorAddress, CheckInReply
 from fedlap.protocol.rendezvous import compute_rank
 
@@ -30,6 +31,7 @@ class ServerDirectory:
         self._announced: tuple[AggregatorAddress, ...] = ()
         self._aggregators: dict[str, AggregatorAddress] = {}
         self._download_urls: tuple[str, ...] = ()
+        self._cdn: CdnAccess | None = None
         self._failure_times: dict[str, float] = {}
         self.stall_timeout_seconds = CheckInReply(is_invited=False).stall_timeout_seconds
         self._measured_sites: set[str] = set()
@@ -50,7 +52,7 @@ class ServerDirectory:
             return
         self.aggregator_list_version += 1
         self.stall_timeout_seconds = reply.stall_timeout_seconds
-        self._download_urls = reply.download_urls
+        self._download_urls, self._cdn = reply.download_urls, reply.cdn
         if reply.aggregators != self._announced:
             self._announced = reply.aggregators
             self._rank_aggregators()
@@ -77,9 +79,17 @@ class ServerDirectory:
         url = self._choose_url(self.aggregator_urls, now)
         return self._aggregators[url] if url else None
 
-    def choose_download_url(self, now: float) -> str | None:
-        cache_urls = sorted(self._download_urls, key=self._compute_rank)
+    def choose_download_url(self, now: float, failure_count: int = 0) -> str | None:
+        """`failure_count` is the number of consecutive failures of the download."""
+        cache_urls = [self._cdn.url] if self._cdn else []
+        cache_urls += sorted(self._download_urls, key=self._compute_rank)
+        # A cache that keeps sending a corrupt prefix would fail every aggregator's continuation of it.
+        if failure_count >= len(cache_urls):
+            cache_urls = []
         return self._choose_url([*cache_urls, *self._aggregators], now)
+
+    def get_cdn_query(self, url: str) -> str | None:
+        return self._cdn.query if self._cdn and self._cdn.url == url else None
 
     def record_failure(self, url: str, now: float, error: Exception, failure_count: int) -> None:
         """`failure_count` is the number of consecutive failures of the transfer."""
@@ -96,10 +106,10 @@ class ServerDirectory:
         )
 
     def has_url(self, url: str) -> bool:
-        return url in self._aggregators or url in self._download_urls
+        return url in self._aggregators or self.is_cache(url)
 
     def is_cache(self, url: str) -> bool:
-        return url in self._download_urls
+        return url in self._download_urls or self.get_cdn_query(url) is not None
 
     def has_incarnation(self, incarnation: str) -> bool:
         return any(aggregator.incarnation == incarnation for aggregator in self._announced)

@@ -234,6 +234,7 @@ class AggregatorChannels:
             jobs,
             state.ended_job_ids.reference,
             previous_jobs=self._create_previous_job_views(),
+            cdn=state.cdn,
         )
 
     def _create_previous_job_views(self) -> dict[str, JobView]:

@@ -36,6 +36,11 @@ def _iterate_changes(old: ServiceState, new: ServiceState) -> Iterator[tuple[Aud
         yield from (("revoke", entry, "") for entry in entries)
     for node_id in sorted(set(old.draining_node_ids) ^ set(new.draining_node_ids)):
         yield "drain" if node_id in new.draining_node_ids else "undrain", node_id, ""
+    if new.cdn and new.cdn != old.cdn:
+        key_status = "same key" if old.cdn and old.cdn.key == new.cdn.key else "new key"
+        yield "cdn", new.cdn.url, f"{key_status}, lifetime {new.cdn.lifetime_seconds} s"
+    elif old.cdn and not new.cdn:
+        yield "cdn", old.cdn.url, "disabled"
 
 
 def _find_job_action(old: JobRecord, new: JobRecord) -> AuditAction | None:

@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlap.protocol.accountability import AuditEntry
+from fedlap.protocol.cdn import CdnSettings
 from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.log import BlobLog, Log
@@ -125,6 +126,7 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """Every job that has ended, including the expired ones."""
     revocations: Log[str] = msgspec.field(default_factory=Log)
     draining_node_ids: tuple[str, ...] = ()
+    cdn: CdnSettings | None = None
     aggregator_urls: dict[str, str] = msgspec.field(default_factory=dict)
     """By node id, every aggregator that has registered with a leader."""
     awaited_aggregator_ids: tuple[str, ...] | None = None
@@ -133,7 +135,7 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """The aggregators that could not read a list at that time, and still cannot."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
-    """Every pause, resume, cancel and drain that an operator has requested."""
+    """Every pause, resume, cancel, drain and CDN command that an operator has requested."""
     unlogged_entry_count: int = 0
     """The last entries of `audit_log` that a restore has added, until a leader has logged them."""
 
