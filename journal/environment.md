@@ -16,3 +16,7 @@ Model testers found one example of each kind. These are the mechanisms that cove
 
 **A failure at every write.** `test_interrupted_commands.py` fails each rename of nine commands in turn, and repeats the command. `cluster init` was refused once it had written its keys, although
 nodes were missing; a marker file now lets the same command complete it. `operator.toml` was written after the definition, so a repeated `add-aggregator` added two nodes.
+
+**The lower bounds had never been installed.** `scripts/test-lowest-versions` found three that no installation could reach, and two that were wrong: `np.isin` of NumPy 2.0.0 overflows on
+64-bit subjects, which ended a key holder in every private job, and a test of `job submit`'s standard error failed until Rich was raised too. The bounds are now releases that passed, and perhaps not the lowest
+that would. The script ran the tests of the codec, models, commands and parts of training, and not the whole suite.

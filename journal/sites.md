@@ -39,7 +39,27 @@ turn, and most had carried only status requests. Nodes also keep idle connection
   links between the same two sites would never evict a site whose whole link is too slow. A probe sends one sum's share between two sites, however many aggregators they have.
 - **A small plain job ignores sites,** because its weights must predict each client's aggregator ([routing](../src/fedlap/coordinator/aggregators/routing.py)).
 
+## Faults
+
+`three_sites.toml` with blocks of 0.5M parameters instead of 4M, on three cores, one run, after replicated writes were cut to one round trip:
+
+| Figure | Measured | Goal |
+|---|---|---|
+| Longest delay by a fault | 0.57 periods; the partition 0.44, the lost site 0.05 | 0.75 |
+| Median commit | 2.2 s | 3.0 s |
+| `counted_work` | 0.87 | 0.95 |
+| `effective_ratio` | 1.23 | 1.10 |
+
+The time ratio was 1.07, so the miss is mostly counted work. The four worst rounds counted 120 to 179 of 200 updates; the rest is not explained, and there is no valid run of this fleet at one site.
+The commit with 200 MB blocks at 150 ms then took 3.2 s, and 8.6 s in a leader's first round.
+
+In an earlier run with a smaller fleet, the partition cost 1.5 periods. The cut-off aggregators still answered their phones, and held each check-in for 12 s although a new leader existed after 4.5 s. With
+several sites they now refuse after one stall timeout without a leader. That change was not measured alone.
+
 ## Not done
 
+- Bytes between sites still grow with the aggregators: 21 MB a round with three and 29 MB with nine, in the first table's scenario on busy cores. Sums and patches cross once, so
+  exchanges, polls of the key holders and probes are the likely cause; they were not counted separately.
+- A connection is cold after either end restarts, which adds about 0.7 s per transfer at 100 ms.
 - The key holders' leader may be at another site than the coordinators', which costs a commit two to four round trips.
 - Weights balance aggregators only within a site. A site with too many phones sheds them only through failures and slow transfers.
