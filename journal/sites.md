@@ -34,7 +34,8 @@ turn, and most had carried only status requests. Nodes also keep idle connection
 - **A patch comes from the site's coordinator,** which replication serves anyway. A version is announced once a majority has it, so the aggregator waits up to 2 s for its coordinator, and
   after a failure avoids it for 30 s. Fetching from a neighbouring aggregator would cover sites without a coordinator; it is not built.
 - **A phone measures.** At each invitation it sends one request to each site, on new connections, and takes the first to answer. The others are cancelled, usually before their TLS handshake. The next
-  choices are not ordered by distance, so a lost site's phones spread over all others.
+  choices are not ordered by distance, so a lost site's phones spread over all others. At first a phone moved its check-ins there only once. It did so just after an announcement, which its own
+  site did not have yet, so in 6 of 12 seeds one stayed remote. It now retries at doubling intervals.
 - **Distance is a floor on the stall timeout:** 20 times the shortest exchange with the farthest site. Seals, probes and exchanges all derive their limits from that timeout. Comparing only
   links between the same two sites would never evict a site whose whole link is too slow. A probe sends one sum's share between two sites, however many aggregators they have.
 - **A small plain job ignores sites,** because its weights must predict each client's aggregator ([routing](../src/fedlap/coordinator/aggregators/routing.py)).

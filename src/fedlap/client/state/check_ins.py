@@ -47,6 +47,7 @@ class CheckIns:
         self._backoff: Backoff | None = None
         self._timeout_factor = 1.0
         self._site = ""
+        self._remote_reply_count = 0
 
     @property
     def is_retrying(self) -> bool:
@@ -89,6 +90,7 @@ class CheckIns:
             return None
         if self.reply.message:
             logger.warning("not invited: %r", self.reply.message)
+        is_unchanged = self.reply.position == self.position
         self.position = self.reply.position or self.position
         self._failed_urls, self._refusals, self._backoff, self._timeout_factor = (), (), None, 1.0
         # A client without an open connection chooses again, so that a restarted aggregator gets its share.
@@ -97,11 +99,20 @@ class CheckIns:
         urls = [item.url for item in self.reply.aggregators if not item.is_draining]
         urls = [url for url in urls if url not in self._avoided_urls]
         near_urls = [item.url for item in self.reply.aggregators if item.site == site and item.url in urls]
-        kept_urls = urls if site == self._site else near_urls
+        kept_urls = near_urls if self._is_return_due(site, near_urls, is_unchanged) else urls
         if urls and not (self.reply.is_invited and self._url in kept_urls):
             self._url = random.choice(near_urls or urls)
-        self._site = site
         return self.reply
+
+    def _is_return_due(self, site: str, near_urls: Sequence[str], is_unchanged: bool) -> bool:
+        """Move to a new `site` at once, and after a failure there retry at doubling intervals."""
+        is_new, self._site = site != self._site, site
+        if is_new or not near_urls or self._url in near_urls:
+            self._remote_reply_count = 0
+            return is_new
+        # Just after a change of position, another aggregator may still answer from the previous one.
+        self._remote_reply_count += is_unchanged
+        return is_unchanged and self._remote_reply_count > 1 and self._remote_reply_count.bit_count() == 1
 
     def _check_order(self, reply: CheckInReply, descriptor_digest: str, version: int) -> CheckInReply:
         if reply.position and self.position and reply.position.precedes(self.position):
