@@ -63,7 +63,8 @@ def _open_closed_streams() -> None:
 def _exit_on_signal(signal_number: int, _frame: object) -> None:
     """Unwind as on Ctrl-C, so that the command deletes its partial output. A second signal kills it."""
     signal.signal(signal_number, signal.SIG_DFL)
-    sys.exit(128 + signal_number)
+    # A signal is a node's regular end, also before its event loop handles it.
+    sys.exit(0 if sys.argv[1:2] == ["node"] else 128 + signal_number)
 
 
 def main() -> None:
