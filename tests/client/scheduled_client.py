@@ -56,8 +56,8 @@ class ResizingTrainer(CancellableTrainer):
 
 
 class ScheduledClient:
-    def __init__(self, learner, job, block_digests):
-        self.learner, self.job, self.block_digests = learner, job, block_digests
+    def __init__(self, learner, store, job, block_digests):
+        self.learner, self.store, self.job, self.block_digests = learner, store, job, block_digests
         self._scheme = create_scheme(job, "0" * 64)
         self.pacer = Pacer(job, self._scheme)
         self._executor = Executor(None, None, learner, None, lambda event: None, lambda event: None)
@@ -79,19 +79,21 @@ class ScheduledClient:
         seconds, pace = time.monotonic() - start_time, self.pacer.pace
 
         async def collect_round():
-            if result := await pending.collect_result():
-                await result.find_corrupt_blocks()
+            result = await pending.collect_result()
+            corrupt_blocks = set(await result.find_corrupt_blocks() if result else ())
             upload_seconds = time.monotonic() - start_time
             return SimpleNamespace(
                 seconds=seconds,
                 step_count=result and result.step_count,  # None if the round is skipped.
                 losses=result and result.held_out_losses,
+                corrupt_blocks=corrupt_blocks,
                 observation=[
                     seconds,
                     upload_seconds,
                     progress.step_count,
                     pace.train_seconds,
                     result is None,
+                    len(corrupt_blocks),
                 ],
             )
 
@@ -109,4 +111,4 @@ async def load_client(directory, trainer, **settings):
         if spec.secure_aggregation:
             job = add_masking(job, PrivacyPolicy(min_sum_size=2), MaskedJob().masking.envelope_key)
         await learner.load_model(job, model.block_digests)
-        yield ScheduledClient(learner, job, model.block_digests)
+        yield ScheduledClient(learner, store, job, model.block_digests)

@@ -106,43 +106,43 @@ def test_update_holds_the_difference(losses, expected):
 
 @pytest.fixture
 def loaded(tmp_path):
-    """A trainer, its blocks, the store, and the digest of a block of zeros."""
+    """A trainer, its blocks, the store, and a revision of zeros."""
     with DiskStore(tmp_path) as store:
         model, trainer = create_tiny_model(store.blobs, 2, 1000), TinyTrainer()
         blocks = TrainerBlocks(trainer, store)
         job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), model.layout)
         blocks.load_model(job, model.block_digests)
-        yield trainer, blocks, store, store.add_blob([bytes(2000)])
+        yield trainer, blocks, store, blocks.open_revision(0, store.add_blob([bytes(2000)]))
 
 
 def test_pair_has_the_losses_of_both_versions_and_the_provisional_block_stays(loaded):
-    trainer, blocks, _, zero_digest = loaded
+    trainer, blocks, _, zeros = loaded
     expected_loss = trainer.evaluate_held_out()
     blocks.write_provisional_block(1, np.full(1000, 0.5, np.float32))
     expected_bits = np.concatenate(trainer.blocks)
-    assert blocks.evaluate_pair({0: zero_digest, 1: zero_digest}) == (expected_loss, 0.0)
-    assert blocks.evaluate_pair({0: zero_digest}).reference == pytest.approx(expected_loss / 2, rel=0.1)
+    assert blocks.evaluate_pair({0: zeros, 1: zeros}) == (expected_loss, 0.0)
+    assert blocks.evaluate_pair({0: zeros}).reference == pytest.approx(expected_loss / 2, rel=0.1)
     assert np.array_equal(np.concatenate(trainer.blocks), expected_bits)
     assert not blocks.start_check().check_all_blocks()
 
 
 @pytest.mark.parametrize("was_verified", [False, True])
 def test_corrupt_reference_gives_no_losses_and_leaves_the_blocks(loaded, was_verified):
-    trainer, blocks, store, zero_digest = loaded
+    trainer, blocks, store, zeros = loaded
     expected_bits = np.concatenate(trainer.blocks)
     if was_verified:
-        blocks.evaluate_pair({0: zero_digest})
-    store.blobs.get_path(zero_digest).write_bytes(b"\1" + bytes(1999))
+        blocks.evaluate_pair({0: zeros})
+    store.blobs.get_path(zeros.digest).write_bytes(b"\1" + bytes(1999))
     with pytest.raises(IntegrityError, match="differs from revision"):
-        blocks.evaluate_pair({0: zero_digest})
+        blocks.evaluate_pair({0: zeros})
     assert np.array_equal(np.concatenate(trainer.blocks), expected_bits)
 
 
 def test_no_round_starts_after_a_failed_restore(loaded):
-    trainer, blocks, _, zero_digest = loaded
+    trainer, blocks, _, zeros = loaded
     write_block = trainer.write_block
     trainer.write_block = lambda block, bits: bits.any() or write_block(block, bits)
     with pytest.raises(IntegrityError, match="differs from before"):
-        blocks.evaluate_pair({0: zero_digest})
+        blocks.evaluate_pair({0: zeros})
     with pytest.raises(IntegrityError, match="did not restore"):
         blocks.prepare_training(1)

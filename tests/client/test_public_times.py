@@ -1,12 +1,13 @@
 """No behaviour of a trainer changes a time, a pace or a step count that the operator sees."""
 
+import asyncio
 import threading
 import time
 
 import numpy as np
 import pytest
 
-from fedlap.client.trainer import StepTimes
+from fedlap.client.trainer import CallCancelledError, StepTimes
 from tests.client.scheduled_client import (
     LOCAL_STEPS,
     CancellableTrainer,
@@ -104,3 +105,40 @@ async def test_model_is_unloaded_within_the_scheduled_time(tmp_path):
         await client.learner.unload_model()
 
         assert is_unloaded.is_set()
+
+
+@use_virtual_clock
+async def test_late_evaluation_of_a_reference_that_the_store_has_deleted_causes_no_resync(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        digest = client.store.add_blob([bytes(10_000)])
+        add_fault(trainer, "evaluate_held_out", 20.0)
+        await client.train_round(reference_blocks={0: digest})
+        await client.store.delete_blobs([digest])
+        await asyncio.sleep(60)
+
+        assert (await client.train_round()).step_count == LOCAL_STEPS
+
+
+@use_virtual_clock
+async def test_failed_round_on_a_provisional_block_causes_no_resync(tmp_path):
+    """A job of one block trains every round on the provisional block of the round before."""
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        await client.train_round(block=1)
+        add_fault(trainer, "evaluate_held_out", CallCancelledError)
+        await client.train_round(block=1, reference_blocks={})
+
+        assert (await client.train_round(block=1)).corrupt_blocks == set()
+
+
+@use_virtual_clock
+async def test_correction_is_not_overwritten_by_a_round_that_starts_in_its_grace(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        expected_bits, digest = trainer.blocks[1].copy(), client.block_digests[1]
+        round_seconds = (await client.train_round(block=0)).seconds
+        client.learner._trainer_thread.submit(time.sleep, round_seconds + 0.2)
+        await client.learner.write_block(1, digest)
+        collection = await client._run_steps(block=1)
+        await client.learner.write_block(1, digest)
+        await collection
+
+    assert np.array_equal(trainer.blocks[1], expected_bits)

@@ -191,7 +191,8 @@ def compute_loss(trainer):
 def test_base_plus_trained_values_give_the_losses_of_whole_blocks(stored_job):
     trainer, download = stored_job.trainer, stored_job.download
     trainer.evaluate_held_out = lambda: compute_loss(trainer)
-    pair = stored_job.blocks.evaluate_pair({download.block: download.source_digest})
+    reference = stored_job.blocks.open_revision(download.block, download.source_digest)
+    pair = stored_job.blocks.evaluate_pair({download.block: reference})
     expected_losses = []
     base = np.fromfile(stored_job.store.blobs.get_path(download.source_digest), np.uint16)
     for bits in (stored_job.job.blocks[download.block], base):
@@ -254,3 +255,16 @@ def test_native_bfloat16_is_used_on_arm_and_x86(monkeypatch, capabilities, expec
     assert choose_compute_dtype("bfloat16") == expected
     monkeypatch.setattr(torch.backends.mkldnn, "is_available", lambda: False)
     assert choose_compute_dtype("bfloat16") == torch.float32
+
+
+@pytest.mark.parametrize("compute_dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("nan_bits", [0x7F81, 0xFFC1])
+def test_block_of_nan_is_read_back_exactly(tmp_path, monkeypatch, compute_dtype, nan_bits):
+    """A resync would show an operator that crafts a reference whether the client has evaluated it."""
+    monkeypatch.setattr("fedlap.training.trainer.choose_compute_dtype", lambda dtype: compute_dtype)
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    job.load_trainer(trainer := TransformersTrainer(write_chats(tmp_path / "chats.jsonl")))
+    for bits in (np.full_like(job.blocks[0], nan_bits), job.blocks[0]):
+        trainer.write_block(0, bits)
+
+        assert np.array_equal(np.concatenate([item.copy() for item in trainer.read_block(0)]), bits)

@@ -170,6 +170,8 @@ class StoredModel:
             self.tied_names[name].add(name)
         self._parameters = {name: self.module.get_parameter(name) for name in names.parts}
         self._tiles: dict[str, list[Tile]] = {}
+        self._nan_tensors: dict[str, torch.Tensor | None] = {}
+        """Each written resident tensor that has a NaN, whose bits a conversion of the dtype loses."""
         for name in sorted(streamed_names):
             self._stream_parameter(name, {part: tensors[part] for part in names.parts[name]})
 
@@ -202,7 +204,8 @@ class StoredModel:
     def write_tensor(self, name: str, tensor: TensorData) -> None:
         """Use the values of `tensor`. The caller may afterwards change an array that maps no file."""
         if name not in self._tiles:
-            self._view_resident_values(name).copy_(tensor.copy_values().view(-1))
+            self._view_resident_values(name).copy_(values := tensor.copy_values().view(-1))
+            self._nan_tensors[name] = values if values.sum().isnan() else None
             return
         for tile in self._tiles[name]:
             tile.assign_tensor(tensor.data)
@@ -210,7 +213,11 @@ class StoredModel:
     def iterate_bits(self, name: str, dtype: torch.dtype) -> Iterator[NDArray[np.uint16]]:
         """Yield what training reads of a tensor, unverified, as `dtype`. Any thread may call it."""
         if name not in self._tiles:
-            yield self._view_resident_values(name).to(dtype).view(torch.uint16).numpy()
+            values = self._view_resident_values(name).to(dtype)
+            if (written := self._nan_tensors.get(name)) is not None:
+                is_nan = values.isnan() & written.isnan()
+                values = torch.where(is_nan, written.view(torch.int16), values.view(torch.int16))
+            yield values.view(torch.uint16).numpy()
         for tile in self._tiles.get(name, ()):
             yield tile.read_unverified_words().reshape(-1).view(np.uint16)
             tile.release_pages()

@@ -89,7 +89,9 @@ class TrainerBlocks:
 
     def reset_block(self, block: int) -> None:
         """Undo what a failed round may have done to `block`. The next check verifies the result."""
-        self._write_tensors(block, self._revisions[block])
+        self._write_tensors(block, revision := self._revisions[block])
+        self._provisional_blocks.discard(block)
+        self._fingerprints[block] = self._verified_fingerprints.get((block, revision.digest), b"")
 
     def write_provisional_block(self, block: int, delta: NDArray[np.float32]) -> None:
         """Move the trained values of `block` along the client's own update `delta`."""
@@ -99,7 +101,7 @@ class TrainerBlocks:
         self._provisional_blocks.add(block)
         self._fingerprints[block] = compute_fingerprint(self._trainer.read_block(block))
 
-    def evaluate_pair(self, reference_blocks: Mapping[int, str]) -> LossPair | None:
+    def evaluate_pair(self, reference_blocks: Mapping[int, Revision]) -> LossPair | None:
         """See RoundPlan.reference_blocks. It writes each twice, and a provisional block four times."""
         if (loss := self._evaluate_with({})) is None:
             return None
@@ -126,15 +128,13 @@ class TrainerBlocks:
             self._check.check_all_blocks()
             self._check = None
 
-    def _evaluate_with(self, digests: Mapping[int, str]) -> float | None:
-        """Return the held-out loss of the committed revisions, with `digests` in place of those blocks."""
+    def _evaluate_with(self, references: Mapping[int, Revision]) -> float | None:
+        """Return the held-out loss of the committed revisions, with `references` replacing those blocks."""
         self._require_restored_blocks()
         previous_revisions = {}
         try:
-            for block in sorted(self._provisional_blocks.union(digests)):
-                revision = (
-                    self.open_revision(block, digests[block]) if block in digests else self._revisions[block]
-                )
+            for block in sorted(self._provisional_blocks.union(references)):
+                revision = references.get(block, self._revisions[block])
                 previous_revisions[block] = self._get_training_revision(block)
                 self._unrestored_blocks.add(block)
                 self._write_tensors(block, revision)

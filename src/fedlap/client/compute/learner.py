@@ -7,7 +7,7 @@ import math
 import threading
 import time
 import timeit
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, Self, TypeVar
@@ -88,16 +88,22 @@ class TrainerLearner:
         revision = await asyncio.to_thread(self._blocks.open_revision, block, digest)
         if self._schedule is None:
             return await self._call_trainer(self._blocks.write_revision, block, revision)
+        if block in self._queued_blocks:  # A round between the two writes would follow both.
+            self._schedule.cancel_queued_rounds()
         self._queued_blocks[block] = revision
         await self._schedule.write_block(partial(self._write_queued_block, block))
         return digest
 
     async def train_round(self, plan: RoundPlan) -> RoundOutput | PendingRound:
+        references = {  # Opened now, for the reason in write_block.
+            block: await asyncio.to_thread(self._blocks.open_revision, block, digest)
+            for block, digest in (plan.reference_blocks or {}).items()
+        }
         if self._schedule is not None:
-            return await self._schedule.train_round(self._train_scheduled_round, plan)
+            return await self._schedule.train_round(partial(self._train_scheduled_round, references), plan)
         interruption = threading.Event()
         try:
-            return await self._call_trainer(self._train_round, plan, interruption)
+            return await self._call_trainer(self._train_round, references, plan, interruption)
         finally:
             interruption.set()
 
@@ -169,10 +175,12 @@ class TrainerLearner:
                 f"the trainer's block {block} has checksum {checksum}, not {revision.digest}"
             )
 
-    def _train_scheduled_round(self, plan: RoundPlan, interruption: threading.Event) -> RoundOutput:
+    def _train_scheduled_round(
+        self, references: Mapping[int, Revision], plan: RoundPlan, interruption: threading.Event
+    ) -> RoundOutput:
         blocks = self._blocks
         try:
-            result = self._train_round(plan, interruption)
+            result = self._train_round(references, plan, interruption)
         except BaseException:
             if self._blocks is blocks:  # Otherwise a resync would show the failure of an in-place trainer.
                 blocks.reset_block(plan.block)
@@ -190,11 +198,13 @@ class TrainerLearner:
     async def _call_trainer(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.wrap_future(self._trainer_thread.submit(function, *arguments))
 
-    def _train_round(self, plan: RoundPlan, interruption: threading.Event) -> RoundOutput:
+    def _train_round(
+        self, references: Mapping[int, Revision], plan: RoundPlan, interruption: threading.Event
+    ) -> RoundOutput:
         (blocks := self._blocks).prepare_training(plan.block)
         if hasattr(self._trainer, "set_round_number"):
             self._trainer.set_round_number(plan.round)
-        losses = None if plan.reference_blocks is None else self._blocks.evaluate_pair(plan.reference_blocks)
+        losses = None if plan.reference_blocks is None else blocks.evaluate_pair(references)
         self._trainer.start_round(plan.block, plan.seed)
         step_count = 0
         while not interruption.is_set() and plan.should_continue(step_count) and self._trainer.train_step():

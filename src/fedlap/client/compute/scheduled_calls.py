@@ -32,6 +32,10 @@ ResultT = TypeVar("ResultT")
 _MAX_PROBE_TIME_SHARE = 0.05
 
 
+def _get_ready_result(future: Future[RoundOutput | None]) -> RoundOutput | None:
+    return future.result() if future.done() and not future.cancelled() else None
+
+
 class ScheduledCalls:
     """A call that is late has no result. It keeps the thread, so the calls after it may be late too."""
 
@@ -55,6 +59,11 @@ class ScheduledCalls:
         self._real_step_seconds = deque([0.0], maxlen=2)
         """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
         self._error: BaseException | None = None
+        self._uncollected_rounds: set[Future[RoundOutput | None]] = set()
+
+    def cancel_queued_rounds(self) -> None:
+        for future in self._uncollected_rounds:
+            future.cancel()
 
     async def write_block(self, write: Callable[[], None]) -> None:
         """`write` also runs if the thread becomes free only after its time."""
@@ -102,6 +111,7 @@ class ScheduledCalls:
             return train(replace(plan, should_continue=should_continue), cancel_event)
 
         def cancel_round() -> None:
+            self._uncollected_rounds.discard(future)
             future.cancel()
             cancel_event.set()
 
@@ -111,20 +121,20 @@ class ScheduledCalls:
             finally:
                 cancel_round()
 
-        future = self._submit_call(run_round)
+        self._uncollected_rounds.add(future := self._submit_call(run_round))
         try:
             await clock.run_steps()
         except asyncio.CancelledError:
             cancel_round()
             raise
-        result = future.result() if future.done() else None
+        result = _get_ready_result(future)
         return PendingRound(result.step_count if result else started_count, collect_result)
 
     def _take_result(
         self, plan: RoundPlan, clock: RoundClock, collection_time: float, future: Future[RoundOutput | None]
     ) -> RoundOutput | None:
         """Return None if the round was too short for a step, whatever the data."""
-        result = future.result() if future.done() else None
+        result = _get_ready_result(future)
         self._apply_probe(collection_time)
         self._raise_error()
         duration_seconds = collection_time - clock.start_time
