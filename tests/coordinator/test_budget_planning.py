@@ -157,6 +157,15 @@ async def test_a_plan_fits_clients_that_paid_for_updates_which_no_key_holder_saw
         assert (await fetch_policy(planner, "other", None)).costs.account_costs.quantiles == ()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reports of two accounts are not added")
+async def test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw():
+    async with run_planner(TOTAL_POLICY) as planner:
+        for job_id in ("first", "second"):
+            await planner.run_job(job_id, released_count=1, privacy_epsilon=2.0)
+            planner.record_check_ins(range(2), CheckIn(job_id, 0, 0, budget=BudgetReport(0.0)))
+        assert_budget_is_filled(2 * compute_max_cost(2.0), compute_cost(await planner.plan_job("third")))
+
+
 async def test_a_revoked_subjects_false_budget_refuses_no_job():
     async with run_planner() as planner:
         first = await planner.run_job("first", released_count=1)

@@ -130,6 +130,12 @@ async def test_different_archives_of_format_2_count_as_branches(tmp_path):
     assert await merge_records(tmp_path, records) == 4.0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two archives have the same bytes")
+async def test_branches_of_format_2_that_ended_with_equal_costs_count_in_both(tmp_path):
+    records = [await create_record([({"client-0": 1.0},)]) for _ in range(2)]
+    assert await merge_records(tmp_path, records) == 2.0
+
+
 @pytest.mark.parametrize("release", ["0_3_0", "0_4_0"])
 async def test_directories_of_a_release_add_nothing_to_the_upgrade_of_the_latest(
     tmp_path, monkeypatch, release

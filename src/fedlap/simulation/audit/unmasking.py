@@ -15,6 +15,8 @@ from fedlap.simulation.audit.noise import Noise, NoiseChecker, find_wrong_deviat
 from fedlap.simulation.audit.round_sums import RoundInput, RoundSums
 from fedlap.simulation.history import MaskSumServed
 
+_SET_COUNT = 3
+
 
 @dataclass(frozen=True)
 class RoundMeans:
@@ -52,12 +54,20 @@ class Unmasker:
         )
         noise = np.where(is_released, unmasked, masking.centre_residues(-served[FIRST_VALUE_SUM:], ring_bits))
         value_deviation, self._statistics_deviation = masking.compute_deviations(self._masking, order)
-        if self._masking.guarantee:  # Without one, the key holders withhold the statistics of small sets.
-            self._statistics_noise.append(leading[FIRST_STATISTICS_SUM:].astype(np.float32))
+        set_noise, served_sets = (
+            words[FIRST_STATISTICS_SUM:FIRST_VALUE_SUM].reshape(_SET_COUNT, -1) for words in (leading, served)
+        )
+        max_set_count = _SET_COUNT
+        if not self._masking.guarantee:  # The key holders then serve zeros for a small set.
+            set_noise = set_noise[served_sets.any(axis=1)]
+            max_set_count = len(source.updates) // self._masking.min_sum_size
+        self._statistics_noise.extend(set_noise.astype(np.float32))
         if leading[:CHECK_SUM_COUNT].any():
             findings = [Violation("P2", f"the masks of round {number} are not those of its contributors")]
         elif served[CHECK_SUM_COUNT:FIRST_STATISTICS_SUM].any():
             findings = [Violation("P5", f"round {number} released the salts of its evaluation sets")]
+        elif len(set_noise) > max_set_count:
+            findings = [Violation("P5", f"round {number} released a set below the minimum sum size")]
         elif abs(unmasked[~is_released]).sum() < abs(noise[~is_released]).sum():
             findings = [Violation("P5", f"round {number} released a stripe below the minimum sum size")]
         else:
