@@ -131,6 +131,28 @@ async def test_damaged_range_beyond_the_prefix_is_not_blamed_on_the_client(leade
     await assert_round_counts(leader, [payload])
 
 
+@pytest.mark.parametrize("later_writes", ["overlapping", "many"])
+async def test_later_writes_do_not_hide_the_damage_of_a_held_range(leader, later_writes):
+    payload = leader.create_payload(1, 0)
+    ranges = [(29_000, len(payload))]
+    if later_writes == "many":
+        ranges = [*((start, start + 10) for start in range(30_000, 41_000, 10)), (41_000, len(payload))]
+    for start, stop in [(0, 5000), (10_000, 30_000), *ranges]:
+        await leader.send_upload("client", 1, payload, offset=start, body=payload[start:stop])
+    flip_bit(find_spool_file(leader.directory, payload), 28_990)
+    with pytest.raises(UnavailableError, match="do not match their checksum"):
+        await leader.send_upload("client", 1, payload, offset=5000, body=payload[5000:10_000])
+    assert (await leader.send_upload("client", 1, payload)).status == "received"
+    await assert_round_counts(leader, [payload])
+
+
+async def test_client_that_sends_conflicting_ranges_is_not_taken_for_a_damaged_disk(leader):
+    payload = leader.create_payload(1, 0)
+    await leader.send_upload("client", 1, payload, offset=10_000, body=bytes(1000))
+    await leader.send_upload("client", 1, payload, offset=10_500)
+    assert (await leader.send_upload("client", 1, payload, body=payload[:10_200])).status == "invalid"
+
+
 def test_every_range_of_a_growing_prefix_has_a_checksum(tmp_path):
     generator, hasher, data = random.Random(1), UpdateHasher(2**20), b""
     with (tmp_path / "spool").open("w+b", buffering=0) as file:

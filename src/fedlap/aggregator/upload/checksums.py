@@ -9,6 +9,8 @@ from blake3 import blake3
 
 from fedlap.aggregation.update_hash import Leaf
 
+_MAX_RUN_BYTES = 2**19
+
 
 class SpoolCorruptionError(OSError):
     """The disk did not return the bytes that were written to a spool file."""
@@ -33,3 +35,25 @@ def read_verified_leaves(descriptor: int, leaves: Sequence[Leaf]) -> memoryview:
     if any(blake3(data[leaf.start - start : leaf.stop - start]).digest() != leaf.checksum for leaf in leaves):
         raise SpoolCorruptionError(errno.EIO, f"{subject} do not match their checksum")
     return data
+
+
+class RunChecksums:
+    """The checksums of disjoint writes. Consecutive writes form a run, and share one."""
+
+    def __init__(self, max_run_count: int) -> None:
+        self._max_run_count = max_run_count
+        self._runs: dict[int, tuple[int, blake3]] = {}
+        """By its stop offset, the start offset and the hasher of each run."""
+
+    def record_write(self, offset: int, data: memoryview) -> None:
+        is_continued = offset in self._runs and offset - self._runs[offset][0] < _MAX_RUN_BYTES
+        start, hasher = self._runs.pop(offset) if is_continued else (offset, blake3())
+        if len(self._runs) < self._max_run_count:
+            self._runs[offset + len(data)] = start, hasher.update(data)
+
+    def verify_file(self, descriptor: int) -> None:
+        for stop, (start, hasher) in self._runs.items():
+            read_verified_leaves(descriptor, [Leaf(start, stop, hasher.digest())])
+
+    def clear_runs(self) -> None:
+        self._runs.clear()

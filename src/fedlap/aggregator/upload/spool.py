@@ -11,13 +11,12 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
-from blake3 import blake3
-
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES
 from fedlap.aggregation.range_check import RangeSampler
 from fedlap.aggregation.scheme import PayloadValidator
-from fedlap.aggregation.update_hash import Leaf, UpdateHasher
+from fedlap.aggregation.update_hash import UpdateHasher
 from fedlap.aggregator.upload.checksums import (
+    RunChecksums,
     SpoolCorruptionError,
     read_verified_leaves,
     select_covering_leaves,
@@ -29,7 +28,8 @@ from fedlap.protocol.manifest import Contribution
 RETRY_AFTER_SECONDS = 1.0
 MAX_HELD_RANGES = 64
 _READ_BACK_BYTES = 2**19
-_MAX_HELD_WRITE_COUNT = 1024
+# A run's hasher has 2 kB, and clients send ranges of four times this size.
+_MIN_MEAN_RUN_BYTES = 2**17
 # This many damaged uploads within this time are reported as a failed disk.
 _REPORTED_DAMAGE_COUNT = 3
 _DAMAGE_WINDOW_SECONDS = 600.0
@@ -144,8 +144,8 @@ class SpooledUpload:
         self._validator = validator
         self._hasher = UpdateHasher(size_bytes)
         self._header = b""
-        self._held_writes: collections.deque[Leaf] = collections.deque()
-        """The latest writes beyond the prefix. They tell a damaged file from an invalid payload."""
+        self._held_checksums = RunChecksums(MAX_HELD_RANGES + size_bytes // _MIN_MEAN_RUN_BYTES)
+        """Of the writes beyond the prefix. They tell a damaged file from an invalid payload."""
         self._file: BinaryIO | None = None
         self._lock = threading.Lock()
 
@@ -206,15 +206,20 @@ class SpooledUpload:
     def _store_bytes(self, offset: int, data: memoryview) -> None:
         if self._file is None:
             self._file = self._spool.create_file(self.size_bytes)
-        descriptor, written_bytes, stop = self._file.fileno(), 0, offset + len(data)
-        if self.held_ranges:
-            intact_writes = (item for item in self._held_writes if item.stop <= offset or stop <= item.start)
-            self._held_writes = collections.deque(intact_writes, _MAX_HELD_WRITE_COUNT)
+        # Held bytes never change, so that their checksums stay valid.
+        start, stop = offset, offset + len(data)
+        for held_start, held_stop in (*self.held_ranges, (stop, stop)):
+            if start < (gap_stop := min(held_start, stop)):
+                self._store_new_bytes(self._file.fileno(), start, data[start - offset : gap_stop - offset])
+            start = max(start, held_stop)
+
+    def _store_new_bytes(self, descriptor: int, offset: int, data: memoryview) -> None:
+        written_bytes = 0
         while written_bytes < len(data):
             written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
         if offset > self.received_bytes:
-            self._hold_range(offset, stop)
-            self._held_writes.append(Leaf(offset, stop, blake3(data).digest()))
+            self._hold_range(offset, offset + len(data))
+            self._held_checksums.record_write(offset, data)
             return
         self._extend_prefix(data)
         while self.held_ranges and self.held_ranges[0][0] <= self.received_bytes:
@@ -227,9 +232,8 @@ class SpooledUpload:
     def _find_damaged_write(self) -> SpoolCorruptionError | None:
         """Held ranges are validated from the file, so the client may not be at fault for an error."""
         try:
-            for item in self._held_writes:
-                assert self._file is not None
-                read_verified_leaves(self._file.fileno(), [item])
+            if self._file is not None:
+                self._held_checksums.verify_file(self._file.fileno())
         except SpoolCorruptionError as error:
             return error
         return None
@@ -258,5 +262,6 @@ class SpooledUpload:
                     "digest", f"the payload has digest {update_hash.digest}, not {self.digest}"
                 )
             self.contribution = self._validator.create_contribution(self.client_id, update_hash)
+            self._held_checksums.clear_runs()
         # Assigned last, so that a reader that sees a whole payload also sees `contribution`.
         self.received_bytes += len(data)
