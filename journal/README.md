@@ -99,6 +99,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Addresses, PEM files and output paths](addresses-and-pem-files.md) |
 |  | [The audit log, and signing exports instead of versions](accountability.md) |
 |  | [A load balancer that follows DNS](load-balancer.md) |
+|  | [Signed URLs for a CDN](signed-downloads.md) |
 |  | [How the deployment files were checked](deployment-checks.md) |
 |  | [A dashboard that is right during failures](dashboard.md) |
 |  | [Restore and key rotation must not break a promise](backup-and-rotation.md) |

@@ -50,6 +50,20 @@ So a crash near a round's end now delays it about twice as long, and the job sti
 One pair of runs had default updates, 150 clients a round, T = 12 s, 6% dropouts and two aggregators. Three crashes left 28, 21 and 21 updates uncounted before, and 12, 7 and 13 after; about 2 a round are late without a fault.
 Their delays went from 0.24, 0.24 and 0.26 periods to 0.46, 0 and 0.45. Most of the remaining clients made no further request for their update, as those do that have dropped out.
 
+## An independent test
+
+A model tester who wrote none of this tried it on real processes, once each. One of three clients withheld its update, so the round could not be committed.
+
+| Signal | Exit after | Outcome |
+|---|---|---|
+| Two SIGINT and a SIGTERM to `cluster up` | 0.8 s | No process remained |
+| SIGTERM, paused job | Under 0.5 s | Five uploads were sent again, and the job finished |
+| SIGTERM, plain job; the update is released after 0.5 s | 0.9 s | No upload was dropped |
+| Two SIGTERM | 6.3 s, the drain's timeout | The second changes nothing; SIGINT is the documented immediate stop |
+
+An independent load generator ran four times for 120 to 150 s: with spools of 60 kB and kills, pauses and cuts; with those spools and 31 SIGTERM; and twice with disk faults as well.
+Its checker made one report: a coordinator exited with status 143 instead of 0. It had run for 0.3 s. That is the status for a SIGTERM before its event loop runs, and it stays.
+
 ## A failover of the key holders
 
 Two threads sum masks ahead, because more delay the envelope checks. A new leader used the same two for all recorded masks. It now uses every thread for those, and for a release.
