@@ -53,17 +53,20 @@ async def test_seeded_clients_train_on_the_file_and_one_survives_its_replacement
         )
         devices.append(Device(cluster.create_profile("device", name), tmp_path / name))
         devices[-1].trainer = TransformersTrainer(chat_path)
-    kept, replaced = devices
-    kept.should_hold = lambda update: update.round == 2
+    replaced, other_data = devices[1], data[:-4000] + bytes(4000)
+
+    def replace_file(event):
+        if isinstance(event, events.TrainingStarted) and event.round >= 4:
+            Path("replaced.gguf").write_bytes(other_data)
+            replaced.on_event = lambda event: None
+
+    replaced.on_event = replace_file
     async with run_devices(*devices):
-        await replaced.wait_for_event(events.UploadEnded, lambda event: event.update.round == 3)
-        Path("replaced.gguf").write_bytes(other_data := data[:-4000] + bytes(4000))
-        event_count = len(replaced.events)
-        kept.release_update(2)
         await asyncio.gather(*(device.wait_for_event(events.JobCompleted) for device in devices))
 
-    later_types = list(map(type, replaced.events[event_count:]))
-    assert later_types.index(events.ResyncFinished) < later_types.index(events.UpdateEncoded)
+    earlier_events = replaced.events[: list(map(type, replaced.events)).index(events.ResyncFinished)]
+    assert max(event.round for event in earlier_events if isinstance(event, events.TrainingStarted)) >= 4
+    assert max(event.update.round for event in earlier_events if isinstance(event, events.UpdateEncoded)) < 4
     assert [
         sum(item.max_size_bytes == len(data) for item in list_downloads(device)) for device in devices
     ] == [0, 1]
