@@ -48,6 +48,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Measuring what a planted secret leaks](planted-secret.md) |
 |  | [Model review of the privacy protocol](privacy-review.md) |
 |  | [Model review of the private scheme](privacy-review-2.md) |
+|  | [Model review of format 5's privacy code, and of exclusion](privacy-review-3.md) |
 | Codec | [Patch coder](patch-coder.md) |
 |  | [Revisions on a grid](revision-grid.md) |
 |  | [Coding steps on a grid](grid-coder.md) |
@@ -130,6 +131,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Partial failures, and records from many hosts](simulated-faults.md) |
 |  | [Review of dependencies and design](review.md) |
 |  | [The tests that the fixes of 0.4.0 changed](changed-tests.md) |
+|  | [Model review of the checks that 0.5.0 deleted or changed](changed-tests/review.md) |
+|  | [A model tester checks the servers](server-tester.md), and [the tests that it changed](changed-tests/server-tester.md) |
 |  | [The promises that 0.4.0 states more weakly](changed-promises.md) |
 |  | [What the fixes of 0.4.0 cost together](cost-of-fixes.md) |
 | Operator's tools | [Repeated submissions, late commands and unfinished exports](operator-requests.md) |

@@ -95,6 +95,19 @@ def test_a_tenth_of_the_chats_is_held_out_although_all_have_the_same_question(tm
     assert 2650 < create_dataset(write_records(tmp_path / "chats", records)).count_examples() < 2750
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first exchange decides the side")
+@pytest.mark.parametrize("is_opening_held_out", [False, True])
+def test_chats_that_all_share_their_first_exchange_are_split(tmp_path, is_opening_held_out):
+    def count_trained_examples(chats):
+        path = write_records(tmp_path / "chats", [{"messages": create_messages(*chat)} for chat in chats])
+        return create_dataset(path, max_length=256).count_examples()
+
+    openings = (("Hi", f"Hello {index}") for index in range(100))
+    opening = next(item for item in openings if (count_trained_examples([item]) == 0) == is_opening_held_out)
+
+    assert 0 < count_trained_examples([(*opening, "?", f"r{index}") for index in range(100)]) < 100
+
+
 def test_client_whose_chats_are_all_held_out_says_so(tmp_path, caplog):
     dataset = create_dataset(write_questions(tmp_path / "chats", *HELD_OUT_QUESTIONS))
 

@@ -1,0 +1,54 @@
+# Review of the deleted and changed checks
+
+A model reviewer that wrote none of them compared 41b05ef with 81648a19: tests, the promise check, goals, scenarios, the audit and docs/guarantees.md.
+It listed every deleted test, and every definition that lost a line, from the syntax trees. It read the changed lines, up to 170 characters each.
+Deleted tests were matched to this directory's lists and to their successors by name, and only doubtful ones were read.
+
+## Restored
+
+| Check | Finding | Now |
+|---|---|---|
+| The audit's comparison of statistics without noise | Switched off, and in no list | Every served set must be exact, and too many served sets violate P5. `audit/test_statistics_checks.py` plants both bugs |
+| `branches_that_0_3_0_ended_with_equal_costs_count_in_both` | Deleted, but a cost is still lost. No fix exists, since the archives are equal | Expected failure, known issue |
+| `a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw` | Passed before, and was deleted: a regression. Adding the reports would count twice those that the total limit already bounds | Expected failure, known issue |
+| `released_blob_is_kept_until_a_copy_has_been_idle_for_the_grace` | Passed before. A blob that the copy skips is now deleted at once, and the known issue had been removed | Expected failure, known issue |
+| `a_growing_file_whose_chats_share_their_first_exchange_gets_a_held_out_chat` | Its successor has 25 openings, not one. With one, nothing is held out, or one time in ten nothing is trained, on every device of that app: a regression | Expected failure, known issue |
+
+## Former expected failures
+
+pytest collected 48 cases at 41b05ef, not 49.
+
+| Cases | Outcome |
+|---|---|
+| 4: the main job's error, harmful clients (2), processor time | Still expected failures, with known issues |
+| 1: forged losses | A narrower expected failure, with a known issue |
+| 1: equal branches | Restored above |
+| 10: inflated deadline, fleet model (2), JavaScript ledger, unrecorded revocation, damaged inode, copies (2), lost blob, own certificate | Tests of the same situation without the mark |
+| 32: reporters (18), failover (2), schedule (3), guard (2), offline costs, command id, coverage, early backup, lagging directory, edited chat, killed tokenizer | Rewritten against the new design, without the mark |
+
+The early backup's key now lives for 30 days, by design.
+
+## Weaker, and accepted
+
+| Change | Reason |
+|---|---|
+| P4's resync reads the base locally | The whole block is still verified |
+| The training loss alone pauses no job; a cohort of 100 to 399 without noise has one set | Both follow from paired evaluation. Status and the known issues state them |
+| After an exclusion, a replica that was only cut off cannot replace a failed member | Stated in the guarantees; it halts and loses nothing |
+| Two clocks that are a week fast can readmit a revoked token | New with the expiry of entries. It has an expected failure and a known issue |
+| Budget planning runs without servers; 11,000 refusals are counted within 10% | The costs are compared exactly, and the count comes from a sample |
+| Three blob tests no longer alter file times | A changed time now marks another process's file. They step the clock or corrupt the content, which are the real situations |
+| A truncated `cp` over an unreadable blob is no longer survived | The operator overwrites that file. The product's own downloads never do |
+| A spool file that is damaged at byte 6; a cut follower answers 503 | The sums are still compared, and the token is still refused |
+
+No existing goal or scenario changed.
+
+## The seal's timeout
+
+The padded seal's limit fell from 1,115 s to 945 s, with the same settings. The timeout now limits silence. A trickling sender
+is still abandoned when the slow request's probe evicts it. The simulation's fixed hash seed hides no dependence on set order from real processes, which get random ones.
+The same seeds now give other executions, because keys draw from them.
+
+## The reviewer's own changes
+
+Four tests pass a `Revision` to `evaluate_pair` instead of a digest, with the same assertions. The traces of `test_public_times.py` also count corrupt blocks. No second model has checked these.
