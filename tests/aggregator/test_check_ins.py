@@ -37,15 +37,15 @@ from tests.coordinator.fleet import run_tasks
 from tests.support.aggregators import Seal, serve_leader
 from tests.support.cluster import provision_cluster, wait_until
 
-_NUMBERS = itertools.count(1)
-
 
 async def exchange_reports(leader, epoch=1, invited_ids=(), **announced):
     """Send an announcement if `announced` has any of its fields."""
     fields = {"job_id": "job-1", "state": "running", "rounds": (AnnouncedRound(1, ("member",), 60.0),)}
     job_id = (fields := fields | announced).pop("job_id")
     announcement = Announcement(
-        position=RecordPosition(epoch, 1), number=next(_NUMBERS), jobs={job_id: AnnouncedJob(**fields)}
+        position=RecordPosition(epoch, 1),
+        number=next(leader.message_numbers),
+        jobs={job_id: AnnouncedJob(**fields)},
     )
     return await leader.exchange_messages(
         leader.urls[0],

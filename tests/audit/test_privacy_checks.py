@@ -1,5 +1,6 @@
 """The audit of masked jobs passes real ones, and fails for each bug planted in servers or clients."""
 
+import math
 import re
 from types import SimpleNamespace
 
@@ -11,6 +12,7 @@ from fedlap import failpoints
 from fedlap.aggregation import budget, masked, masked_encoder, noise, range_check
 from fedlap.client.state import privacy
 from fedlap.client.state.job import JobState
+from fedlap.client.state.pacing import Pacer
 from fedlap.codec.ring import get_word_dtype
 from fedlap.key_holder import budgets, mask_sums
 from fedlap.key_holder.server import ENDPOINTS
@@ -55,6 +57,12 @@ def list_details(audit, promise):
 def correlate_noise(monkeypatch):
     """The planner finds no use for correlation if every client takes part in every round."""
     monkeypatch.setattr(budget, "_CORRELATIONS", [0.8])
+
+
+@pytest.fixture(autouse=True)
+def disable_stop_times(monkeypatch):
+    """On a loaded machine, a real deadline would give the phones unequal step counts."""
+    monkeypatch.setattr(Pacer, "compute_stop_time", lambda *_: math.inf)
 
 
 @pytest.fixture

@@ -9,8 +9,10 @@ import numpy as np
 import pytest
 
 from fedlap.client import events
+from fedlap.client.compute import measurement
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.state.pacing import Pacer
+from fedlap.client.trainer import StepTimes
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
 from tests.support.cluster import wait_until
@@ -88,11 +90,14 @@ async def test_error_of_a_step_is_an_update_of_zeros(job: TinyJob, error_type):
         assert {item.weight for item in await wait_for_uploads(job, device)} == {0}
 
 
-async def test_error_of_a_step_does_not_end_a_client_whose_trainer_lacks_measure_steps(job: TinyJob):
+async def test_error_of_a_step_does_not_end_a_client_whose_trainer_lacks_measure_steps(
+    job: TinyJob, monkeypatch
+):
     class FailingTrainer(UnmeasuredTrainer):
         def train_step(self):
             raise RecursionError
 
+    monkeypatch.setattr(measurement, "_MIN_DEFAULT_STEP_TIMES", StepTimes(0.05, 0.1))
     await job.submit_job(rounds=ROUND_COUNT, privacy_epsilon=8.0)
     device, peer = job.create_devices()
     device.trainer, weights = FailingTrainer(), None

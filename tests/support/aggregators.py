@@ -82,7 +82,7 @@ class ScriptedLeader:
         self.ended_job_ids: tuple[str, ...] = ()
         self.retained_job_ids: set[str] = set()
         self.job_views: dict[str, messages.JobView] = {}
-        self._counter = itertools.count(1)
+        self.message_numbers = itertools.count(1)
         self._stack = stack
         self.cohort_ids: list[str] = []
         self._views: dict[str, messages.ClusterView] = {}
@@ -184,7 +184,7 @@ class ScriptedLeader:
     async def exchange_messages(self, url: str, **fields: object) -> messages.ExchangeReply:
         async with self._exchange_locks[url]:
             request = messages.ExchangeRequest(
-                **{"epoch": self.epoch, "number": next(self._counter)} | fields
+                **{"epoch": self.epoch, "number": next(self.message_numbers)} | fields
             )
             reply = await self.post_message(url, messages.EXCHANGE_PATH, request, messages.ExchangeReply)
             if request.view is not None:
@@ -197,7 +197,7 @@ class ScriptedLeader:
 
     async def freeze_round(self, round_number: int) -> Seal:
         """Freeze every aggregator and choose the first holder of each client's update."""
-        label = seals.SealLabel(self.job.job_id, round_number, self.epoch, next(self._counter))
+        label = seals.SealLabel(self.job.job_id, round_number, self.epoch, next(self.message_numbers))
         replies = await asyncio.gather(
             *(self.post_message(url, seals.FREEZE_PATH, label, seals.FreezeReply) for url in self.urls)
         )
@@ -321,8 +321,8 @@ class ScriptedLeader:
                 )
                 for job_id, job in view.jobs.items()
             }
-            position = RecordPosition(view.epoch, next(self._counter))
-            announcement = Announcement(position=position, number=next(self._counter), jobs=jobs)
+            position = RecordPosition(view.epoch, next(self.message_numbers))
+            announcement = Announcement(position=position, number=next(self.message_numbers), jobs=jobs)
             await self.exchange_messages(url, epoch=max(view.epoch, self.epoch), announcement=announcement)
             self._announced[url] = (view, cohort_ids)
 

@@ -4,6 +4,7 @@ import asyncio
 from pathlib import Path
 
 from playwright.async_api import expect
+from safetensors.numpy import load_file, save_file
 
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.transport.config import write_access_profile
@@ -13,9 +14,19 @@ from tests.support.cluster import run_cluster
 from tests.training.test_job_commands import run_command, run_example
 
 
+def scale_layers(path):
+    """A diverged first layer only saturates the tanh, so the output layer's weights bound the loss.
+
+    Unscaled, it rises by a random 0.15 to 0.5 nats. Scaled, every client's rise exceeds the clip.
+    """
+    tensors = load_file(path)
+    save_file({name: tensors[name] * (0.1 if name.startswith("0.") else 10) for name in tensors}, path)
+
+
 async def test_a_learning_rate_of_5_pauses_the_job_at_its_first_evaluation(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     await run_example("save", "model")
+    scale_layers("model/model.safetensors")
     Path("job.toml").write_text(
         'model = "model"\nrounds = 40\nclients_per_round = 3\nmin_updates = 3\nlearning_rate = 5.0'
     )
