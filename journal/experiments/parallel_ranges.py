@@ -8,7 +8,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from fedlap.client.compute.learner import MemoryPayload
+from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.download.request import DownloadAttempt
 from fedlap.client.interfaces import Download, PendingUpdate
 from fedlap.client.state.links import ConnectionTuner

@@ -10,7 +10,7 @@ import time
 
 from aiohttp import web
 
-from fedlap.client.compute.learner import MemoryPayload
+from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.state.links import ConnectionTuner
 from fedlap.client.state.operations import SendUpdate
