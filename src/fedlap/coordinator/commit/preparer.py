@@ -50,7 +50,6 @@ class VersionPreparer:
         self._job = job
         self._round_number = chain.latest_version + 1
         self._block = chain.descriptor.get_block(self._round_number)
-        self._base_version = chain.descriptor.get_base_version(self._round_number)
         self._trained = get_block_values(chain.descriptor, self._block)
 
     async def prepare_version(self, seal: Coroutine[None, None, RoundMean]) -> PreparedVersion:

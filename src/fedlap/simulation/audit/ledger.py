@@ -21,8 +21,6 @@ class Violation(msgspec.Struct, frozen=True):
 class Version:
     digest: str
     manifest: ManifestDocument
-    announcement_time: float
-    """When the first phone accepted the manifest."""
     contributors: ContributorsDocument | None
     """None for version 0."""
 
@@ -62,7 +60,7 @@ def load_ledger(history: History) -> Ledger | None:
         contributors = (
             msgspec.json.decode(referenced_document, type=ContributorsDocument) if manifest.change else None
         )
-        versions.append(Version(announcement.digest, manifest, announcement.time, contributors))
+        versions.append(Version(announcement.digest, manifest, contributors))
     if not versions:
         return None
     return Ledger(
