@@ -39,3 +39,33 @@ A suspension no longer enters a scheduled pace. An unscheduled one omits a singl
 
 With a median of 13 chats and a log-normal spread, chats fill 64% of 20 steps, 76% of 13 and 80% of 11. A budget in proportion to the fill would need four changes, each with a longer wait for
 significance, so the leader takes the power 2.5. The test repeats in every round: at three standard errors, one of 20 simulated jobs ended at 6 steps instead of 11. It now needs four.
+
+## Measurements
+
+`fedlap simulate` at epsilon 8, one run per figure. T is measured before the job, so a drift of the machine's speed enters the ratio.
+
+| Real training | `effective_ratio` | `counted_work` | Version 1 after the job is opened; mean round |
+|---|---|---|---|
+| SmolLM2, 3 clients on 4 cores, 10 rounds | 1.058, 1.055 | 1.13, 1.14 | 31 s; 21 s |
+| distilgpt2, the same fleet, `max_length` 256; 1024 | 1.035; 1.038 | 1.12; 1.12 | 18 s; 11 to 12 s |
+| distilgpt2, 12 of 20 clients on 32 cores, 12 rounds | 0.989, 0.926, 0.979 | 1.25, 1.18, 1.31 | 26, 21, 26 s; 14, 12, 15 s |
+| distilgpt2, 3 clients, 20 rounds, before the measured step got its factor of 1.1 and the grace was shortened | 1.111 | 0.94 | 22 s; 10 s |
+
+A ratio below 1 is no gain: the 12 largest of 15 updates count, and that machine's speed varied. Timed inside three clients, gradients filled 97% of the wall-clock time.
+
+Between the two SmolLM2 runs, release 0.4.0 trained 83 tokens per client-second against 137, by examples times each client's mean length. That is **1.65 times, and misses the goal of 1.7**.
+A timeout ended that run after 8 rounds, and all three of 0.4.0 on 32 cores before their reports. Little idle time is left, so the rest must come from the step: one pass over three
+chats of equal length took 13 to 18% less time per token on blocks 15 and 29, and no less on block 0. The old measurement of T took 366 s here; the new one takes about 90 s for all 30 blocks.
+
+| Synthetic phones | Before | With the schedule |
+|---|---|---|
+| `few_chats` | | 1.290, with 12 steps from round 8. Chats filled 78% of the budget. Rounds trained 78% of what 20 steps would, and 46% of their clients' chats |
+| `uniform` with blocks of 300,000; with a fixed cohort | 0.990; 1.015, at its full block size | 1.003; 1.028 |
+| `realistic`, 100 rounds, blocks of 250,000, on 4 cores | 1.138 with release 0.4.0 | 1.201, then 1.158 |
+
+The old product was not timed under the new emulator. After the `few_chats` run the target fill rose from 80% to 82%, and both noisy copies of the count are pooled; only the unit tests' model has run with that.
+
+The first `realistic` run showed two mistakes. Slow links reserved the grace twice. And **a client exceeded its epsilon by one update**, because the next round started before the pending one was charged.
+Pending rounds now count, and the charge checks the budget again.
+
+A model tester suspended clients for most of a round. They sent an update of 8 tokens at the full privacy cost, although the round was still open. That is not fixed.

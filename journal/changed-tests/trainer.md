@@ -32,4 +32,6 @@
 | `test_step_meter`: a busy period; later measurements | The same situations, with the benchmark that replaced later steps |
 | `test_encoder_restart`: the measurement waits for a restart (two); rounds on cached examples (three); the first chat's kill (`xfail`) | A step waits for the restart. `round_trains_all_chats_although_one_gets_the_process_killed`, `longest_step_covers_the_start_of_the_process`, `restart_is_suspended_at_the_timeout_of_its_step` |
 | `cancelled_call_frees_the_thread_and_suspends_the_template` | The step returns False instead of raising, which keeps earlier steps |
+| `client_with_one_example_shows_the_pace_and_steps_of_any_other` | Its trainer declares its 0.05 s per step. The assertions are unchanged |
+| `an_ignored_label_is_named_and_metadata_is_not` | Another text, because the former one is held out and adds a warning |
 | `TinyTrainer` | It declares its times, so that private test jobs stay short. `UnmeasuredTrainer` does not |
