@@ -19,8 +19,11 @@ The reply names the node's chunks. The leader merges any that it does not know, 
 | Sorted hashes in an array | A tenth of the memory, by calculation, but the key holders need the subjects, and 597 MiB is within the goal |
 | 202 and polling | A caller that has revoked itself cannot poll. The reply instead says when the last lease ends, which holds through any failure |
 
-None of these was built. A token's id ends with its expiry, so an entry needs no field for it. Entries are dropped only when the leader's and the caller's clocks agree,
-because one fast clock would otherwise readmit a token for good. Subjects stay, since they cover future tokens.
+None of these was built.
+
+**Expiry was built, and removed.** A token's id ended with its expiry, and its entry was dropped once the leader's and the caller's clocks agreed on that. On one host those
+are one clock: 30 days fast, it readmitted a revoked token for good. A million entries cost only seconds, so all now stay. Short-lived credentials will need an expiry
+by uptime, as [keys](key-lifetime.md) have. Commit 28546944 has the removed code and its test.
 
 **Wrong first drafts.** A starting replica signed the entries of its own record, which would have merged another cluster's disk into the list. They now apply only locally, until the first lease.
 Comparing logs by their references, so that packing is committed, failed the log's property test.
@@ -28,7 +31,7 @@ Comparing logs by their references, so that packing is committed, failed the log
 **Cost.** A dead follower now delays a revocation by up to 11 s instead of 1 s, and a follower without a leader answers 503 where a majority used to suffice.
 The source grew by about 300 lines, although it was meant to shrink: the old paths had 671, and expiry, lists of devices, the registry's summary and the copy below are new.
 
-**An online issuer** can own a list by subclassing `RevocationOwner`. Its credentials' ids expire by themselves, and its subjects' revocations only stop renewals.
+**An online issuer** can own a list by subclassing `RevocationOwner`. Its subjects' revocations only stop renewals.
 
 ## A single key holder
 

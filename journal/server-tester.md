@@ -13,7 +13,7 @@ No announced version or release changed within the fault model, and no stated ep
 | A single coordinator from an old copy of the directory waited after a restore, and status suggested replacing the aggregators, which have the only later revocations | They refuse it, so it never hears of them | Status now names that cause as a possibility. No test checks the text |
 | SIGTERM during a node's start gave exit status 143 | The commands' new handler | Fixed |
 | An indented or one-line key failed with "PEM lib" | Two parsers read the key | Fixed. A `TRUSTED CERTIFICATE` block is still ignored, but the error names the label |
-| One fast clock that the leader and the caller share drops the entries of valid tokens | Entries expire by two clocks, which on one host are one | Open |
+| One fast clock that the leader and the caller share drops the entries of valid tokens | Entries expire by two clocks, which on one host are one | Fixed: [entries no longer expire](revocation-list.md) |
 | An unknown machine that a wrong clock dated later is admitted | Only clocks order it | Open, and known before |
 | A single key holder loses a revocation that no coordinator has copied | It confirms with one copy | Open, and known before |
 

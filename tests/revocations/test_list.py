@@ -1,4 +1,4 @@
-"""Long lists, expiry, the stored copies, and replacements that nobody has revoked."""
+"""Long lists, wrong clocks, the stored copies, and replacements that nobody has revoked."""
 
 import asyncio
 import re
@@ -104,40 +104,6 @@ async def test_first_leader_packs_the_list_of_an_earlier_release(tmp_path):
     assert list(log) == entries and log.head.previous is None
 
 
-@pytest.mark.parametrize("caller_offset_days", [0, -30])
-async def test_entries_expire_with_their_tokens_only_by_both_clocks(
-    tmp_path, monkeypatch, caller_offset_days
-):
-    class CallerTime:
-        monotonic = time.monotonic
-
-        def time():
-            return time.time() + caller_offset_days * DAY_SECONDS
-
-    provision_cluster(tmp_path, key_holder_count=0)
-    tokens = [
-        create_access_profile(tmp_path, "viewer", "a", days * DAY_SECONDS).token for days in (1, -1, -9, -20)
-    ]
-    entries = [
-        "subject:b",
-        "token:0123456789e12345",
-        *(f"token:{read_unverified_claims(item).jti}" for item in tokens),
-    ]
-    monkeypatch.setattr("fedlap.operations.operator_client.time", CallerTime)
-    chunk_directory = get_node_directory(tmp_path, "aggregator-1") / "data/revocations"
-    for batch in (entries, ["subject:c"]):
-        async with (
-            run_nodes(tmp_path, "coordinator-1", "aggregator-1"),
-            open_operator_client(tmp_path / "operator.toml") as operator,
-        ):
-            await operator.add_revocation(*batch)
-            await wait_until(lambda batch=batch: has_stored_entry(chunk_directory, batch[-1]))
-            if batch != entries and not caller_offset_days:
-                await wait_until(lambda: not has_stored_entry(chunk_directory, entries[-1]))
-    assert list(read_entries(tmp_path)) == [*entries[: None if caller_offset_days else 4], "subject:c"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two clocks decide that a token has expired")
 async def test_entry_outlasts_a_fast_clock_that_the_leader_and_the_caller_share(tmp_path, monkeypatch):
     provision_cluster(tmp_path, key_holder_count=0)
     token = create_access_profile(tmp_path, "viewer", "a", DAY_SECONDS).token

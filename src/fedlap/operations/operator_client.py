@@ -128,7 +128,7 @@ class OperatorClient:
         end_time, later_ids = time.monotonic(), list[str]()
         for start in range(0, len(entries), revocation_api.MAX_BATCH_LENGTH):
             batch = tuple(entries[start : start + revocation_api.MAX_BATCH_LENGTH])
-            message = revocation_api.Revocation(None, batch, _REVOCATION_WAIT_SECONDS, time.time())
+            message = revocation_api.Revocation(None, batch, _REVOCATION_WAIT_SECONDS)
             try:
                 reply: revocation_api.RevocationReply = await self._call_leader(
                     "POST", revocation_api.REVOCATIONS_PATH, message, revocation_api.RevocationReply

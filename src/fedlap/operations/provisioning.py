@@ -4,7 +4,6 @@ import contextlib
 import functools
 import logging
 import os
-import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -40,7 +39,7 @@ from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file, write_node_credentials
 from fedlap.security.machines import GRANT_NAME
 from fedlap.security.roles import NODE_ROLES, Role
-from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, is_entry_expired, read_unverified_claims
+from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
 from fedlap.storage.durable import write_file_durably
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
@@ -149,9 +148,7 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     write_authorities(directory / _AUTHORITIES_FILE_NAME, authority)
     configs = [_write_settings(directory, peer, topology) for peer in topology.peers]
     trust_bundle = build_trust_bundle(configs, authority)
-    revocations = tuple(
-        entry for entry in list_revocations(directory) if not is_entry_expired(entry, time.time())
-    )
+    revocations = tuple(list_revocations(directory))
     for peer, config in zip(topology.peers, configs, strict=True):
         write_node_certificates(config, _list_hosts(peer, config.url), authority, trust_bundle)
         if grant_issuer is not None:

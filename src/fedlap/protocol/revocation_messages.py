@@ -20,8 +20,6 @@ class Revocation(Message, frozen=True):
     entries: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_BATCH_LENGTH)] = ()
     wait_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """After this long, answer 202 if the committed entries are not in force yet. None waits for that."""
-    unix_seconds: float | None = None
-    """The caller's clock. Entries expire only by both this and the leader's."""
 
 
 class RevocationReply(Message, frozen=True):
@@ -54,7 +52,7 @@ class ListUpdate(Message, frozen=True):
     lease: Lease | None = None
     chunks: tuple[Chunk, ...] = ()
     obsolete_ids: tuple[str, ...] = ()
-    """Chunks whose entries are in the list or have expired."""
+    """Chunks whose entries are in the list."""
 
 
 class ListStatus(Message, frozen=True):

@@ -24,10 +24,6 @@ GRANT_SUBJECTS: dict[Role, str] = {"coordinator": "coordinators", "aggregator": 
 _MAX_CACHED_TOKENS = 65_536
 _MIN_RSA_KEY_BITS = 2048
 _TOKEN_PATTERN = re.compile(r"eyJ[\w-]+\.eyJ[\w-]+\.[\w-]+")
-# The id of a client's or user's token ends with its expiry, so that its revocation can expire too.
-_EXPIRING_ENTRY_PATTERN = re.compile(r"token:[0-9a-f]{16}e([0-9]{10})")
-# A node whose clock is slow still accepts the token after its expiry.
-_ENTRY_RETENTION_SECONDS = 7 * 86_400
 _MAX_ENTRY_LENGTH = 1000
 _PROOF_SEPARATOR = "~"
 _DECODING_ERRORS = (jwt.PyJWTError, msgspec.ValidationError, UnicodeError, RecursionError)
@@ -97,12 +93,6 @@ def validate_revocation(entry: str) -> None:
         raise InvalidInputError(f"revocation {entry!r} is neither token:ID nor subject:NAME")
 
 
-def is_entry_expired(entry: str, unix_seconds: float) -> bool:
-    """Return whether the revocation `entry` matches only a token that no node accepts at `unix_seconds`."""
-    match = _EXPIRING_ENTRY_PATTERN.fullmatch(entry)
-    return match is not None and int(match[1]) + _ENTRY_RETENTION_SECONDS < unix_seconds
-
-
 def load_public_key(public_key_pem: str) -> jwt.Key:
     """Bind the key to the algorithm of its type, so that a token cannot choose another."""
     try:
@@ -132,7 +122,7 @@ class TokenIssuer:
         set_key: str | None = None,
     ) -> str:
         expiry_unix_seconds = int(time.time() + lifetime_seconds)
-        token_id = token_id or f"{secrets.token_hex(8)}e{expiry_unix_seconds}"
+        token_id = token_id or secrets.token_hex(8)
         claims = {"sub": subject, "exp": expiry_unix_seconds, "role": role, "jti": token_id}
         claims |= {name: key for name, key in (("proof_key", proof_key), ("set_key", set_key)) if key}
         try:

@@ -22,7 +22,7 @@ from fedlap.runtime.revocations.store import CHUNK_TIMEOUT_SECONDS, fetch_chunk
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.machines import list_replacement_ids
 from fedlap.security.signed_revocations import MAX_CHUNK_LENGTH, VerifiedChunk, sign_chunk, split_entries
-from fedlap.security.tokens import is_entry_expired, validate_revocation
+from fedlap.security.tokens import validate_revocation
 from fedlap.transport.server import create_response, get_identity, read_message
 
 MIN_LEASE_SECONDS = 10.0
@@ -31,9 +31,6 @@ _LEASE_STALL_TIMEOUTS = 2
 _LEASE_MARGIN_SECONDS = 1.0
 _RENEWAL_SECONDS = 0.5
 _CONNECT_TIMEOUT_SECONDS = 4.0
-_EXPIRY_INTERVAL_SECONDS = 3600.0
-_MAX_LIVE_SHARE = 0.75
-"""Expired entries are dropped below this, because every node then receives the whole list again."""
 _MAX_REMOVALS_PER_UPDATE = 4
 _BATCH_CHARACTER_COUNT = 2**20
 
@@ -80,7 +77,7 @@ class RevocationOwner(abc.ABC):
         self._obsolete_ids: set[str] = set()
         self._rejected_ids: set[str] = set()
         self._sessions: dict[str, _Session] = {}
-        self._start_time, self._expired_at = time.monotonic(), -math.inf
+        self._start_time = time.monotonic()
         self._lock = asyncio.Lock()
         self._published, self._answered = ChangeSignal(), ChangeSignal()
 
@@ -138,8 +135,7 @@ class RevocationOwner(abc.ABC):
             raise InvalidInputError("a revocation needs `entry` or `entries`")
         await asyncio.to_thread(list, map(self._validate_entry, entries))
         await self._confirm_leadership()
-        expiry_time = None if message.unix_seconds is None else min(message.unix_seconds, time.time())
-        await self.add_entries(entries, Actor(*get_identity(request)), expiry_time)
+        await self.add_entries(entries, Actor(*get_identity(request)))
         remaining_seconds = await self._wait_until_in_force(message.wait_seconds)
         machine_ids = set(list_replacement_ids(entries))
         later_ids = set(map(self._node.verifier.machines.get_latest_id, machine_ids)) - machine_ids
@@ -147,11 +143,9 @@ class RevocationOwner(abc.ABC):
         response.set_status(202 if remaining_seconds else 200)
         return response
 
-    async def add_entries(
-        self, entries: Collection[str], actor: Actor | None = None, expiry_time: float | None = None
-    ) -> None:
+    async def add_entries(self, entries: Collection[str], actor: Actor | None = None) -> None:
         """Commit and publish `entries`, even if the caller is cancelled."""
-        task = asyncio.create_task(self._change_list(entries, actor, expiry_time))
+        task = asyncio.create_task(self._change_list(entries, actor))
         task.add_done_callback(lambda _: task.cancelled() or task.exception())
         await asyncio.shield(task)
 
@@ -164,24 +158,16 @@ class RevocationOwner(abc.ABC):
                 raise ForbiddenError(f"no current authority has signed its chunk {chunk.chunk_id}")
             await self.add_entries(entries)
 
-    async def _change_list(
-        self, entries: Collection[str], actor: Actor | None, expiry_time: float | None
-    ) -> None:
+    async def _change_list(self, entries: Collection[str], actor: Actor | None) -> None:
         async with self._lock:
             if not self._version:
                 await self._publish_log(self._log, 0)
-            if expiry_time is not None and time.monotonic() > self._expired_at + _EXPIRY_INTERVAL_SECONDS:
-                self._expired_at = time.monotonic()
-                live_entries = await asyncio.to_thread(
-                    lambda: [entry for entry in self._log if not is_entry_expired(entry, expiry_time)]
-                )
-                if len(live_entries) < _MAX_LIVE_SHARE * len(self._log):
-                    await self._append_entries(Log(), live_entries, None)
             if entries or self._log.head:
                 entries = await asyncio.to_thread(self._select_new_entries, entries)
-                await self._append_entries(self._log, entries, actor)
+                await self._append_entries(entries, actor)
 
-    async def _append_entries(self, base: Log[str], entries: Collection[str], actor: Actor | None) -> None:
+    async def _append_entries(self, entries: Collection[str], actor: Actor | None) -> None:
+        base = self._log
         if (log := await asyncio.to_thread(base.append_packed, entries, MAX_CHUNK_LENGTH)) != self._log:
             await self._commit_log(log, actor)
             await self._publish_log(log, len(base))
