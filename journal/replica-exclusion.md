@@ -34,6 +34,8 @@ None of these was a loss of data, and the bounded model could show none.
 | A replica ignored the leader for ever, 1 of 600 seeds | It had stored stage 1 alone, and the replica that it excluded then took over | It recovers again when that leader reports a commit |
 | A halt after a member was killed, 7 of 100 seeds of one restore schedule | The schedule, like an operator, took a returned replica for a voter before its readmission | It reports `recovering` until then |
 | The same, 1 of 100 | It had recovered a record from just before its exclusion | Heartbeats name the replicas that the leader does not count |
+| The same, 4 of 254 seeds with lost messages | It reported `follower` again as soon as those heartbeats timed out | It stays `recovering` until a heartbeat counts it, or a later epoch starts |
+| No `restore_conflict` 15 s after another lineage's majority returned, 9 of 254; 2 of 207 in 0.4.0 | The minority started its own recovery only after that majority had finished theirs, and each lost message costs 3 s. Neither exclusion nor the order of tests was the cause | A recovering peer's lineage counts too |
 | No exclusion in 120 s, 4 of 400 seeds with lost messages | Each new leader started the 30 s again, and doubled timeouts multiplied them | Heartbeats carry the absence to the next leader |
 
 Two more came from reasoning, and have tests. A leader can die after the readmission has reached only the returned replica, which then forwards that record.
@@ -45,7 +47,7 @@ And a member's uncommitted record can lose its only blob, which the dead replica
 |---|---|---|
 | `simulation.run --outages`: three and five replicas; 6,342 writes of stage 2 and 8,785 of stage 0; 9,553 wiped, old or corrupt disks; 3,267 clean stops | 3,000 | 0 |
 | `restart_survivors`: a dead minority, every kind of damage on the members, then its return | 400 | 0 |
-| The eleven schedules with several lineages | 50 each | 0 |
+| The twelve schedules with several lineages | 300 each | 0 |
 | `--outages` again, with the [one-phase commit](distant-replicas.md) | 2,000 | 0 |
 | The whole service with a masked job, both roles at once | 62 | 0 |
 

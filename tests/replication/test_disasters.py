@@ -10,6 +10,7 @@ from fedlap.protocol.operator_messages import Resignation
 from fedlap.replication.messages import Accept, Lineage, Term
 from fedlap.replication.replica import Replica
 from tests.replication.simulation import disasters
+from tests.replication.simulation.cluster import Conditions
 from tests.replication.simulation.environment import DiskImage
 from tests.replication.simulation.mutations import LINEAGE_MUTATIONS, apply_mutation
 from tests.replication.simulation.run import run_in_virtual_time
@@ -31,6 +32,45 @@ DISASTERS_BY_MUTATION = {
 def test_disaster_keeps_the_data_and_its_remedy_works(disaster):
     for seed in SEEDS:
         assert not disasters.run_disaster(disaster, seed), f"seed {seed}"
+
+
+def test_minority_reports_a_conflict_before_the_other_lineages_majority_has_recovered(monkeypatch):
+    async def run_schedule():
+        cluster, store_promise = disasters.DisasterCluster(0), Replica.store_promise
+        cluster.conditions = Conditions()
+        await cluster.require_progress()
+        cluster.stop_machines()
+        volumes, (majority, minority) = await cluster.start_empty(), cluster.split_machines()
+
+        async def delay_promise(replica, epoch):
+            if cluster.machines[replica.membership.own_id] in majority:
+                await asyncio.sleep(2 * disasters.HALT_SECONDS)
+            await store_promise(replica, epoch)
+
+        monkeypatch.setattr(Replica, "store_promise", delay_promise)
+        await cluster.restart_machines({machine: volumes[machine] for machine in majority})
+        await cluster.require_conflict(minority)
+        cluster.stop_machines()
+        return cluster.violations
+
+    assert not run_in_virtual_time(run_schedule())
+
+
+def test_nonvoter_that_times_out_its_leader_is_no_voter_until_a_later_epoch():
+    async def run_schedule():
+        cluster = disasters.DisasterCluster(0)
+        cluster.conditions = Conditions()
+        await cluster.require_progress()
+        follower = next(each for each in cluster.machines.values() if each not in cluster.list_leaders())
+        replica = follower.participant.replica
+        replica.nonvoter_epoch = epoch = replica.leader_epoch
+        replica.clear_leader_epoch(epoch)
+        assert not replica.is_voter
+        replica.promised_epoch = epoch + 1
+        assert replica.is_voter
+        cluster.stop_machines()
+
+    run_in_virtual_time(run_schedule())
 
 
 @pytest.mark.parametrize("name", LINEAGE_MUTATIONS)

@@ -269,8 +269,11 @@ class Participant:
             ]
 
         def is_lineage_abandoned(replies: Replies) -> bool:
+            """A recovering peer that holds another lineage cannot join a minority either."""
             foreign_count = sum(
-                reply.is_recovered and reply.lineage_id != lineage.id for reply in replies.values()
+                reply.lineage_id != lineage.id
+                for reply in replies.values()
+                if reply.is_recovered or reply.lineage_id
             )
             return len(self._membership.node_ids) - foreign_count < majority_count
 

@@ -102,12 +102,13 @@ class Replica:
 
     @property
     def is_voter(self) -> bool:
-        """Once this is true, another replica may stop."""
-        return (
-            self.is_recovered
-            and self.membership.own_id not in self.record.exclusion.node_ids
-            and (self.leader_epoch is None or self.leader_epoch != self.nonvoter_epoch)
-        )
+        """Once this is true, another replica may stop. A leader that is silent here may still exclude it."""
+        if self.leader_epoch is None:
+            is_admitted = self.nonvoter_epoch is None or self.promised_epoch > self.nonvoter_epoch
+        else:
+            is_admitted = self.leader_epoch != self.nonvoter_epoch
+        is_excluded = self.membership.own_id in self.record.exclusion.node_ids
+        return self.is_recovered and is_admitted and not is_excluded
 
     @property
     def known_commit(self) -> Record:
