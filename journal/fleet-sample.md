@@ -33,6 +33,29 @@ Each row includes those above it that were kept.
 The last four stop one or two rounds early. In the one that I traced, the limit rose once a fresh budget covered all remaining rounds, and the larger cohorts used up the first passes of the last two blocks.
 An exact answer needs each client's price per block, and a matching.
 
+## Continuations behind queued jobs
+
+In one promise check, the fifth continuation waited in round 1, and 19 of 24 clients could not take part. Its records were lost. The first suspects were the restore and the grace period,
+but [a model of that workload](../tests/coordinator/test_queued_continuations.py) has the symptom without either. The prediction had three faults:
+
+| Fault | Fix |
+|---|---|
+| A queued job's reserve was added to the clients that had spent most, also beyond their budgets. They cannot pay it, so others do, whom the next plan took for fresh | What a rank cannot pay falls on the others |
+| The reserve was added to the ledger, and the reports were compared with that sum, so it hid updates that no key holder saw | It is added to the greater of ledger and reports |
+| A report was read with its job's descriptor, which a restore can drop | The sample stores the account and the cost |
+
+The model has 24 clients and submits continuations while they are accepted. Each cell counts, of 100 seeds, those in which a job stopped early. It has no restore.
+
+| Queued jobs, at most | Unseen updates | Before | In round 1 | After | Finished jobs a seed, before and after |
+|---|---|---|---|---|---|
+| 2 | 15% | 39 | 0 | 0 | 6.3, 6.8 |
+| 2 | 100% | 44 | 0 | 0 | 6.1, 6.8 |
+| 5 | 15% | 93 | 4 | 0 | 5.9, 7.4 |
+| 5 | 100% | 97 | 6 | 0 | 5.4, 7.4 |
+
+Without unseen updates only the first fault applies, and 18 of 50 seeds with two queued jobs stopped; now none does. The reserve still assumes one cohort or the whole fleet.
+A bound for every possible cohort was not built: by calculation it would leave the next plan a third of the budget that it has now.
+
 ## Not built
 
 Aggregators still forward every idle check-in to the leader, which decides each invitation. Once they stop, they need forward only the sampled ones.

@@ -52,10 +52,14 @@ class Planner:
     async def enrol_clients(self, count):
         await self.holders.leader.record_enrolled_count(api.EnrolledCount(count))
 
-    def record_check_ins(self, indexes, check_in=FIRST_CONTACT):
+    def record_check_ins(self, indexes, check_in=FIRST_CONTACT, guarantee=None):
         for index in indexes:
             report = ClientReport(f"client-{index}", check_in, token_id=f"client-{index}")
-            self.sample.record_report(report, check_in.job_id, 0, get_time())
+            self.sample.record_report(report, check_in.job_id, 0, get_time(), guarantee)
+
+    def report_cost(self, indexes, job, cost):
+        budget = BudgetReport(max(compute_max_cost(job.guarantee.epsilon) - cost, 0.0))
+        self.record_check_ins(indexes, CheckIn(job.job_id, 0, 0, budget=budget), job.guarantee)
 
     async def plan_job(self, job_id, origin=None, **settings):
         spec, layout = replace(self._template.spec, **settings), self._template.layout
@@ -150,8 +154,7 @@ async def test_a_finished_job_that_spent_less_than_its_plan_leaves_budget():
 async def test_a_plan_fits_clients_that_paid_for_updates_which_no_key_holder_saw(policy, released_count):
     async with run_planner(policy) as planner:
         first = await planner.run_job("first", released_count=released_count, privacy_epsilon=4.0)
-        budget = BudgetReport(compute_max_cost(4.0) - compute_cost(first, 5))
-        planner.record_check_ins(range(2), CheckIn("first", 0, 0, budget=budget))
+        planner.report_cost(range(2), first, compute_cost(first, 5))
         second = await planner.plan_job("second", first if policy is POLICY else None)
         assert_budget_is_filled(compute_cost(first, 5), compute_cost(second))
         assert (await fetch_policy(planner, "other", None)).costs.account_costs.quantiles == ()
@@ -161,15 +164,33 @@ async def test_a_plan_fits_clients_that_paid_for_updates_which_no_key_holder_saw
 async def test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw():
     async with run_planner(TOTAL_POLICY) as planner:
         for job_id in ("first", "second"):
-            await planner.run_job(job_id, released_count=1, privacy_epsilon=2.0)
-            planner.record_check_ins(range(2), CheckIn(job_id, 0, 0, budget=BudgetReport(0.0)))
+            job = await planner.run_job(job_id, released_count=1, privacy_epsilon=2.0)
+            planner.report_cost(range(2), job, compute_max_cost(2.0))
         assert_budget_is_filled(2 * compute_max_cost(2.0), compute_cost(await planner.plan_job("third")))
+
+
+async def test_a_plan_fits_unseen_updates_of_a_job_that_a_restore_dropped():
+    async with run_planner() as planner:
+        first = await planner.run_job("first", privacy_epsilon=2.0)
+        backup = planner.store.state
+        second = await planner.run_job("second", first, released_count=0)
+        planner.report_cost(range(2), second, cost := compute_cost(first) + compute_cost(second, 4))
+        planner.store.state = backup
+        assert_budget_is_filled(cost, compute_cost(await planner.plan_job("third", first)))
+
+
+async def test_a_queued_job_reserves_its_budget_in_addition_to_unseen_updates():
+    async with run_planner() as planner:
+        first = await planner.run_job("first", released_count=0, privacy_epsilon=2.0)
+        planner.report_cost(range(2), first, compute_cost(first))
+        planner.record_job(second := await planner.plan_job("second", first, privacy_epsilon=4.0), "queued")
+        assert_budget_is_filled(*map(compute_cost, (first, second, await planner.plan_job("third", first))))
 
 
 async def test_a_revoked_subjects_false_budget_refuses_no_job():
     async with run_planner() as planner:
         first = await planner.run_job("first", released_count=1)
-        planner.record_check_ins([9], CheckIn("first", 0, 0, budget=BudgetReport(0.0)))
+        planner.report_cost([9], first, compute_max_cost(8.0))
         with pytest.raises(InvalidInputError, match="only 1 of fleet_size"):
             await planner.plan_job("second", first)
         planner.sample.apply_revocations({"subject:client-9"}, 1)

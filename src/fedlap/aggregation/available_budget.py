@@ -1,12 +1,13 @@
 """The part of the clients' privacy budgets that a new job cannot use. No I/O."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
-from fedlap.aggregation.cost_quantiles import combine_costs, summarise_costs
+from fedlap.aggregation.cost_quantiles import combine_costs, get_costs, list_last_ranks, summarise_costs
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, RecordedCosts
@@ -14,47 +15,78 @@ from fedlap.protocol.privacy import FormalGuarantee
 
 
 class JobUsage(NamedTuple):
+    """A job that has not ended."""
+
     job: JobDescriptor
-    unended_version: int | None
-    """Its latest version, unless it has ended."""
-    unavailable_costs: CostQuantiles = ()
-    """Of summarise_reports."""
+    latest_version: int
 
 
-def summarise_reports(job: JobDescriptor, sample: FleetSample) -> CostQuantiles:
-    """Return how much less than the whole budget of `job` its clients last reported to have left."""
-    if job.guarantee is None or (clients := sample.measured.get(job.job_id)) is None:
-        return ()
-    max_cost = compute_max_cost(job.guarantee.epsilon)
-    costs = (max_cost - item.budget.remaining_cost for item in clients.values.values() if item.budget)
-    return summarise_costs([cost for cost in costs if cost > 0], clients.weight)
+def summarise_reports(sample: FleetSample, account: str | None) -> Iterator[CostQuantiles]:
+    """Yield the last reported unavailable_cost of each job's clients in `account`, or with None in any."""
+    for clients in sample.measured.values():
+        costs = (item.unavailable_cost for item in clients.values.values() if account in (None, item.account))
+        yield summarise_costs([cost for cost in costs if cost > 0], clients.weight)
 
 
-def _reserve_costs(job: JobDescriptor, guarantee: FormalGuarantee, version: int) -> CostQuantiles:
-    """Return the cost of the rounds after `version`. One cohort may take part in all of them."""
+def _charge_cohort(paid: CostQuantiles, cohort: CostQuantile, cost_limit: float) -> CostQuantiles:
+    """Charge the first ranks. What one cannot pay below `cost_limit` falls on the ranks that replace it."""
+    unpaid_count, rank, quantiles = float(cohort.last_rank), 0, []
+    last_rank = max((item.last_rank for item in paid), default=0) + cohort.last_rank
+    for item in (*paid, CostQuantile(last_rank, 0.0)):
+        share = min((cost_limit - item.cost) / cohort.cost, 1.0)
+        if share > 0 and unpaid_count > 0:
+            count = min(item.last_rank - rank, math.ceil(unpaid_count / share))
+            quantiles.append(CostQuantile(rank + count, item.cost + share * cohort.cost))
+            unpaid_count -= share * count
+        rank = item.last_rank
+    return tuple(quantiles)
+
+
+def _charge_fleet(
+    paid: CostQuantiles, fleet: CostQuantile, max_cost: float, cost_limit: float
+) -> CostQuantiles:
+    """Charge the total of `fleet` in equal parts, each up to `max_cost` and to the client's `cost_limit`."""
+    ranks = list_last_ranks([paid, (fleet,)])
+    ranks = ranks[ranks <= fleet.last_rank]
+    counts, costs = np.diff(ranks, prepend=0), get_costs(paid, ranks)
+    remainders = np.clip(cost_limit - costs, 0.0, max_cost)
+    # `remainders` ascend. At each index, earlier ranks pay all that they have, and the others equal parts.
+    unpaid_costs = fleet.last_rank * fleet.cost - (np.cumsum(counts * remainders) - counts * remainders)
+    part = np.max(unpaid_costs / (fleet.last_rank - ranks + counts))
+    return tuple(map(CostQuantile, ranks.tolist(), (costs + np.minimum(remainders, part)).tolist()))
+
+
+def _reserve_costs(
+    paid: CostQuantiles, usage: JobUsage, guarantee: FormalGuarantee, cost_limit: float
+) -> CostQuantiles:
+    """Return `paid` with the job's remaining rounds. One cohort may take part in all of them."""
+    job, version = usage
     paid_cost, final_cost = (
         compute_stay_cost(job, count, guarantee.noise_correlation) / job.get_masking().noise_multiplier ** 2
         for count in (version, job.spec.rounds)
     )
-    max_cost = min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))
+    if (max_cost := min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))) <= 0:
+        return paid
     mean_cost = min((job.spec.rounds - version) * guarantee.mean_round_cost, max_cost)
-    cohort, fleet = CostQuantile(job.max_cohort_size, max_cost), CostQuantile(guarantee.fleet_size, mean_cost)
-    return combine_costs(np.maximum, [(cohort,), (fleet,)])
+    cohort = _charge_cohort(paid, CostQuantile(job.max_cohort_size, max_cost), cost_limit)
+    fleet = _charge_fleet(paid, CostQuantile(guarantee.fleet_size, mean_cost), max_cost, cost_limit)
+    return combine_costs(np.maximum, [paid, cohort, fleet])
 
 
-def predict_costs(recorded: CostQuantiles, usages: Iterable[JobUsage], account: str | None) -> CostQuantiles:
+def predict_costs(
+    paid: Sequence[CostQuantiles], usages: Iterable[JobUsage], account: str | None, total_epsilon: float
+) -> CostQuantiles:
     """Return the costs in `account`, or with None in all jobs, once all jobs have ended.
 
-    `recorded` is from the key holders' ledger. A client may have less left than that: it also pays for an
-    update that never reaches them.
+    Each of `paid` is a lower bound: the key holders' ledger lacks the updates that never reached them, and a
+    client's report can be outdated.
     """
-    reserved, reported = [recorded], []
-    for job, version, unavailable_costs in usages:
-        if (guarantee := job.guarantee) and account in (None, guarantee.account):
-            reported.append(unavailable_costs)
-            if version is not None:
-                reserved.append(_reserve_costs(job, guarantee, version))
-    return combine_costs(np.maximum, [combine_costs(np.add, reserved), *reported])
+    costs = combine_costs(np.maximum, paid)
+    for usage in usages:
+        if (guarantee := usage.job.guarantee) and account in (None, guarantee.account):
+            epsilon = total_epsilon if account is None else guarantee.epsilon
+            costs = _reserve_costs(costs, usage, guarantee, compute_max_cost(epsilon))
+    return costs
 
 
 def count_absent_clients(recorded: RecordedCosts, enrolled_count: int, present_count: int) -> int:

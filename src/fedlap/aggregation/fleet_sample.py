@@ -8,11 +8,13 @@ from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.hash_sample import HashSample
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.fleet_messages import FleetSnapshot, SampledClient, SampleSnapshot
+from fedlap.protocol.privacy import FormalGuarantee
 
 RETENTION_SECONDS = 7 * 86_400.0
 _EXPIRY_INTERVAL_SECONDS = 600.0
@@ -54,8 +56,15 @@ class FleetSample:
         self.revocation_change_count = 0
         self._next_expiry_at = -math.inf
 
-    def record_report(self, report: ClientReport, job_id: str | None, version: int, now: float) -> None:
-        """`version` is the latest one of the announced job `job_id`."""
+    def record_report(
+        self,
+        report: ClientReport,
+        job_id: str | None,
+        version: int,
+        now: float,
+        guarantee: FormalGuarantee | None = None,
+    ) -> None:
+        """`guarantee` and the latest `version` are those of the announced job `job_id`."""
         self.discard_expired_clients(now)
         client_id, check_in = report.client_id, report.check_in
         is_unable, is_loaded = is_unable_to_train(check_in), check_in.pending_bytes is not None
@@ -75,6 +84,9 @@ class FleetSample:
         is_measured = is_unable or (check_in.budget is not None and (is_loaded or check_in.refusal))
         if job_id is not None and is_measured:
             budget = None if is_unable else check_in.budget
+            if budget and guarantee:
+                cost = compute_max_cost(guarantee.epsilon) - budget.remaining_cost
+                client = replace(client, account=guarantee.account, unavailable_cost=cost)
             _merge_client(self._open_job(job_id), replace(client, budget=budget, first_budget=budget))
 
     def record_load_failure(self, client_id: str, token_id: str, job_id: str, now: float) -> None:

@@ -22,6 +22,9 @@ class SampledClient(Message, frozen=True):
     budget: BudgetReport | None = None
     first_budget: BudgetReport | None = None
     """The one with the highest remaining_cost."""
+    account: str | None = None
+    unavailable_cost: float = 0.0
+    """The job's whole budget in `account` less remaining_cost. A restore can drop the job's descriptor."""
 
 
 class SampleSnapshot(Message, frozen=True):

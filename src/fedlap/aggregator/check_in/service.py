@@ -243,7 +243,11 @@ class CheckInService:
 
     def _record_report(self, client_id: str, token_id: str, check_in: CheckIn, is_invited: bool) -> None:
         replies, report = self._require_replies(), ClientReport(client_id, check_in, token_id=token_id)
-        self.fleet_sample.record_report(report, replies.job_id, replies.job.latest_version, time.monotonic())
+        catalog = self._state.catalog
+        guarantee = catalog.job.guarantee if catalog and catalog.job.job_id == replies.job_id else None
+        self.fleet_sample.record_report(
+            report, replies.job_id, replies.job.latest_version, time.monotonic(), guarantee
+        )
         if not is_invited and client_id not in self._new_reports:
             if self._candidate_count >= _MAX_CANDIDATE_COUNT:
                 return

@@ -14,7 +14,7 @@ from fedlap.aggregation.available_budget import (
 from fedlap.coordinator.api.origin_coverage import find_ledger_entries
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
-from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
+from fedlap.protocol.key_holder_messages import CostQuantiles, FleetCosts, PolicyReply, RecordedCosts
 
 
 async def fetch_policy(leader: Leader, account: str | None, origin_id: str | None) -> PolicyReply:
@@ -23,20 +23,20 @@ async def fetch_policy(leader: Leader, account: str | None, origin_id: str | Non
     reply, costs, recorded = await key_holders.get_policy(), FleetCosts(), RecordedCosts()
     # The state is read before the costs, so a round that commits in between counts twice, and not never.
     state, sample = leader.store.state, leader.pool.get_fleet_sample()
-    relevant_jobs = [job for job in state.jobs if not job.has_ended or job.job_id in sample.measured]
-    usages = [
-        JobUsage(
-            descriptor, None if job.has_ended else job.latest_version, summarise_reports(descriptor, sample)
-        )
-        for job, descriptor in await leader.blobs.load_descriptors(relevant_jobs)
-    ]
+    unended_jobs = await leader.blobs.load_descriptors([job for job in state.jobs if not job.has_ended])
+    usages = [JobUsage(descriptor, job.latest_version) for job, descriptor in unended_jobs]
+
+    async def predict_quantiles(recorded: RecordedCosts, account: str | None) -> CostQuantiles:
+        paid = [recorded.quantiles, *summarise_reports(sample, account)]
+        return await asyncio.to_thread(predict_costs, paid, usages, account, reply.policy.total_epsilon)
+
     if account is not None:
         recorded = await key_holders.get_costs(account)
-        quantiles = await asyncio.to_thread(predict_costs, recorded.quantiles, usages, account)
+        quantiles = await predict_quantiles(recorded, account)
         costs = replace(costs, account_costs=replace(recorded, quantiles=quantiles))
     if reply.policy.total_epsilon < math.inf:
         recorded = await key_holders.get_costs(None)
-        quantiles = await asyncio.to_thread(predict_costs, recorded.quantiles, usages, None)
+        quantiles = await predict_quantiles(recorded, None)
         costs = replace(costs, total_costs=quantiles)
     if origin_id is not None:
         digests = await find_ledger_entries(origin_id, state, leader.blobs, key_holders)
