@@ -131,12 +131,25 @@ async def test_damaged_range_beyond_the_prefix_is_not_blamed_on_the_client(leade
     await assert_round_counts(leader, [payload])
 
 
-@pytest.mark.parametrize("later_writes", ["overlapping", "many"])
+@pytest.mark.parametrize(
+    "later_writes",
+    [
+        "overlapping",
+        "many",
+        pytest.param(
+            "reversed", marks=pytest.mark.xfail(strict=True, reason="the number of checksums is limited")
+        ),
+    ],
+)
 async def test_later_writes_do_not_hide_the_damage_of_a_held_range(leader, later_writes):
     payload = leader.create_payload(1, 0)
     ranges = [(29_000, len(payload))]
     if later_writes == "many":
         ranges = [*((start, start + 10) for start in range(30_000, 41_000, 10)), (41_000, len(payload))]
+    if later_writes == "reversed":
+        ranges = [(30_000, len(payload))]
+        for start in range(41_000, 40_000, -10):
+            await leader.send_upload("client", 1, payload, offset=start, body=payload[start : start + 10])
     for start, stop in [(0, 5000), (10_000, 30_000), *ranges]:
         await leader.send_upload("client", 1, payload, offset=start, body=payload[start:stop])
     flip_bit(find_spool_file(leader.directory, payload), 28_990)

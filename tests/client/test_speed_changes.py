@@ -1,5 +1,6 @@
 """A schedule follows the device's speed."""
 
+import asyncio
 import itertools
 import time
 from types import SimpleNamespace
@@ -14,9 +15,16 @@ from fedlap.client.state.pacing import StepProgress
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.errors import IntegrityError
 from tests.client.machine import Driver
-from tests.client.scheduled_client import LOCAL_STEPS, CancellableTrainer, MeasuredTrainer, load_client
+from tests.client.scheduled_client import (
+    LOCAL_STEPS,
+    CancellableTrainer,
+    MeasuredTrainer,
+    ResizingTrainer,
+    load_client,
+)
 from tests.client.test_privacy import ENROLMENT, RESULT, create_private_chain
 from tests.client.virtual_threads import use_virtual_clock
+from tests.support.trainer import UnmeasuredTrainer
 
 
 @pytest.mark.parametrize("trainer_type", [MeasuredTrainer, CancellableTrainer])
@@ -141,3 +149,32 @@ def test_corruption_that_a_collection_reports_discards_the_running_round_too():
 
     assert driver.train_round() == 2 and not driver.list_actions(events.UpdateEncoded)
     assert len(driver.list_started(ops.LoadModel)) == 2 and driver.train_round() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the round's time passes during a suspension")
+@use_virtual_clock
+async def test_round_that_a_suspension_covers_is_skipped_or_completed(tmp_path):
+    async with load_client(tmp_path, trainer := ResizingTrainer()) as client:
+        trainer.step_seconds = 0.5
+        asyncio.get_running_loop().call_later(0.01, time.sleep, 30.0)
+
+        assert (await client.train_round()).step_count in (None, LOCAL_STEPS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a measurement's end changes the schedule")
+@use_virtual_clock
+async def test_slowdown_whose_measurement_outlasts_a_round_sends_no_zeros(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(0.05, 0.05)) as client:
+        await client.train_round()
+        trainer.times, trainer.step_seconds, trainer.probe_seconds = StepTimes(2.0, 2.0), 2.0, 2.0
+
+        assert 0 not in [item.step_count for item in await client.train_rounds(4)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="timing a real step would show its data")
+@use_virtual_clock
+async def test_slow_trainer_without_measure_steps_sends_no_zeros(tmp_path):
+    async with load_client(tmp_path, trainer := UnmeasuredTrainer()) as client:
+        trainer.step_seconds = 20.0
+
+        assert 0 not in [item.step_count for item in await client.train_rounds(4)]

@@ -170,3 +170,13 @@ def test_example_count_of_a_private_job_does_not_show_which_chats_are_held_out(t
     trainer.start_round(0, 0)
     assert not trainer.train_step() and not trainer.finish_round().delta.any()
     assert trainer.count_examples() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a chat with another opening is another chat")
+def test_rewritten_first_question_holds_out_no_trained_reply(tmp_path):
+    def split_chats(question):
+        records = [{"messages": create_messages(question, f"reply {index}")} for index in range(60)]
+        return split_replies(create_dataset(write_records(tmp_path / "chats.jsonl", records)))
+
+    (trained, _), (_, held_out) = split_chats("old"), split_chats("new")
+    assert trained & held_out <= {""}
