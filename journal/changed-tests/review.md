@@ -1,6 +1,6 @@
 # Review of the deleted and changed checks
 
-A model reviewer that wrote none of them compared 41b05ef with 81648a19: tests, the promise check, goals, scenarios, the audit and docs/guarantees.md.
+A model reviewer that wrote none of them compared 41b05ef with 3db13a88: tests, the promise check, goals, scenarios, the audit and docs/guarantees.md.
 It listed every deleted test, and every definition that lost a line, from the syntax trees. It read the changed lines, up to 170 characters each.
 Deleted tests were matched to this directory's lists and to their successors by name, and only doubtful ones were read.
 
@@ -35,13 +35,13 @@ The early backup's key now lives for 30 days, by design.
 | P4's resync reads the base locally | The whole block is still verified |
 | The training loss alone pauses no job; a cohort of 100 to 399 without noise has one set | Both follow from paired evaluation. Status and the known issues state them |
 | After an exclusion, a replica that was only cut off cannot replace a failed member | Stated in the guarantees; it halts and loses nothing |
-| Two clocks that are a week fast can readmit a revoked token | New with the expiry of entries. It has an expected failure and a known issue |
+| [Two flaky tests](stability.md) have another workload | Their assertions are unchanged. `test_privacy_checks.py` no longer meets a round that a deadline shortens, which it did only by chance |
 | Budget planning runs without servers; 11,000 refusals are counted within 10% | The costs are compared exactly, and the count comes from a sample |
 | Three blob tests no longer alter file times | A changed time now marks another process's file. They step the clock or corrupt the content, which are the real situations |
 | A truncated `cp` over an unreadable blob is no longer survived | The operator overwrites that file. The product's own downloads never do |
 | A spool file that is damaged at byte 6; a cut follower answers 503 | The sums are still compared, and the token is still refused |
 
-No existing goal or scenario changed.
+No existing goal or scenario changed. The test of expiring revocations went with that mechanism, which had made a revocation depend on clocks.
 
 ## The seal's timeout
 
