@@ -156,7 +156,8 @@ def test_corruption_that_a_collection_reports_discards_the_running_round_too():
 async def test_round_that_a_suspension_covers_is_skipped_or_completed(tmp_path):
     async with load_client(tmp_path, trainer := ResizingTrainer()) as client:
         trainer.step_seconds = 0.5
-        asyncio.get_running_loop().call_later(0.01, time.sleep, 30.0)
+        loop = asyncio.get_running_loop()
+        loop.call_later(0.01, loop.advance_clock, 30.0)
 
         assert (await client.train_round()).step_count in (None, LOCAL_STEPS)
 

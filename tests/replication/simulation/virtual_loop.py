@@ -61,6 +61,10 @@ class VirtualLoop(asyncio.BaseEventLoop):
     def time(self):
         return self._time
 
+    def advance_clock(self, seconds):
+        """No callback runs meanwhile, as in a suspended process."""
+        self._time += seconds
+
     def create_task(self, coroutine, **options):
         task = _NumberedTask(coroutine, next(self._task_numbers), loop=self, **options)
         if (process := current_process.get()) is not None:
