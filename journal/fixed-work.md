@@ -46,6 +46,7 @@ significance, so the leader takes the power 2.5. The test repeats in every round
 
 | Real training | `effective_ratio` | `counted_work` | Version 1 after the job is opened; mean round |
 |---|---|---|---|
+| SmolLM2, the whole scenario: 12 of 20 clients on 19 cores, 30 rounds, commit 81648a19 | 0.914, with a `time_ratio` of 1.087 | 1.19 | 37 s; 20 s |
 | SmolLM2, 3 clients on 4 cores, 10 rounds | 1.058, 1.055 | 1.13, 1.14 | 31 s; 21 s |
 | distilgpt2, the same fleet, `max_length` 256; 1024 | 1.035; 1.038 | 1.12; 1.12 | 18 s; 11 to 12 s |
 | distilgpt2, 12 of 20 clients on 32 cores, 12 rounds | 0.989, 0.926, 0.979 | 1.25, 1.18, 1.31 | 26, 21, 26 s; 14, 12, 15 s |
