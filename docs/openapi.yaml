@@ -276,12 +276,9 @@ components:
           items: {type: string}
           default: []
         cdn:
-          description: A CDN to prefer for downloads, and the signed query that replaces the token there.
-          type: [object, 'null']
-          properties:
-            url: {type: string}
-            query: {type: string}
-          required: [url, query]
+          anyOf:
+          - {$ref: '#/components/schemas/CdnAccess'}
+          - {type: 'null'}
           default: null
         next_announcement_seconds:
           anyOf:
@@ -368,6 +365,13 @@ components:
         weight: {type: number, exclusiveMinimum: 0, default: 1.0}
         site: {type: string, maxLength: 64, pattern: '^([a-z0-9][a-z0-9._-]*)?(?!\n)$', default: ''}
       required: [node_id, url, incarnation]
+    CdnAccess:
+      description: A client's expiring right to download from the CDN.
+      type: object
+      properties:
+        url: {type: string}
+        query: {type: string}
+      required: [url, query]
     LinkRates:
       description: Bytes per second.
       type: object

@@ -15,3 +15,9 @@ A wrong guess: that the self-pause missed its first evaluation because load made
 | Test | Change | Seconds |
 |---|---|---|
 | `client/test_schedule.py::test_error_of_a_step_does_not_end_a_client_whose_trainer_lacks_measure_steps` | Shorter assumed step times. Its steps raise at once, and `test_public_times.py` runs the default times on a virtual clock | 18 to 5 |
+
+**The audit's test of a coarse rounding failed again,** in 7 of 16 concurrent runs, so unequal steps were a wrong guess. In the failed runs' records all phones had four steps,
+and one sent 64 of 256 stripes in round 2. That test now fixes the width; its limit is unchanged.
+
+`test_faulty_scenario_passes_the_audit_on_shaped_links` failed once because `hang_load` did not fire: its 3 s coincided with a hung leader. The test is unchanged,
+and the simulator now starts that fault's time at the client's next load.

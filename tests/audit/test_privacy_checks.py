@@ -18,7 +18,7 @@ from fedlap.key_holder import budgets, mask_sums
 from fedlap.key_holder.server import ENDPOINTS
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, STRIPE_COUNT, PrivacyPolicy
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.fleet import synthetic_learner, updates
@@ -121,6 +121,8 @@ async def test_errors_exclude_the_noise_and_show_a_coarse_rounding(tmp_path, mon
     monkeypatch.setattr(
         masked_encoder.MaskedEncoder, "set_norm", lambda encoder, norm: set_norm(encoder, norm / level_factor)
     )
+    # After a slow upload one phone would omit stripes, and their absence would count as error.
+    monkeypatch.setattr(Pacer, "choose_width", lambda *_: STRIPE_COUNT)
     audit = await run_job(tmp_path)
     assert audit.findings == [] and audit.ledger.job.guarantee
     assert audit.rescaled_aggregation_error <= audit.aggregation_error

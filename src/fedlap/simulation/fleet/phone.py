@@ -56,7 +56,8 @@ class Phone:
     def apply_fault(self, fault: ClientFault) -> None:
         duration_seconds = fault.duration_seconds or _FOREVER_SECONDS
         if fault.action == "hang_load":
-            self._context.load_fault = (fault.index, time.monotonic() + duration_seconds)
+            self._context.load_fault = (fault.index, duration_seconds)
+            self._context.load_hung_until = None
             self._outages.put_nowait(_Outage("fault", 0.0))
             return
         self._context.write_record(FaultObserved(time.time(), fault.index, 1))

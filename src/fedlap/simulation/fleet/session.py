@@ -57,7 +57,8 @@ class PhoneContext:
     windows: ChargingWindows | None
     disk_full_until: float = 0.0
     load_fault: tuple[int, float] | None = None
-    """The index of a hang_load fault, and the monotonic time until which load_model blocks."""
+    """The index of a hang_load fault, and its duration, which begins with the next load_model."""
+    load_hung_until: float | None = None
     encoders: dict[int, tuple[UpdateEncoder, bytes]] = dataclasses.field(default_factory=dict)
     """By round, the last encoder that was created, and its secret."""
 
@@ -201,9 +202,11 @@ class _InterceptedLearner:
         return await self._learner.train_round(plan)
 
     async def load_model(self, *arguments: Any) -> Any:
-        if (fault := self._context.load_fault) and (remaining_seconds := fault[1] - time.monotonic()) > 0:
-            self._context.write_record(FaultObserved(time.time(), fault[0], 1))
-            await asyncio.sleep(remaining_seconds)
+        if fault := self._context.load_fault:
+            if self._context.load_hung_until is None:
+                self._context.load_hung_until = time.monotonic() + fault[1]
+                self._context.write_record(FaultObserved(time.time(), fault[0], 1))
+            await asyncio.sleep(self._context.load_hung_until - time.monotonic())
         return await self._learner.load_model(*arguments)
 
 
