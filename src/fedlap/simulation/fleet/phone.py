@@ -56,8 +56,10 @@ class Phone:
     def apply_fault(self, fault: ClientFault) -> None:
         duration_seconds = fault.duration_seconds or _FOREVER_SECONDS
         if fault.action == "hang_load":
-            self._context.load_fault = (fault.index, duration_seconds)
-            self._context.load_hung_until = None
+            previous, self._context.load_fault = self._context.load_fault, (fault.index, duration_seconds)
+            # A repetition of the same fault only moves its end.
+            is_repeated = previous is not None and previous[0] == fault.index
+            self._context.load_hung_until = time.monotonic() + duration_seconds if is_repeated else None
             self._outages.put_nowait(_Outage("fault", 0.0))
             return
         self._context.write_record(FaultObserved(time.time(), fault.index, 1))
