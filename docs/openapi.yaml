@@ -541,7 +541,44 @@ components:
           - {type: number, exclusiveMinimum: 0, maximum: 10}
           - {type: 'null'}
           default: null
+        eligibility:
+          type: object
+          propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}
+          additionalProperties:
+            anyOf:
+            - type: array
+              items:
+                anyOf:
+                - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+                - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+                - {type: boolean}
+              maxItems: 256
+              minItems: 1
+            - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+            - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+            - {type: boolean}
+            - {$ref: '#/components/schemas/AttributeRange'}
+          maxProperties: 16
+          default: {}
+        priority: {type: number, minimum: 0.01, maximum: 100.0, default: 1.0}
       required: [rounds, clients_per_round]
+    AttributeRange:
+      description: Inclusive bounds. A number is compared as a number, and a text as a version such as "0.5.1".
+      type: object
+      properties:
+        min:
+          anyOf:
+          - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+          - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+          - {type: 'null'}
+          default: null
+        max:
+          anyOf:
+          - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+          - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+          - {type: 'null'}
+          default: null
+      required: []
     ModelLayout:
       type: object
       properties:

@@ -23,11 +23,15 @@ class AnnouncedRound(Message, frozen=True):
 
 
 class AnnouncedJob(Message, frozen=True, kw_only=True):
+    number: int = 0
+    """The Announcement.number at which this entry, or the list of aggregators, last changed."""
     state: JobState = "idle"
     latest_version: int = 0
     rounds: tuple[AnnouncedRound, ...] = ()
     unassigned_ids: tuple[str, ...] = ()
     """The invited clients that are in none of `rounds`."""
+    uninvited_ids: tuple[str, ...] = ()
+    """The members of `rounds` that serve another job. They may still upload."""
     aggregator_weights: dict[str, float] = msgspec.field(default_factory=dict)
     """AggregatorAddress.weight for this job's clients, by node id. The default is 1."""
     ignores_sites: bool = False
@@ -44,9 +48,12 @@ class Announcement(Message, frozen=True, kw_only=True):
     position: RecordPosition
     number: int
     jobs: dict[str, AnnouncedJob] = msgspec.field(default_factory=dict)
-    """By job id. A client is invited to at most one."""
+    """The entries that the receiver lacks. Another job of the view keeps its entry, even a former leader's.
+    A client is invited to at most one job."""
     aggregators: tuple[AggregatorAddress, ...] = ()
     download_urls: tuple[str, ...] = ()
+    failure_timeout_seconds: float = 10.0
+    """The silence after which one server suspects another."""
 
 
 class ClientReport(msgspec.Struct, frozen=True, array_like=True):

@@ -12,9 +12,9 @@ MAX_ATTRIBUTE_COUNT = 16
 RELEASE_ATTRIBUTE = "release"
 """The version of the client's software. It counts towards MAX_ATTRIBUTE_COUNT."""
 
-_Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z][A-Za-z0-9_-]*(?!\n)$", max_length=32)]
-_Value = Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]+(?!\n)$", max_length=64)]
-Attributes = Annotated[dict[_Name, _Value], msgspec.Meta(max_length=MAX_ATTRIBUTE_COUNT)]
+AttributeName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z][A-Za-z0-9_-]*(?!\n)$", max_length=32)]
+AttributeValue = Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]+(?!\n)$", max_length=64)]
+Attributes = Annotated[dict[AttributeName, AttributeValue], msgspec.Meta(max_length=MAX_ATTRIBUTE_COUNT)]
 
 
 def create_attributes(values: Mapping[str, str | float | bool], release: str) -> dict[str, str]:
@@ -27,10 +27,12 @@ def create_attributes(values: Mapping[str, str | float | bool], release: str) ->
     for name, value in values.items():
         text = msgspec.json.encode(value).decode() if type(value) in (bool, int, float) else value
         _check_text(
-            name, _Name, "an attribute's name must be a letter and up to 31 letters, digits, '_' or '-'"
+            name,
+            AttributeName,
+            "an attribute's name must be a letter and up to 31 letters, digits, '_' or '-'",
         )
         attributes[name] = _check_text(
-            text, _Value, f"attribute {name} must have 1 to 64 printable characters"
+            text, AttributeValue, f"attribute {name} must have 1 to 64 printable characters"
         )
     return attributes
 

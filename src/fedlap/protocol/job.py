@@ -7,6 +7,7 @@ from typing import Annotated, Final, Literal
 
 import msgspec
 
+from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.encoding import Identifier
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import ModelLayout, TensorLayout
@@ -87,6 +88,10 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Clients that will take part: more need less noise. None is the number that is enrolled."""
     update_rms: _Rate | None = None
     """RMS of a typical update, near which masked updates are clipped. None derives it for Adam."""
+    eligibility: Eligibility = msgspec.field(default_factory=dict)
+    """Only clients whose attributes meet every condition are invited."""
+    priority: Annotated[float, msgspec.Meta(ge=0.01, le=100)] = 1.0
+    """Jobs that compete for clients fill their cohorts in proportion to it."""
 
     @property
     def bit_choices(self) -> tuple[int, ...]:

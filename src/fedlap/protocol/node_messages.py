@@ -40,7 +40,7 @@ class ClusterView(Message, frozen=True):
 
     epoch: int
     jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
-    """The jobs that are running or paused, or else the last one that ran."""
+    """The jobs that are running or paused, and the last few that have ended."""
     ended_job_ids: LogReference[Identifier] = msgspec.field(default_factory=LogReference)
     """Finished and cancelled jobs. Their rounds never open again."""
     previous_jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
@@ -72,6 +72,8 @@ class JobProgress(Message, frozen=True):
     """Why this aggregator's disk can take no further update of the oldest round."""
     can_merge_updates: bool = False
     """A merge would free spool space. It is measured together with `storage_problem`."""
+    spool_limit_bytes: int = 0
+    """The job's quota. 0 is AggregatorStatus.spool_limit_bytes."""
 
 
 class AggregatorStatus(Message, frozen=True):
@@ -142,6 +144,8 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     """The clients of the previous reply that are invited, of those that awaited a decision."""
     idle_check_ins_per_second: float = 100.0
     """The rate at which each class of uninvited clients is to return to this aggregator."""
+    check_in_demand: dict[str, float] = msgspec.field(default_factory=dict)
+    """Per running job, the check-ins per second of eligible idle clients that it needs here."""
     cursors: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
     """Per job and round, how many entries of the arrival order the leader already has."""
     merges: dict[str, MergeRequest] = msgspec.field(default_factory=dict)
@@ -158,3 +162,5 @@ class ExchangeReply(Message, frozen=True):
     outdated_ids: frozenset[str] = frozenset()
     """The clients that were refused for their format since the previous reply."""
     fleet_snapshot: FleetSnapshot | None = None
+    unadopted_job_ids: frozenset[str] = frozenset()
+    """The jobs of the request's announcement whose view is not loaded. The leader sends them again."""
