@@ -76,6 +76,8 @@ class Invitations:
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
+        self.released_ids: set[str] = set()
+        """The members that `release_client` has given to another job."""
         self.budget = CatchUpBudget(job)
         self.supply = BudgetSupply(job, fleet)
         self._sample_count = 0
@@ -103,6 +105,11 @@ class Invitations:
     def report_interval_seconds(self) -> float:
         seconds = max(_REPORT_INTERVAL_SHARE * self.round_seconds, self.cohort_size / _MAX_REPORTS_PER_SECOND)
         return min(max(seconds, _MIN_REPORT_INTERVAL_SECONDS), MAX_WAIT_SECONDS)
+
+    @property
+    def required_count(self) -> int:
+        """The clients that the job needs at once, with its standby clients."""
+        return count_required_clients(self.cohort_size)
 
     @property
     def idle_check_ins_per_second(self) -> float | None:
@@ -183,6 +190,16 @@ class Invitations:
             if (report.is_inherited or not report.is_invited) and (client or client_id in self._member_ids):
                 invited_ids.append(client_id)
         return invited_ids
+
+    def release_client(self, client_id: str) -> None:
+        """End the invitation without a failure. The client keeps its open rounds, and gets no other."""
+        self.clients.pop(client_id, None)
+        self.released_ids |= {client_id} & self._member_ids
+
+    def withdraw_client(self, client_id: str) -> None:
+        """Like `release_client`, for a client that will not deliver its open rounds."""
+        self.release_client(client_id)
+        self.withdrawn_ids |= {client_id} & self._member_ids
 
     def apply_revocations(self) -> bool:
         """Treat the revoked clients as withdrawn. Return whether the fleet's revocations have changed."""
@@ -279,6 +296,7 @@ class Invitations:
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         self._oldest_member_ids = {client_id for cohort in job.cohorts[:1] for client_id in cohort.client_ids}
         self.withdrawn_ids &= self._member_ids
+        self.released_ids &= self._member_ids
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
         if has_new_round:
@@ -337,6 +355,8 @@ class Invitations:
         return max(self._invitation_counts[client_id], client_id in self._excluded_until)
 
     def _try_invite_client(self, report: ClientReport, required_count: int) -> bool:
+        if report.client_id in self.released_ids:
+            return False
         # A round that lacks clients takes even one whose budget ends with it.
         is_short = len(self.readiness.ready) < self._job.min_updates
         round_count = 1 if is_short else self._job.open_round_count + 1

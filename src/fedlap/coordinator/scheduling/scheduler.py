@@ -169,8 +169,9 @@ class Scheduler:
         readiness = self.invitations.classify_clients(self.estimator.patch_size_bytes, now)
         invitations = self.invitations
         supply = invitations.supply if invitations.is_budget_limited else None
+        previous_ids = [key for key in newest.client_ids if key not in invitations.released_ids]
         client_ids, released_ids = select_cohort(
-            job, readiness, newest.number + 1, newest.client_ids, invitations.cohort_size, supply
+            job, readiness, newest.number + 1, previous_ids, invitations.cohort_size, supply
         )
         if newest.number + 1 == job.spec.rounds:
             released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)
@@ -253,7 +254,7 @@ class Scheduler:
 
     def _list_ready_ids(self) -> list[str]:
         ready = sorted(self.invitations.readiness.ready, key=lambda client: client.failure_count)
-        return [client.client_id for client in ready]
+        return [client.client_id for client in ready if client.client_id in self.invitations.clients]
 
     def _create_round(self, job: JobRecord, number: int, now: float) -> RoundMachine:
         opened_at = now
