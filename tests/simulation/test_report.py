@@ -9,6 +9,7 @@ from fedlap.simulation.audit.checks import AuditResult
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Violation, load_ledger
 from fedlap.simulation.history import (
     AssignmentReceived,
+    InvitationEnded,
     ManifestAccepted,
     ReplicaInspected,
     RoundTrained,
@@ -92,6 +93,8 @@ def test_counted_work_is_the_share_of_steps_in_the_largest_updates(tmp_path):
     records = [
         ReplicaInspected(9, "coordinator-1", documents, ()),
         RoundTrained(2, "phone-0", 1, 1, 52, (), ""),
+        InvitationEnded(9, "phone-0", 1, "simulation"),
+        InvitationEnded(8, "phone-5", 4, "simulation"),
         *(ManifestAccepted(version, "phone-0", version, f"manifest-{version}") for version in range(3)),
     ]
 
@@ -99,6 +102,7 @@ def test_counted_work_is_the_share_of_steps_in_the_largest_updates(tmp_path):
 
     assert (report.counted_work, report.participation) == ((11 + 14) / 48, (3 + 4) / 12)
     assert (report.counted_updates, report.discarded_work, report.coverage) == (8, 0.5, 5 / 6)
+    assert report.client_seconds_per_update == (8 + 4) / 8
 
 
 def test_report_gives_the_delay_of_each_fault_that_had_an_effect(tmp_path):

@@ -36,6 +36,13 @@ class JobOpened(_ClientRecord, frozen=True):
     job_id: str
 
 
+class InvitationEnded(_ClientRecord, frozen=True):
+    """A span in which the phone was invited, assigned to a round or not."""
+
+    start_time: float
+    job_id: str
+
+
 class AssignmentReceived(_ClientRecord, frozen=True):
     """The phone saw its ticket for a round. A restarted phone records it again."""
 
@@ -210,6 +217,7 @@ class SpoolSampled(TimedRecord, frozen=True):
 Record = (
     PresenceChanged
     | JobOpened
+    | InvitationEnded
     | AssignmentReceived
     | RoundTrained
     | UpdateCreated

@@ -36,7 +36,7 @@ class Phone:
         self._behaviour = worker.behaviour
         self._generator = random.Random(f"{worker.seed}/{phone.client_id}/behaviour")
         self._windows = None
-        if self._behaviour.online_rounds and self._behaviour.offline_rounds:
+        if self._behaviour.mean_online_share < 1 or self._behaviour.task_limit_rounds:
             generator = random.Random(f"{worker.seed}/{phone.client_id}/windows")
             self._windows = ChargingWindows(self._behaviour, generator)
         self._context = PhoneContext(worker, phone, device, self._generator, write_record, self._windows)

@@ -22,16 +22,28 @@ class Recorder:
         self._delivered_digests: set[str] = set()
         self._training: tuple[float, events.TrainingStarted] | None = None
         self._uploads: dict[int, tuple[float, bool]] = {}
+        self._invitation: tuple[str | None, float] = (None, 0.0)
+
+    def record_invitation(self, job_id: str | None) -> None:
+        """Note that the phone is now invited to `job_id`, or to no job."""
+        now, (previous_id, start_time) = time.time(), self._invitation
+        if job_id != previous_id:
+            self._invitation = (job_id, now)
+            if previous_id is not None:
+                self._write_record(history.InvitationEnded(now, self._client_id, start_time, previous_id))
 
     def record_event(self, event: events.Event) -> None:
         now, client_id, write_record = time.time(), self._client_id, self._write_record
         match event:
             case events.JobOpened():
                 write_record(history.JobOpened(now, client_id, event.job_id))
-            case events.CheckInAnswered():
+            case events.CheckInAnswered(reply=reply):
+                self.record_invitation(reply.job.job_id if reply.is_invited and reply.job else None)
                 for round_number in {item.round for item in event.reply.assignments} - self._assigned_rounds:
                     self._assigned_rounds.add(round_number)
                     write_record(history.AssignmentReceived(now, client_id, round_number))
+            case events.DiskFull() | events.JobCompleted():
+                self.record_invitation(None)
             case events.ManifestVerified():
                 write_record(history.ManifestAccepted(now, client_id, event.manifest.version, event.digest))
             case events.DownloadEnded(download=download):

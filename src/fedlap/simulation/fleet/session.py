@@ -94,9 +94,21 @@ class Session:
                 privacy=context.phone.privacy,
                 availability=context.windows,
                 observer=self._observe_event,
+                get_task_end_time=context.windows.get_task_end_time if context.windows else None,
             )
-            async with self._http, self._tasks:
-                await self._client.run()
+            try:
+                async with self._http, self._tasks:
+                    if context.windows is not None:
+                        self._tasks.create_task(self._record_task_ends(context.windows))
+                    await self._client.run()
+            finally:
+                self._recorder.record_invitation(None)
+
+    async def _record_task_ends(self, windows: ChargingWindows) -> None:
+        while True:
+            await windows.wait_until(True)
+            await windows.wait_until(False)
+            self._recorder.record_invitation(None)
 
     def _observe_event(self, event: events.Event) -> None:
         self._recorder.record_event(event)

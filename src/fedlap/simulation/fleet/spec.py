@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from fedlap.protocol.privacy import Enrolment
+from fedlap.simulation.scenario.availability import AvailabilityModel
 
 READY_LINE = "ready"
 START_LINE = "start"
@@ -31,19 +32,15 @@ class PhoneSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Real training: the phone's chats. Such a phone is the only one of its worker."""
 
 
-class Behaviour(msgspec.Struct, frozen=True, kw_only=True):
+class Behaviour(AvailabilityModel, frozen=True, kw_only=True):
     """The [fleet] keys of a scenario that phones emulate."""
 
-    train_seconds: float
-    """T, the unit of charging windows and absences."""
     median_example_count: float = 0.0
     """If it is set, a phone stops after one pass over its examples."""
     reconnect_fraction: float = 0.0
     delayed_fraction: float = 0.0
     dropout_fraction: float = 0.0
     invalid_fraction: float = 0.0
-    online_rounds: float = 0.0
-    offline_rounds: float = 0.0
 
 
 class WorkerSpec(msgspec.Struct, frozen=True, kw_only=True):

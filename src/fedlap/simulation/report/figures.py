@@ -16,6 +16,7 @@ from fedlap.simulation.history import (
     AssignmentReceived,
     BlockResynced,
     DownloadFinished,
+    InvitationEnded,
     ManifestAccepted,
     UpdateCreated,
     UploadAnswered,
@@ -62,6 +63,7 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     effective_ratio: float | None
     time_ratio: float | None
     tokens_per_client_second: float | None = None
+    client_seconds_per_update: float | None = None
     wall_seconds: float | None
     train_seconds: float
     solo_train_seconds: float | None
@@ -143,6 +145,7 @@ def create_report(
         download.size_bytes for download in history.get_records(DownloadFinished)
     )
     server_cpu_seconds = sum(figures.cpu_seconds for figures in server_usage.values())
+    invited_seconds = sum(span.time - span.start_time for span in history.get_records(InvitationEnded))
     return Report(
         **msgspec.structs.asdict(work),
         effective_ratio=compute_ratio(time_ratio, work.counted_work),
@@ -150,6 +153,7 @@ def create_report(
         tokens_per_client_second=compute_ratio(
             work.counted_tokens, (wall_seconds or 0) * job.spec.clients_per_round
         ),
+        client_seconds_per_update=compute_ratio(invited_seconds, work.counted_updates),
         wall_seconds=wall_seconds,
         train_seconds=statistics.fmean(train_seconds),
         solo_train_seconds=plan.solo_time_share and plan.solo_time_share * statistics.fmean(train_seconds),

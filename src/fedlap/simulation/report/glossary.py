@@ -14,6 +14,7 @@ FIGURES = {
     "effective_ratio": "1 means that transfers cost no time and no work. It is time_ratio / counted_work.",
     "time_ratio": "The job's duration / its training time, the sum of T for the steps asked for.",
     "tokens_per_client_second": "counted_tokens / wall_seconds / clients_per_round.",
+    "client_seconds_per_update": "All time that clients spent invited, counted or not / counted updates.",
     "counted_tokens": "Real training: the tokens of chats in counted updates.",
     "counted_work": "Work in each round's clients_per_round largest counted updates / the work asked for.",
     "training_duty": "Share of the time that a client trains while it is in consecutive cohorts.",

@@ -13,6 +13,7 @@ from fedlap.protocol.job import JobSpec, WrittenJobSpec
 from fedlap.protocol.layout import MAX_BLOCK_PARAMETERS
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.protocol.validation import explain_error
+from fedlap.simulation.scenario.availability import AvailabilityModel
 from fedlap.storage.toml_files import convert_document, read_toml_file
 
 FaultPhase = Literal["upload", "seal", "release", "commit", "download"]
@@ -104,7 +105,23 @@ class FleetTable(_Table, frozen=True):
     dropout_fraction: _Fraction = 0.0
     online_rounds: _NonNegative = 0.0
     offline_rounds: _NonNegative = 0.0
+    daily_range: Annotated[float, msgspec.Meta(ge=1, le=1000)] = 1.0
+    day_rounds: _NonNegative = 0.0
+    task_limit_rounds: _NonNegative = 0.0
+    task_gap_rounds: _NonNegative = 0.0
     invalid_fraction: _Fraction = 0.0
+
+    def __post_init__(self) -> None:
+        if self.task_gap_rounds and not self.task_limit_rounds:
+            raise ValueError("task_gap_rounds needs task_limit_rounds")
+        if self.daily_range > 1 and not (self.day_rounds and self.online_rounds and self.offline_rounds):
+            raise ValueError("daily_range needs day_rounds, online_rounds and offline_rounds")
+        model = self.create_availability_model()
+        if self.daily_range > 1 and (share := model.mean_online_share + model.daily_amplitude) >= 1:
+            raise ValueError(f"daily_range ({self.daily_range:g}) needs an online share of {share:.0%}")
+
+    def create_availability_model(self) -> AvailabilityModel:
+        return msgspec.convert(self, AvailabilityModel, from_attributes=True)
 
 
 class Fault(_Table, frozen=True):
