@@ -11,7 +11,7 @@ import pytest
 from fedlap.aggregation.update_hash import UpdateHasher
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.aggregator.upload.checksums import read_verified_leaves, select_covering_leaves
-from fedlap.protocol.errors import FencedError, UnavailableError
+from fedlap.protocol.errors import FencedError, InvalidInputError, UnavailableError
 from tests.support.aggregators import find_spool_file, run_aggregators
 from tests.support.cluster import wait_until
 from tests.support.disk_faults import flip_bit
@@ -131,30 +131,33 @@ async def test_damaged_range_beyond_the_prefix_is_not_blamed_on_the_client(leade
     await assert_round_counts(leader, [payload])
 
 
-@pytest.mark.parametrize(
-    "later_writes",
-    [
-        "overlapping",
-        "many",
-        pytest.param(
-            "reversed", marks=pytest.mark.xfail(strict=True, reason="the number of checksums is limited")
-        ),
-    ],
-)
+@pytest.mark.parametrize("later_writes", ["overlapping", "many"])
 async def test_later_writes_do_not_hide_the_damage_of_a_held_range(leader, later_writes):
     payload = leader.create_payload(1, 0)
     ranges = [(29_000, len(payload))]
     if later_writes == "many":
         ranges = [*((start, start + 10) for start in range(30_000, 41_000, 10)), (41_000, len(payload))]
-    if later_writes == "reversed":
-        ranges = [(30_000, len(payload))]
-        for start in range(41_000, 40_000, -10):
-            await leader.send_upload("client", 1, payload, offset=start, body=payload[start : start + 10])
     for start, stop in [(0, 5000), (10_000, 30_000), *ranges]:
         await leader.send_upload("client", 1, payload, offset=start, body=payload[start:stop])
     flip_bit(find_spool_file(leader.directory, payload), 28_990)
     with pytest.raises(UnavailableError, match="do not match their checksum"):
         await leader.send_upload("client", 1, payload, offset=5000, body=payload[5000:10_000])
+    assert (await leader.send_upload("client", 1, payload)).status == "received"
+    await assert_round_counts(leader, [payload])
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+async def test_range_beyond_the_limit_of_checksums_is_refused_and_the_update_counts(leader, is_damaged):
+    payload = leader.create_payload(1, 0)
+    await leader.send_upload("client", 1, payload, body=payload[:5000])
+    with pytest.raises(InvalidInputError, match="out-of-order ranges"):
+        for start in range(41_000, 40_000, -10):
+            body = payload[start : start + 10]
+            reply = await leader.send_upload("client", 1, payload, offset=start, body=body)
+    if is_damaged:
+        flip_bit(find_spool_file(leader.directory, payload), reply.held_ranges[0][0])
+        with pytest.raises(UnavailableError, match="do not match their checksum"):
+            await leader.send_upload("client", 1, payload, offset=5000)
     assert (await leader.send_upload("client", 1, payload)).status == "received"
     await assert_round_counts(leader, [payload])
 

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from blake3 import blake3
 
 from fedlap.aggregation.update_hash import Leaf
+from fedlap.protocol.errors import InvalidInputError
 
 _MAX_RUN_BYTES = 2**19
 
@@ -46,10 +47,14 @@ class RunChecksums:
         """By its stop offset, the start offset and the hasher of each run."""
 
     def record_write(self, offset: int, data: memoryview) -> None:
+        """Raise InvalidInputError if the write needs a run beyond `max_run_count`."""
         is_continued = offset in self._runs and offset - self._runs[offset][0] < _MAX_RUN_BYTES
+        if not is_continued and len(self._runs) >= self._max_run_count:
+            raise InvalidInputError(
+                f"the upload already has {self._max_run_count} out-of-order ranges: send the rest in order"
+            )
         start, hasher = self._runs.pop(offset) if is_continued else (offset, blake3())
-        if len(self._runs) < self._max_run_count:
-            self._runs[offset + len(data)] = start, hasher.update(data)
+        self._runs[offset + len(data)] = start, hasher.update(data)
 
     def verify_file(self, descriptor: int) -> None:
         for stop, (start, hasher) in self._runs.items():

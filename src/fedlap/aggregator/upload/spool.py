@@ -218,8 +218,9 @@ class SpooledUpload:
         while written_bytes < len(data):
             written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
         if offset > self.received_bytes:
-            self._hold_range(offset, offset + len(data))
+            held_ranges = self._merge_range(offset, offset + len(data))
             self._held_checksums.record_write(offset, data)
+            self.held_ranges = held_ranges
             return
         self._extend_prefix(data)
         while self.held_ranges and self.held_ranges[0][0] <= self.received_bytes:
@@ -238,7 +239,8 @@ class SpooledUpload:
             return error
         return None
 
-    def _hold_range(self, start: int, stop: int) -> None:
+    def _merge_range(self, start: int, stop: int) -> tuple[tuple[int, int], ...]:
+        """Return `held_ranges` with [start, stop)."""
         ranges = []
         for held in self.held_ranges:
             if held[0] <= stop and start <= held[1]:
@@ -247,7 +249,7 @@ class SpooledUpload:
                 ranges.append(held)
         if len(ranges) >= MAX_HELD_RANGES:
             raise InvalidInputError(f"the upload already has {MAX_HELD_RANGES} disjoint ranges")
-        self.held_ranges = tuple(sorted([*ranges, (start, stop)]))
+        return tuple(sorted([*ranges, (start, stop)]))
 
     def _extend_prefix(self, data: memoryview) -> None:
         self._header += data[: HEADER_SIZE_BYTES - len(self._header)]
