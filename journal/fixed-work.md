@@ -69,4 +69,7 @@ The old product was not timed under the new emulator. After the `few_chats` run 
 The first `realistic` run showed two mistakes. Slow links reserved the grace twice. And **a client exceeded its epsilon by one update**, because the next round started before the pending one was charged.
 Pending rounds now count, and the charge checks the budget again.
 
-A model tester suspended clients for most of a round. They sent an update of 8 tokens at the full privacy cost, although the round was still open. That is not fixed.
+A model tester suspended clients for most of a round. They sent an update of 8 tokens at the full privacy cost, although the round was still open.
+A client now skips a round, without a charge, if it was suspended for over four fifths of its steps, or if a speed measurement has overrun its margin at the collection.
+A delay counts as a suspension only if the process used no processor time in it, so a busy trainer cannot cause a skip. My first threshold was one half, which discarded updates that a test requires to count.
+Extending the round by the suspension was rejected: the trainer's thread can wake before the event loop, and end the round first.

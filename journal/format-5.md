@@ -34,7 +34,7 @@ CPU ms per update with noise, in `SpooledUpload` and `Segment` without TLS ([scr
 Verifying a read is necessarily a second pass, and BLAKE3 gained next to nothing there over CRC-32. Only folding from the receive buffer would remove it.
 A range that arrives beyond the prefix is hashed once more, to tell a damaged disk from a wrong digest; hashing its leaves directly is possible and not done.
 At first each such write had its own checksum. A model tester found that an overlapping write, or 1,024 later ones, deleted it, so disk damage was answered with `invalid`.
-Held bytes now never change, and consecutive writes share a hasher. Only a client whose ranges average below 128 KiB, out of order, can still exceed the limit on hashers.
+Held bytes now never change, and consecutive writes share a hasher. Only a client whose ranges average below 128 KiB, out of order, can still reach the limit on hashers. Its further ranges were first held without a checksum, so damage to them was blamed on the client. They are now refused.
 The commitment grew from 12 to 32 bytes. Node.js has no BLAKE3, so the JavaScript client got its first dependency.
 
 ## One header

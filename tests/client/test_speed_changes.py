@@ -151,7 +151,6 @@ def test_corruption_that_a_collection_reports_discards_the_running_round_too():
     assert len(driver.list_started(ops.LoadModel)) == 2 and driver.train_round() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the round's time passes during a suspension")
 @use_virtual_clock
 async def test_round_that_a_suspension_covers_is_skipped_or_completed(tmp_path):
     async with load_client(tmp_path, trainer := ResizingTrainer()) as client:
@@ -162,7 +161,19 @@ async def test_round_that_a_suspension_covers_is_skipped_or_completed(tmp_path):
         assert (await client.train_round()).step_count in (None, LOCAL_STEPS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a measurement's end changes the schedule")
+@pytest.mark.parametrize(("start_seconds", "cpu_share"), [(1.6, 0.0), (0.01, 1.0)], ids=["late", "busy"])
+@use_virtual_clock
+async def test_late_suspension_or_busy_process_skips_no_round(
+    tmp_path, monkeypatch, start_seconds, cpu_share
+):
+    async with load_client(tmp_path, MeasuredTrainer(0.5, 0.5)) as client:
+        monkeypatch.setattr(time, "process_time", lambda: cpu_share * time.monotonic())
+        loop = asyncio.get_running_loop()
+        loop.call_later(start_seconds, loop.advance_clock, 30.0)
+
+        assert (await client.train_round()).step_count == LOCAL_STEPS
+
+
 @use_virtual_clock
 async def test_slowdown_whose_measurement_outlasts_a_round_sends_no_zeros(tmp_path):
     async with load_client(tmp_path, trainer := MeasuredTrainer(0.05, 0.05)) as client:

@@ -77,7 +77,7 @@ class SpeedProbe:
         self, measure_steps: Callable[[], StepTimes], previous_steps: StepTimes, latest_start_time: float
     ) -> None:
         self._measure_steps, self._previous_steps = measure_steps, previous_steps
-        self._latest_start_time = latest_start_time
+        self.latest_start_time = latest_start_time
         self._lock = threading.Lock()
         self.steps: StepTimes | None = None
         """None if the measurement has failed."""
@@ -99,4 +99,4 @@ class SpeedProbe:
                     steps = min(steps, self._measure_steps(), key=astuple)
                 self.steps = steps
             finally:
-                self.latest_end_time = self._latest_start_time + time.monotonic() - start_time
+                self.latest_end_time = self.latest_start_time + time.monotonic() - start_time

@@ -38,6 +38,14 @@ async def sleep_until(monotonic_time: float) -> None:
         await asyncio.sleep(max(remaining_seconds, _TIMER_RESOLUTION_SECONDS))
 
 
+async def _measure_suspension_until(monotonic_time: float) -> float:
+    """Sleep, and return how long the process was suspended. A delay that used processor time is not one."""
+    due_time, cpu_time = max(monotonic_time, time.monotonic()), time.process_time()
+    await sleep_until(monotonic_time)
+    idle_seconds = time.monotonic() - due_time - (time.process_time() - cpu_time)
+    return idle_seconds if idle_seconds > _MIN_SUSPENSION_SECONDS else 0.0
+
+
 @dataclass(frozen=True)
 class Schedule:
     spec: JobSpec
@@ -94,6 +102,12 @@ class RoundClock:
         self._plan, self.times = plan, times
         self.start_time = time.monotonic()
         self._progress = StepProgress(should_continue=True, times=times)
+        self._suspended_seconds = 0.0
+
+    @property
+    def is_mostly_suspended(self) -> bool:
+        """Whether the process was not running for over four fifths of the time of the steps."""
+        return self._suspended_seconds > 0.8 * self.step_count * self.times.step_seconds
 
     @property
     def step_count(self) -> int:
@@ -105,7 +119,8 @@ class RoundClock:
             # A busy trainer delays timers, so the pace is computed from the scheduled times.
             end_time = self._compute_step_end_time(step_count)
             if step_count:
-                await sleep_until(end_time)
+                remaining_seconds = self.predict_end_time() - self._compute_step_end_time(step_count - 1)
+                self._suspended_seconds += min(await _measure_suspension_until(end_time), remaining_seconds)
             self._progress = self._progress.add_step(
                 step_count, end_time, plan.step_count, plan.get_stop_time()
             )

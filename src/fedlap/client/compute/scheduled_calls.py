@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import threading
 import time
 from collections import deque
@@ -133,12 +134,18 @@ class ScheduledCalls:
     def _take_result(
         self, plan: RoundPlan, clock: RoundClock, collection_time: float, future: Future[RoundOutput | None]
     ) -> RoundOutput | None:
-        """Return None if the round was too short for a step, whatever the data."""
+        """Return None if the round left too little time for training, whatever the data."""
         result = _get_ready_result(future)
         self._apply_probe(collection_time)
         self._raise_error()
         duration_seconds = collection_time - clock.start_time
-        if clock.step_count == 0 or self.schedule.steps.longest_step_seconds > duration_seconds:
+        probe_start_time = self._probe.latest_start_time if self._probe else math.inf
+        if (
+            clock.step_count == 0
+            or clock.is_mostly_suspended
+            or self.schedule.steps.longest_step_seconds > duration_seconds
+            or probe_start_time + add_margin(self._probe_seconds) < collection_time
+        ):
             return None
         if result is None or not result.is_checked:
             logger.warning(
