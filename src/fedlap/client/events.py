@@ -162,6 +162,14 @@ class JobCompleted:
     version: int
 
 
+@dataclass(frozen=True, slots=True)
+class IdleStarted:
+    """The client has no connection and no work. The application may end it, and start it again in time."""
+
+    retry_after_seconds: float
+    """Until its next check-in, if the device stays available."""
+
+
 Event = (
     JobOpened
     | CheckInAnswered
@@ -180,5 +188,6 @@ Event = (
     | DiskFull
     | JobRefused
     | JobCompleted
+    | IdleStarted
 )
 Observer = Callable[[Event], None]

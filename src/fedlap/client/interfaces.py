@@ -149,6 +149,8 @@ class ClientRecord(Message, frozen=True):
     """The job whose end was announced, until its final version is installed."""
     refused_credential_digest: Digest | None = None
     """Of the last credential that the key holders refused after its expiry."""
+    check_in_route: tuple[str, str] | None = None
+    """A coordinator's URL, which identifies the service, and the server to ask first after a start."""
 
 
 class ModelStore(Protocol):

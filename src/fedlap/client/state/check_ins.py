@@ -53,6 +53,15 @@ class CheckIns:
     def is_retrying(self) -> bool:
         return self._backoff is not None
 
+    def get_route(self) -> tuple[str, str] | None:
+        """Return ClientRecord.check_in_route."""
+        return None if self._url in self._coordinator_urls else (self._coordinator_urls[0], self._url)
+
+    def restore_route(self, route: tuple[str, str] | None) -> None:
+        """Skip the coordinators' redirect, which would cost them a handshake for each task of each device."""
+        if route is not None and route[0] in self._coordinator_urls:
+            self._url = route[1]
+
     def advance(self, create_request: Callable[[], CheckIn], should_hold: bool) -> None:
         if self.operation is not None:
             return

@@ -202,6 +202,7 @@ class ClientMachine:
             case "loading", _:
                 stored_job, self._record = ended.get_result()
                 self._check_ins.position, self.phase = self._record.position, "idle"
+                self._check_ins.restore_route(self._record.check_in_route)
                 self._has_foreign_job = self._record.has_foreign_job
                 self._ending_digest = self._record.ending_digest
                 self._refused_credential_digest = self._record.refused_credential_digest
@@ -230,6 +231,7 @@ class ClientMachine:
                 self._operation = ops.CloseConnections()
             case "leaving", _:
                 self._enter_phase("idle", ops.Sleep(self._sleep_seconds) if self._sleep_seconds else None)
+                self._report_event(events.IdleStarted(self._sleep_seconds))
 
     def _handle_reply(self, reply: CheckInReply, snapshot: ops.Snapshot) -> None:
         self._servers.apply_reply(reply)
@@ -399,6 +401,8 @@ class ClientMachine:
                 stale_blocks=job.sync.stale_blocks,
             )
         if record != self._record:
+            # The route changes with every idle check-in, and is not worth a write of its own.
+            record = replace(record, check_in_route=self._check_ins.get_route())
             self._record, self._record_version = record, self._record_version + 1
         if self._saving is None and self._saved_version < self._record_version and not self._is_disk_full:
             self._saving, self._saving_version = ops.SaveRecord(record), self._record_version
