@@ -64,7 +64,7 @@ class Driver:
         """The job that the service announces."""
         self.options = {"enrolment": PLAIN_ENROLMENT} | options
         self.manual_types = (ops.Sleep, ops.SendCheckIn, ops.SendUpdate, ops.TrainRound, ops.CollectRound)
-        self.now = 0.0
+        self.now, self.task_end_time = 0.0, float("inf")
         self.blobs = {chain.descriptor_digest, *chain.manifests[installed_version].blocks}
         self.stored_job = StoredJob(chain, installed_version)
         self.record = ClientRecord()
@@ -81,7 +81,8 @@ class Driver:
         return self
 
     def feed(self, event: ops.Input) -> None:
-        for action in self.machine.handle(event, ops.Snapshot(self.now, frozenset(self.blobs))):
+        snapshot = ops.Snapshot(self.now, frozenset(self.blobs), task_end_time=self.task_end_time)
+        for action in self.machine.handle(event, snapshot):
             self.history.append(action)
             if isinstance(action, ops.Start):
                 self.running.append(action.operation)

@@ -62,6 +62,14 @@ async def test_a_client_id_without_chats_is_an_error(job: TinyJob) -> None:
     assert str(result.exception) == f"{chat_path} has no chat with client_id 'absent'"
 
 
+async def test_the_command_exits_at_its_task_end_without_a_job(job: TinyJob) -> None:
+    write_access_profile(profile_path := job.directory / "device.toml", job.create_devices()[0].profile)
+    chat_path = write_chats(job.directory / "chats.jsonl")
+    options = ["--profile", profile_path, "--data", chat_path, "--directory", job.directory / "store"]
+    command = [sys.executable, "-m", "fedlap", "client", *options, "--task-seconds", "1"]
+    assert (await asyncio.to_thread(subprocess.run, command, timeout=240)).returncode == 0
+
+
 def test_missing_options_are_named() -> None:
     result = CliRunner().invoke(app, ["client"])
     assert result.exit_code == 2

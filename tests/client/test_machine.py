@@ -59,6 +59,15 @@ def test_deadline_limits_the_steps_and_a_closed_round_stops_them() -> None:
     assert driver.list_actions(ops.LimitTraining)[-1].stop_at == -math.inf
 
 
+def test_the_task_end_limits_the_steps_and_prevents_a_round_without_time() -> None:
+    driver = start_measured_client()
+    driver.task_end_time = driver.now + 15.0
+    driver.announce(4, {5: 60.0, 6: 120.0})
+    driver.train_round()
+    assert 5 <= driver.list_actions(events.TrainingEnded)[-1].step_count <= 9
+    assert not driver.list_running(ops.TrainRound)
+
+
 @pytest.mark.parametrize("is_same_round", [False, True])
 def test_pessimistic_estimate_is_dropped_after_three_skips(is_same_round: bool) -> None:
     driver, is_training = start_measured_client(), []

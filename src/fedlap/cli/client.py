@@ -1,5 +1,8 @@
 """`fedlap client`: run one client, or seed its model from a local checkpoint."""
 
+import asyncio
+import math
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -29,6 +32,9 @@ def run_client(
         list[str] | None,
         typer.Option(metavar="NAME=VALUE", help="Tell the operator a fact about this device. Repeatable."),
     ] = None,
+    task_seconds: Annotated[
+        int | None, typer.Option(min=1, help="Exit after this time, and take only rounds that end before.")
+    ] = None,
 ) -> None:
     """Train on local chats whenever the service invites it."""
     if context.invoked_subcommand is not None:
@@ -36,10 +42,12 @@ def run_client(
         return
     if profile is None or data is None:
         raise typer.BadParameter("--profile and --data are required")
+    end_time = time.monotonic() + (task_seconds or math.inf)
     attributes = _parse_attributes(attribute or [])
     from fedlap.client.access import create_profile_reader
     from fedlap.client.runner import serve_client
     from fedlap.runtime.node import run_until_signalled
+    from fedlap.runtime.tasks import run_until_first_exit
     from fedlap.transport.config import load_access_profile
 
     access_profile = load_access_profile(profile, enrolment)
@@ -49,16 +57,16 @@ def run_client(
 
     limit_threads()
     trainer = TransformersTrainer(data, data_client_id, directory / "training.json")
-    run_until_signalled(
-        serve_client(
-            access_profile,
-            directory,
-            trainer,
-            stop_after_job=stop_after_job,
-            attributes=attributes,
-            refresh_token=create_profile_reader(profile, access_profile, enrolment),
-        )
+    client = serve_client(
+        access_profile,
+        directory,
+        trainer,
+        stop_after_job=stop_after_job,
+        attributes=attributes,
+        refresh_token=create_profile_reader(profile, access_profile, enrolment),
+        get_task_end_time=lambda: end_time,
     )
+    run_until_signalled(run_until_first_exit(client, asyncio.sleep(end_time - time.monotonic())))
 
 
 def _parse_attributes(arguments: list[str]) -> dict[str, str]:

@@ -42,7 +42,7 @@ class Client:
         self._store, self._tokens = store, tokens
         self._availability = availability
         self._report_event = observer or (lambda event: None)
-        device = DeviceDescription(attributes, get_task_end_time)
+        self._device = device = DeviceDescription(attributes, get_task_end_time)
         self._executor = Executor(http, store, learner, tokens, self._report_event, self._feed_input, device)
         self._machine: ClientMachine | None = None
         self._handles: dict[ops.Operation, asyncio.Task[object] | asyncio.TimerHandle] = {}
@@ -90,6 +90,7 @@ class Client:
             store.get_unfinished_download(),
             time.time(),
             self._tokens is not None and self._tokens.is_renewal_pending,
+            self._device.get_task_end_time(),
         )
         try:
             for action in self._machine.handle(event, snapshot):

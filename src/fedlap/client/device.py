@@ -2,6 +2,7 @@
 
 import functools
 import importlib.metadata
+import math
 import time
 from collections.abc import Callable, Mapping
 
@@ -28,8 +29,12 @@ class DeviceDescription:
         self._attributes = create_attributes(attributes or {}, _get_release())
         self._get_task_end_time = get_task_end_time or (lambda: None)
 
+    def get_task_end_time(self) -> float:
+        """Return infinity if the app states none."""
+        return math.inf if (end_time := self._get_task_end_time()) is None else end_time
+
     def complete_check_in(self, check_in: CheckIn) -> CheckIn:
-        end_time, now = self._get_task_end_time(), time.monotonic()
-        if end_time is not None and end_time < now + _MAX_TASK_SECONDS:
+        end_time, now = self.get_task_end_time(), time.monotonic()
+        if end_time < now + _MAX_TASK_SECONDS:
             check_in = replace(check_in, task_end_seconds=round(max(end_time - now, 0.0), 3))
         return replace(check_in, attributes=self._attributes)

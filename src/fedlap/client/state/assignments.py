@@ -14,6 +14,7 @@ _RETRY_SECONDS_WITHOUT_DEADLINE = 10.0
 class Assignments:
     def __init__(self) -> None:
         self.by_round: dict[int, Assignment] = {}
+        self.task_end_time = math.inf
         self._deadlines: dict[int, float] = {}
         self._attempt_counts: dict[int, int] = {}
         self._taken_rounds: set[int] = set()
@@ -40,8 +41,8 @@ class Assignments:
         return is_limit_reached
 
     def get_deadline(self, round_number: int) -> float:
-        """Return infinity for a round without a deadline, and -inf for a closed one."""
-        return self._deadlines.get(round_number, -math.inf)
+        """Return when the upload must be complete: -inf for a closed round, and at most the task's end."""
+        return min(self._deadlines.get(round_number, -math.inf), self.task_end_time)
 
     def get_transfer_seconds(self, round_number: int) -> float | None:
         return assignment.transfer_seconds if (assignment := self.by_round.get(round_number)) else None
@@ -55,7 +56,7 @@ class Assignments:
                 (number not in self._taken_rounds or now >= self._retry_times.get(number, math.inf))
                 and assignment.base_version <= latest_version
                 and can_afford(number)
-                and pacer.can_fit_step(assignment.block, self._deadlines[number] - now)
+                and pacer.can_fit_step(assignment.block, self.get_deadline(number) - now)
             ):
                 return assignment
         return None

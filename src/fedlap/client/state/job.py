@@ -147,6 +147,7 @@ class JobState:
 
     def advance(self, snapshot: ops.Snapshot, servers: ServerDirectory) -> None:
         """Give each idle path its next operation."""
+        self.assignments.task_end_time = snapshot.task_end_time
         if self._restoration is not None or self.privacy.violation is not None:
             return
         now, was_resyncing = snapshot.now, self.sync.is_resyncing

@@ -33,6 +33,7 @@ class Snapshot(NamedTuple):
     unix_time: float = 0.0
     is_renewal_pending: bool = False
     """refresh_token may still replace a refused credential."""
+    task_end_time: float = float("inf")
 
 
 class Operation(msgspec.Struct, eq=False):
