@@ -1,6 +1,9 @@
 """One client in virtual time: charging windows, dropouts, catch-up, training and uploads."""
 
 import bisect
+import math
+import random
+from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
 from fedlap.aggregation.accounting import (
@@ -9,8 +12,11 @@ from fedlap.aggregation.accounting import (
     compute_round_cost,
     create_budget_report,
 )
+from fedlap.client.compute.schedule import Schedule
 from fedlap.client.state.pacing import Pacer, StepProgress
+from fedlap.client.trainer import StepTimes
 from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.evaluation import get_measured_evaluation
 from fedlap.simulation.scenario.plan import PhoneProfile
 
 if TYPE_CHECKING:
@@ -30,7 +36,7 @@ class Client:
     def __init__(self, service: "Service", profile: PhoneProfile, can_load: bool) -> None:
         self.profile, self.client_id = profile, profile.client_id
         self._service, self._clock, self._random = service, service.clock, service.random
-        self._fleet = fleet = service.scenario.fleet
+        self._fleet = service.scenario.fleet
         self._can_load = can_load
         self._session = self._version = self._last_round = self.contributed_rounds = 0
         self._usable_at = self._base_usable_at = self._uplink_free_at = self._unfinished_seconds = 0.0
@@ -38,16 +44,16 @@ class Client:
         self._pacer: Pacer | None = None
         guarantee = service.descriptor.guarantee
         self.remaining_cost, self.charged_rounds = guarantee and compute_max_cost(guarantee.epsilon), ()
-        self._is_online = True
-        if fleet.online_rounds and fleet.offline_rounds:
-            online_share = fleet.online_rounds / (fleet.online_rounds + fleet.offline_rounds)
-            self._is_online = self._random.random() < online_share
-            self._schedule_window()
+        # Its own generator gives every variant of the scheduler the same windows.
+        self._window_random = random.Random(f"{service.scenario.seed}/{self.client_id}")
+        self._window = service.availability.draw_first_window(0.0, self._window_random)
+        self._schedule_window()
         self._clock.call_at(self._random.random() * service.arrival_seconds, self._check_in, 0)
 
     def create_check_in(self) -> CheckIn:
+        task_end_seconds = max(self._task.limit - self._clock.now, 0) if self._task.limit < math.inf else None
         if not self._knows_job or self._pacer is None:
-            return CheckIn(is_available=self._is_online)
+            return CheckIn(is_available=self._is_online, task_end_seconds=task_end_seconds)
         missing_bytes = round(
             max(self._usable_at - self._clock.now, 0) * self.profile.downlink_bytes_per_second
         )
@@ -64,6 +70,7 @@ class Client:
             pace=self._pacer.pace,
             upload_bytes_per_second=self._pacer.upload_rate.bytes_per_second,
             download_bytes_per_second=self._pacer.download_rate.bytes_per_second,
+            task_end_seconds=task_end_seconds,
         )
 
     def accept_invitation(self) -> None:
@@ -71,6 +78,7 @@ class Client:
         service, now = self._service, self._clock.now
         if not self.is_invited:
             self.is_invited = self._knows_job = True
+            self.invited_at = now
             self._pacer = self._pacer or Pacer(service.descriptor, service.scheme)
             self._usable_at = self._base_usable_at = now + self._unfinished_seconds
             service.connected[self.client_id] = self
@@ -80,6 +88,7 @@ class Client:
             seconds = service.compute_transfer_seconds(size_bytes, self.profile.downlink_bytes_per_second)
             self._pacer.download_rate.add_sample(round(size_bytes / _WIRE_FACTOR), seconds, False)
             service.figures.download_bytes += size_bytes
+            seconds += service.latency_seconds * (min(missed_count, len(service.block_seconds)) - 1)
             start_time = max(now, self._usable_at)
             self._base_usable_at = self._usable_at if missed_count == 1 else start_time + seconds
             self._version, self._usable_at = service.job.latest_version, start_time + seconds
@@ -109,12 +118,14 @@ class Client:
         self._check_in(self._session)
 
     def _schedule_window(self) -> None:
-        rounds = self._fleet.online_rounds if self._is_online else self._fleet.offline_rounds
-        seconds = self._random.expovariate(1 / (rounds * self._fleet.train_seconds))
-        self._clock.call_at(self._clock.now + seconds, self._alternate_window)
+        now = self._clock.now
+        self._window, self._task = self._service.availability.find_task(
+            self._window, now, self._window_random
+        )
+        self._is_online = self._task.start <= now
+        self._clock.call_at(self._task.end if self._is_online else self._task.start, self._alternate_window)
 
     def _alternate_window(self) -> None:
-        self._is_online = not self._is_online
         self._schedule_window()
         if self.is_invited:
             self._service.report_client(self)
@@ -124,6 +135,7 @@ class Client:
     def _stop_session(self) -> None:
         now = self._clock.now
         if self.is_invited:
+            self._service.figures.invited_seconds += now - self.invited_at
             self._unfinished_seconds = max(self._usable_at - now, 0.0)
         if self._is_training:
             self._service.figures.trained_steps += int((now - self._started_at) / self._step_seconds)
@@ -151,7 +163,7 @@ class Client:
         for number, terms in service.rounds.items():
             if number <= self._last_round or self.client_id not in terms.client_ids:
                 continue
-            if not pacer.can_fit_step(terms.block, terms.deadline - now):
+            if not pacer.can_fit_step(terms.block, self._get_deadline(terms) - now):
                 continue
             if service.descriptor.guarantee and self._compute_cost(number) > self.remaining_cost:
                 continue
@@ -162,23 +174,42 @@ class Client:
             self._step_seconds = (
                 train_seconds * self._random.gauss(1.003, 0.003) / service.job.spec.local_steps
             )
-            self._is_training, self._started_at, self._last_round = True, now, number
+            self._times, self._delay_seconds, self._started_at = None, service.encode_seconds, now
+            if service.descriptor.guarantee:
+                self._follow_schedule(number, terms.block)
+            self._is_training, self._last_round = True, number
             pacer.record_round_start(now)
             if self._random.random() < self._fleet.dropout_fraction:
                 absence_seconds = self._random.uniform(1, 5) * self._fleet.train_seconds
                 stop_time = now + self._random.random() * train_seconds
                 self._clock.call_at(stop_time, self.stop_process, absence_seconds, session)
-            first_step_time = now + 2 * self._step_seconds
+            first_step_time = self._started_at + 2 * self._step_seconds
             self._clock.call_at(first_step_time, self._continue_round, session, number, terms, 2)
             return
+
+    def _follow_schedule(self, number: int, block: int) -> None:
+        """Take the public times of a private round: the paired evaluation, the grace and the encoding."""
+        job, steps = self._service.descriptor, StepTimes(self._step_seconds, self._step_seconds)
+        schedule = Schedule(job.spec, steps, encoding_seconds=self._service.encode_seconds)
+        reference_blocks = {} if get_measured_evaluation(job, number) else None
+        self._times = schedule.compute_round_times(
+            SimpleNamespace(block=block, reference_blocks=reference_blocks, step_count=job.spec.local_steps)
+        )
+        self._started_at += self._times.lead_seconds
+        self._delay_seconds = self._times.grace_seconds + schedule.max_encoding_seconds
+
+    def _get_deadline(self, terms) -> float:
+        return min(terms.deadline, self._task.limit)
 
     def _continue_round(self, session: int, number: int, terms, step_count: int) -> None:
         """Skip to the step after which the pacer stops with the current deadline, or end the round."""
         if session != self._session:
             return
         pacer, local_steps, step_seconds = self._pacer, self._service.job.spec.local_steps, self._step_seconds
-        first_step = StepProgress(1, self._started_at, step_seconds, self._started_at + step_seconds)
-        stop_time = pacer.compute_stop_time(terms.block, terms.deadline, terms.transfer_seconds)
+        first_step = StepProgress(
+            1, self._started_at, step_seconds, self._started_at + step_seconds, times=self._times
+        )
+        stop_time = pacer.compute_stop_time(terms.block, self._get_deadline(terms), terms.transfer_seconds)
 
         def get_progress(count: int) -> StepProgress:
             return first_step.add_step(count, self._started_at + count * step_seconds, local_steps, stop_time)
@@ -203,24 +234,25 @@ class Client:
             self.charged_rounds = add_round(self.charged_rounds, number)
         pacer.record_round_end(number, progress._replace(should_continue=False), self._clock.now)
         self._service.figures.trained_steps += step_count
-        width = pacer.choose_width(
-            terms.block, terms.deadline - self._clock.now, terms.transfer_seconds, terms.max_stripes
-        )
+        grace_seconds = self._times.grace_seconds if self._times else 0.0
+        remaining_seconds = self._get_deadline(terms) - self._clock.now - grace_seconds
+        width = pacer.choose_width(terms.block, remaining_seconds, terms.transfer_seconds, terms.max_stripes)
         self._service.figures.widths.append(self._service.scheme.get_bits(width))
-        pacer.record_encoding(self._service.encode_seconds)
+        pacer.record_encoding(self._delay_seconds - grace_seconds)
         if self._random.random() >= self._fleet.delayed_fraction / 2 + self._fleet.invalid_fraction:
-            self.start_upload(number, step_count, self._service.get_update_size(terms.block, width))
+            size_bytes = self._service.get_update_size(terms.block, width)
+            self.start_upload(number, step_count, size_bytes, self._delay_seconds)
         self._start_round(session)
 
     def _compute_cost(self, number: int) -> float:
         return compute_round_cost(self._service.descriptor, self.charged_rounds, number)
 
-    def start_upload(self, number: int, step_count: int, size_bytes: int) -> None:
+    def start_upload(self, number: int, step_count: int, size_bytes: int, delay_seconds: float = 0.0) -> None:
         service = self._service
         seconds = service.compute_transfer_seconds(
             _WIRE_FACTOR * size_bytes, self.profile.uplink_bytes_per_second
         )
-        end_time = max(self._clock.now + service.encode_seconds, self._uplink_free_at) + seconds
+        end_time = max(self._clock.now + delay_seconds, self._uplink_free_at) + seconds
         if self._random.random() < self._fleet.reconnect_fraction:
             is_moved = self._random.random() < _MOVED_RETRY_SHARE
             end_time += 4 * service.latency_seconds + is_moved * self._random.uniform(0.25, 0.75) * seconds

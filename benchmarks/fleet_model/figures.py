@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 class Figures:
     def __init__(self) -> None:
-        self.start_time = self.end_time = self.download_bytes = 0.0
+        self.start_time = self.end_time = self.download_bytes = self.invited_seconds = 0.0
         self.trained_steps = self.best_steps = self.max_cohort_size = 0
         self.commit_times: list[float] = []
         self.update_counts: list[int] = []
@@ -53,6 +53,8 @@ class Figures:
         train_seconds = sum(service.block_seconds[block] for block in service.descriptor.schedule)
         periods = [later - earlier for earlier, later in itertools.pairwise(self.commit_times)]
 
+        open_seconds = sum(self.end_time - client.invited_at for client in service.connected.values())
+
         def compute_slow_share(attribute: str) -> float:
             slowest = sorted(profiles, key=lambda profile: getattr(profile, attribute))[: len(profiles) // 4]
             return sum(self.steps_by_client[profile.client_id] for profile in slowest) / counted_steps
@@ -66,6 +68,7 @@ class Figures:
             "discarded_work": 1 - counted_steps / self.trained_steps,
             "mean_upload_bits": statistics.fmean(self.widths),
             "download_kb_per_update": self.download_bytes / sum(self.update_counts) / 1000,
+            "client_seconds_per_update": (self.invited_seconds + open_seconds) / sum(self.update_counts),
             "last_pass_updates": statistics.fmean(self.update_counts[-len(service.block_seconds) :]),
             "noise_deviation": noise * spec.clients_per_round / statistics.fmean(self.update_counts),
             "round_seconds_p50": statistics.median(periods),

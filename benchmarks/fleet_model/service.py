@@ -19,6 +19,7 @@ from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state.service_state import TimingHints, record_cohorts, record_version
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import LinkRates
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.simulation.scenario import Scenario
 
 _TICKS_PER_ROUND = 40
@@ -29,7 +30,8 @@ _MAX_PERIODS_PER_ROUND = 30
 class Assumptions:
     """What a scenario does not state. The defaults follow runs of `fedlap simulate`."""
 
-    patch_bits: float = 0.6
+    patch_bits: float = 3.0
+    """Per trained value."""
     jump_exponent: float = 0.1
     """A jump over n passes is n ** this times as large as a patch."""
     latency_seconds: float = 0.02
@@ -61,9 +63,11 @@ class Service:
         self.block_seconds, self.job = plan.block_train_seconds, create_record(self.descriptor)
         self.scheme = create_scheme(self.descriptor, "0" * 64)
         parameter_count = scenario.model.block_parameters
-        self.patch_bytes = assumptions.patch_bits * parameter_count / 8
+        trained_share = self.descriptor.stripe_count / STRIPE_COUNT
+        self.patch_bytes = assumptions.patch_bits * trained_share * parameter_count / 8
         self.encode_seconds = assumptions.encode_seconds_per_parameter * parameter_count
         self.latency_seconds = assumptions.latency_seconds
+        self.availability = scenario.fleet.create_availability_model()
         self.arrival_seconds = scenario.fleet.population / 200
         self._capacity = ServerCapacity(assumptions.server_bytes_per_second)
         self._schedules = {False: RetrySchedule(), True: RetrySchedule()}
