@@ -216,6 +216,17 @@ components:
           - {type: number, minimum: 0, maximum: 10000000.0}
           - {type: 'null'}
           default: null
+        declined_job_ids:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+          maxItems: 32
+          default: []
+        other_job_rounds:
+          type: object
+          propertyNames: {maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+          additionalProperties: {type: integer, minimum: 0, maximum: 9007199254740992}
+          maxProperties: 32
+          default: {}
         format_version: {type: integer}
       required: []
     JobRefusal:

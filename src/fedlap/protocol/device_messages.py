@@ -32,6 +32,9 @@ MAX_WAIT_SECONDS = 25.0
 """Longest hold of a check-in, below the idle timeout of common proxies."""
 MAX_MANIFESTS_PER_REPLY = 128
 MAX_REFUSAL_LENGTH = 500
+MAX_RETRY_SECONDS = 6 * 3600.0
+"""Longest time until an uninvited client's next check-in."""
+MAX_OTHER_JOB_COUNT = 32
 
 _ByteRate = Annotated[float, msgspec.Meta(ge=1, le=1e12)]
 
@@ -95,8 +98,36 @@ class CheckIn(Message, frozen=True):
     attributes: Attributes = msgspec.field(default_factory=dict)
     task_end_seconds: Seconds | None = None
     """Time from this request until the system ends the client's task. None if that is unknown."""
+    declined_job_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_OTHER_JOB_COUNT)] = ()
+    """Other jobs than job_id for which a refusal, a spent budget or a lack of examples lasts."""
+    other_job_rounds: Annotated[dict[Identifier, Count], msgspec.Meta(max_length=MAX_OTHER_JOB_COUNT)] = (
+        msgspec.field(default_factory=dict)
+    )
+    """contributed_rounds of other jobs than job_id."""
     format_version: int = msgspec.field(default_factory=lambda: FORMAT_VERSION)
     """A value from a factory is always encoded. A request without it has an earlier format."""
+
+    @property
+    def is_job_declined(self) -> bool:
+        return self.refusal is not None or not self.has_examples
+
+    def for_other_job(self, job_id: str | None) -> "CheckIn":
+        """Return the first contact that the client would send to `job_id`, or with None to any job."""
+        declined_ids, rounds = self.declined_job_ids, self.other_job_rounds
+        if self.job_id is not None and self.is_job_declined:
+            declined_ids = (*declined_ids, self.job_id)[-MAX_OTHER_JOB_COUNT:]
+        if self.job_id is not None and self.contributed_rounds:
+            rounds = dict([*rounds.items(), (self.job_id, self.contributed_rounds)][-MAX_OTHER_JOB_COUNT:])
+        return CheckIn(
+            is_available=self.is_available or self.is_job_declined,
+            contributed_rounds=rounds.get(job_id or "", 0),
+            upload_bytes_per_second=self.upload_bytes_per_second,
+            download_bytes_per_second=self.download_bytes_per_second,
+            attributes=self.attributes,
+            task_end_seconds=self.task_end_seconds,
+            declined_job_ids=declined_ids,
+            other_job_rounds=rounds,
+        )
 
 
 class Assignment(Message, frozen=True):
